@@ -1,0 +1,165 @@
+"""Stores tiny runs and a queue with a release's own code, for every later version to open.
+
+    PYTHONPATH=THAT_RELEASE/src python tests/releases/make.py tests/releases/VERSION.tar.xz
+
+`said.json` in the archive has what the release itself said of them. The keys in it guard nothing.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import tomli_w
+
+from turncoat import Client, Experiment, Run, Runs
+from turncoat.ledger import cluster
+from turncoat.service import lasting, local
+
+# etcd's log names its ports for good, so they lie apart from those that other tests draw.
+PORTS = {"finished": 9000, "stopped": 9200, "queue": 9400}
+PORTS_EACH = 200
+PLUGIN = Path(__file__).parents[2] / "examples" / "winsorized_mean.py"
+SPEC = {
+    "workers": 16,
+    "steps": 12,
+    "model": {"hidden": [8]},
+    "data": {"name": "arrays", "path": "blobs.npz", "split": "dirichlet"},
+    "audit": {"peers": 3, "spot": 2},
+    "storage": {"snapshot_every": 4, "inputs_every": 10, "aggregates_mb": 0},
+    "attack": [
+        {"name": "alie", "z": 1.5, "count": 2, "from_step": 3},
+        {"name": "cover_up", "same_as": 0},
+        {"name": "bad_owner", "count": 1, "from_step": 6},
+        {"name": "false_accuser", "count": 1},
+    ],
+}
+RESUMABLE = SPEC | {
+    "workers": 6,
+    "steps": 60,
+    "exchange": {"late": "wait"},
+    "storage": {"snapshot_every": 4, "inputs_every": 10},
+    "attack": [{"name": "ipm", "count": 1, "from_step": 2}],
+}
+FIRST_JOB = RESUMABLE | {"steps": 12, "defense": {"file": PLUGIN.name}}
+STOP_AT = 12
+NAPS = [
+    {
+        "action": "pause",
+        "target": "worker",
+        "step": STOP_AT + 1,
+        "every": 1,
+        "to_step": STOP_AT + 2,
+        "seconds": 2,
+    }
+]
+CASES = [  # a defense, an attack, and what else differs
+    ("mean", "sign_flip", {"optimizer": {"name": "adamw", "schedule": "cosine"}}),
+    ("norm_clip", "center", {"optimizer": {"momentum": 0.9, "worker_momentum": 0}}),
+    ("median", "fang_trim", {}),
+    ("trimmed_mean", "min_max", {"defense.before": ["arc", "nnm"]}),
+    ("mean_around_median", "delayed", {"defense.before": ["bucketing"], "attack.0.delay": 2}),
+    ("geometric_median", "min_sum", {}),
+    ("geometric_median", "gaussian", {"defense.scope": "whole"}),
+    ("centered_clip", "alie", {"defense.scope": "whole", "attack.0.z": "tuned"}),
+    ("centered_clip", "backdoor", {"exchange.encoding": "float32"}),
+    ("krum", "fang_krum", {}),
+    ("multi_krum", "mimic", {}),
+    ("bulyan", "random_direction", {}),
+    ({"file": PLUGIN.name}, "label_flip", {"attack.0.via": "data"}),
+    ("centered_clip", "ipm", {"model.dropout": 0.25}),  # the one whose gradients are PyTorch's
+]
+
+
+def write_inputs():
+    random = np.random.default_rng(0)
+    y = random.integers(4, size=300)
+    np.savez(
+        "blobs.npz", x=(random.normal(size=(4, 32))[y] + random.normal(size=(300, 32))).astype("f4"), y=y
+    )
+    shutil.copy(PLUGIN, ".")
+    Path("stopped.toml").write_text(tomli_w.dumps(RESUMABLE | {"fault": NAPS}))
+
+
+def store_simulations():
+    for index, (defense, attack, more) in enumerate(CASES):
+        tables = {
+            "steps": 6,
+            "defense": {"name": defense} if isinstance(defense, str) else defense,
+            "attack": [{"name": attack, "count": 3}],
+            "audit.expel": False,
+        }
+        Experiment(**SPEC).set(tables | more).simulate(f"simulated/{index}", cores=2)
+
+
+def use_ports(name):
+    cluster.LOCAL_PORTS = range(PORTS[name], PORTS[name] + PORTS_EACH, cluster.LOCAL_PORTS.step)
+
+
+def store_runs():
+    use_ports("finished")
+    Experiment(**SPEC).run("finished", machines=3)
+    use_ports("stopped")
+    spec = Experiment.load("stopped.toml").spec
+    local.run(spec, Path.cwd(), Path("stopped"), 3, watch=lambda _, progress: progress.step >= STOP_AT)
+
+
+def await_step(client, job, step):
+    while client.job(job).step < step:
+        time.sleep(0.05)
+
+
+def store_queue():
+    """A finished job, a cancelled one, one under way and one that waits. Returns what a client saw."""
+    use_ports("queue")
+    folder = Path("queue")
+    cluster.write_local_cluster(folder, 3, cores=0.1)  # room for one job at a time
+    address = lasting.up(folder)
+    try:
+        token = Client(folder).add_token("ann")
+        ann = Client(address, token)
+        [finished] = ann.submit(FIRST_JOB, key="first")
+        ann.wait(finished)
+        [cancelled] = ann.submit("stopped.toml")
+        await_step(ann, cancelled, STOP_AT)
+        ann.cancel(cancelled)
+        ann.wait(cancelled)
+        for job in (finished, cancelled):
+            ann.fetch(job, f"fetched/{job}")
+        [under_way], _ = ann.submit("stopped.toml"), ann.submit("stopped.toml")
+        await_step(ann, under_way, STOP_AT)
+        steps = next(ann.follow(under_way)).steps
+        return msgspec.to_builtins({"token": token, "jobs": ann.queue(), "steps": steps})
+    finally:
+        lasting.down(folder)
+
+
+def main():
+    archive = Path(sys.argv[1]).absolute()
+    with tempfile.TemporaryDirectory() as scratch:
+        os.chdir(scratch)
+        write_inputs()
+        store_simulations()
+        store_runs()
+        said = {"queue": store_queue()}
+        said["last_model"] = Experiment.load("stopped.toml").simulate("unstopped", cores=2).summary.model_hash
+        shutil.rmtree("unstopped")
+        runs = [*Runs("simulated", "fetched"), Run("finished"), Run("stopped")]
+        assert all(run.verify() for run in runs)
+        said["summaries"] = {
+            str(run.folder.relative_to(scratch)): msgspec.to_builtins(run.summary) for run in runs
+        }
+        Path("said.json").write_text(json.dumps(said))
+        pack = ["tar", "--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--sort=name"]
+        logs = ["--exclude=*.log", "--exclude=__pycache__"]  # which name the paths of this computer
+        subprocess.run([*pack, *logs, "-I", "xz -9e", "-cf", archive, "."], check=True)
+
+
+if __name__ == "__main__":
+    main()

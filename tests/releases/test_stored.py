@@ -1,0 +1,105 @@
+"""Runs and queues that a release stored (see make.py) open whole in today's code.
+
+All but one of them compute their gradients natively, so they must verify on every processor.
+"""
+
+import fcntl
+import json
+import subprocess
+import tempfile
+from contextlib import chdir
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tests.command import Experiment
+from tests.releases.make import CASES, FIRST_JOB
+from turncoat import Client, Run, Runs
+from turncoat.lab.apart import CannotReproduce
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+
+
+class Release:
+    def __init__(self, archive, folder):
+        subprocess.run(["tar", "-xf", archive, "-C", folder, "--no-same-owner"], check=True)
+        self.archive, self.folder = archive, folder
+        self.said = json.loads((folder / "said.json").read_text())
+
+    def stored(self, name):
+        return Experiment(self.folder / "stopped.toml", self.folder / name)
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name.removesuffix(".tar.xz"))
+def release(request, tmp_path):
+    return Release(request.param, tmp_path)
+
+
+@pytest.fixture
+def ports():
+    """A stored etcd keeps its ports, so only one test on this computer may start one at a time."""
+    with Path(tempfile.gettempdir(), "turncoat-stored-ports.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def assert_opens_whole(folder, summary):
+    run = Run(folder)
+    assert summary.items() <= json.loads(msgspec.json.encode(run.summary)).items()
+    assert list(run.metrics.index) == list(range(1, summary["steps"] + 1))
+    assert list(run.convictions.worker) == [each["worker"] for each in summary["convicted"]]
+    try:
+        assert run.verify(range(1, summary["steps"] + 1))
+    except CannotReproduce as refusal:  # raised only after every stored byte and the chain proved sound
+        assert run.spec.model.settings.get("dropout") and "probe gradient" in str(refusal)
+
+
+@pytest.mark.parametrize(
+    "name", ["finished", "stopped", "fetched/1", "fetched/2", *(f"simulated/{k}" for k in range(len(CASES)))]
+)
+def test_every_step_of_a_stored_run_is_recomputed(release, name):
+    assert_opens_whole(release.folder / name, release.said["summaries"][name])
+
+
+def test_stored_runs_give_their_models_and_a_report(release):
+    summaries = release.said["summaries"]
+    runs = Runs(*(release.folder / name for name in summaries))
+    assert sorted(runs.summaries.model_hash) == sorted(each["model_hash"] for each in summaries.values())
+    assert "winsorized_mean" in runs.report(release.folder / "report.html").read_text()
+    thinned = Run(release.folder / "finished").state_dict(step=3)
+    assert [tuple(each.shape) for each in thinned.values()] == [(8, 32), (8,), (4, 8), (4,)]
+
+
+def test_a_stopped_run_resumes_to_the_model_that_the_release_would_reach(release, ports):
+    run = release.stored("stopped")
+    before = run.lines("steps")
+    assert run.status()["state"] == "stopped"
+    run.run()
+    assert run.lines("steps")[: len(before)] == before
+    assert run.read("summary")["model_hash"] == release.said["last_model"]
+    run.turncoat("verify", run.out, "--steps", "1-60", "--cores", 2)
+
+
+def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(release, ports):
+    said, queue = release.said["queue"], release.stored("queue")
+    finished, cancelled, under_way, waiting = said["jobs"]
+    queue.turncoat("up", "--cluster", queue.out)
+    try:
+        ann = Client(queue.out, said["token"], patience_s=120)
+        for job in (finished, cancelled):
+            assert job.items() <= msgspec.to_builtins(ann.job(job["id"])).items()
+            fetched = ann.fetch(job["id"], release.folder / "again" / job["id"])
+            assert_opens_whole(fetched, release.said["summaries"][f"fetched/{job['id']}"])
+        steps = [line for update in ann.follow(under_way["id"]) for line in update.steps]
+        assert msgspec.to_builtins(steps[: len(said["steps"])]) == said["steps"]
+        for job in (under_way, waiting):
+            assert ann.wait(job["id"]).state == "finished"
+            run = Run(ann.fetch(job["id"], release.folder / "again" / job["id"]))
+            assert run.summary.model_hash == release.said["last_model"]
+            assert run.verify()
+        with chdir(release.folder):
+            assert ann.submit(FIRST_JOB, key="first") == [finished["id"]]
+        assert ann.submit(queue.spec) == ["5"]
+    finally:
+        queue.turncoat("down", "--cluster", queue.out)
