@@ -59,6 +59,11 @@ class Defense:
         """Whether it can run on the sums exchange."""
         return self.rule.weighted_mean and not self.stages
 
+    @property
+    def stored_stages(self) -> int:
+        """How many of the stages must store their outputs."""
+        return len(self.stages) - self.rule.by_order
+
     def tolerated(self, inputs: int) -> int:
         """The breakdown point: the most bad inputs under which a bound can hold."""
         return self.rule.tolerated(self.outputs(inputs))
@@ -133,7 +138,7 @@ def combine(defense: Defense, pieces: Pieces, start: Floats) -> Combined:
     if not defense.stages:
         return defense.rule.apply(pieces, start, f, defense.scope)
     here = local(pieces)
-    if defense.scope == "whole" or not any(stage.copies for stage in defense.stages):
+    if defense.scope == "whole" or not any(stage.copies for stage in defense.stages[: defense.stored_stages]):
         return _chain(defense, here, start, f)
     # One slice at a time, so that what the stages make is never held for all slices at once.
     parts = here.each_slice(lambda index: _chain(defense, here.part(index), start[index : index + 1], f))
@@ -145,8 +150,8 @@ def combine(defense: Defense, pieces: Pieces, start: Floats) -> Combined:
 
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int) -> Combined:
     pulls = []
-    for stage in defense.stages:
-        staged = stage.apply(pieces, f, defense.scope)
+    for index, stage in enumerate(defense.stages):
+        staged = stage.apply(pieces, f, defense.scope, index < defense.stored_stages)
         pieces = staged.pieces
         pulls.append(staged.pull)
     combined = defense.rule.apply(pieces, start, f, defense.scope)

@@ -11,7 +11,7 @@ from typing import Self, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope
+from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope, add_in_order
 from turncoat.kernels.combine import Block, unfold
 from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import Bytes, Floats, Layout
@@ -67,8 +67,13 @@ class LocalPieces(Pieces):
         block = self._block
         return self._with(Block(block.values, block.slots, block.scales * factors, block.tail))
 
-    def mixed(self, subsets: NDArray[np.uint32]) -> Self:
-        """New float32 inputs, each the mean of one of the (S or 1, words, count) packed subsets."""
+    def mixed(self, subsets: NDArray[np.uint32], stored: bool = True) -> "LocalPieces":
+        """New float32 inputs, each the mean of one of the (S or 1, words, count) packed subsets.
+
+        Unless `stored`, they take no memory, and can give nothing but order statistics.
+        """
+        if not stored:
+            return _Unstored(self, subsets)
         values = self._block.subset_means(subsets)
         rows = np.arange(values.shape[1])
         pieces = self._with(Block(values, rows, np.ones(values.shape[:2])))
@@ -110,14 +115,30 @@ class LocalPieces(Pieces):
 
     def trimmed_mean(self, trim: int) -> Floats:
         """Each coordinate's mean without its `trim` lowest and `trim` highest values."""
-        return self._block.middle_mean(len(self) - 2 * trim, by_value=False)
+        return self._middle_mean(len(self) - 2 * trim, by_value=False)
 
     def median(self) -> Floats:
         return self.trimmed_mean((len(self) - 1) // 2)
 
     def mean_around_median(self, keep: int) -> Floats:
         """Each coordinate's mean of the `keep` values nearest to its median. Ties go to the lower."""
-        return self._block.middle_mean(keep, by_value=True)
+        return self._middle_mean(keep, by_value=True)
+
+    def _middle_mean(self, keep: int, by_value: bool) -> Floats:
+        return self._block.middle_mean(keep, by_value)
+
+    def decide_on_distances(
+        self, scope: Scope, point: Callable[[], Floats | None], choose: Callable[[Doubles], Array]
+    ) -> Array:
+        """`decide` on the distances from `point()`. Whoever is told the choice computes neither."""
+        if scope == "slice":
+            return choose(self.distances(point()))
+
+        def measure() -> list[Doubles]:
+            measured = self.distances(point())
+            return [add_in_order(measured[part.start : part.stop]) for part in self.stripes()]
+
+        return self.agree(measure, lambda whole: choose(whole[None]))
 
     def decide_on_pairs(self, scope: Scope, choose: Callable[[Doubles], Array]) -> Array:
         """(S or 1, ...): `choose` of the (m, m) squared distances between inputs, as in `decide`."""
@@ -129,6 +150,14 @@ class LocalPieces(Pieces):
         if scope == "slice":
             return np.stack(self.each_slice(lambda index: choose_from(measure(range(index, index + 1)))))
         return self.agree(lambda: _each(measure, self.stripes()), choose_from)[None]
+
+
+class _Unstored(LocalPieces):
+    def __init__(self, inputs: LocalPieces, subsets: NDArray[np.uint32]) -> None:
+        self.workers, self._unmixed, self._subsets = np.arange(subsets.shape[2]), inputs._block, subsets
+
+    def _middle_mean(self, keep: int, by_value: bool) -> Floats:
+        return self._unmixed.middle_mean(keep, by_value, self._subsets)
 
 
 def local(pieces: Pieces) -> LocalPieces:

@@ -63,6 +63,7 @@ class Honest:
 class Rule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     weighted_mean: ClassVar[bool] = False  # it asks only what the sums exchange can answer
     per_coordinate: ClassVar[bool] = False  # scope makes no difference to it
+    by_order: ClassVar[bool] = False  # it asks only for order statistics, so mixed inputs are never stored
     prefers_whole: ClassVar[bool] = False  # slice by slice it would be a different rule in effect
     follows_shift: ClassVar[bool] = True  # moving all inputs and the start moves the result alike
 
@@ -100,7 +101,8 @@ class Stage(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def outputs(self, inputs: int) -> int:
         return inputs
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope) -> Staged:
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
+        """Unless `stored`, the outputs need give nothing but order statistics."""
         raise NotImplementedError
 
     def bound(self, honest: Honest, f: int) -> tuple[Doubles, Doubles]:

@@ -147,30 +147,47 @@ class Block:
         self._run(lib.float_moments, _pointer(mean), _pointer(deviation))
         return mean, deviation
 
-    def middle_mean(self, keep: int, by_value: bool) -> Floats:
-        """In each column, the mean of the `keep` values nearest to the median in rank, or in value."""
-        if not 1 <= keep <= self.rows:
-            raise ValueError(f"cannot keep {keep} of {self.rows} rows")
+    def middle_mean(self, keep: int, by_value: bool, subsets: NDArray[np.uint32] | None = None) -> Floats:
+        """In each column, the mean of the `keep` values nearest to the median in rank, or in value.
+
+        With `subsets` the values are those of `subset_means`, which are then never stored.
+        """
+        rows = self.rows if subsets is None else subsets.shape[2]
+        if not 1 <= keep <= rows:
+            raise ValueError(f"cannot keep {keep} of {rows} rows")
         out = self._vector()
-        self._run(lib.middle_mean, keep, by_value, _pointer(out))
+        self._run(lib.middle_mean, *self._subsets(subsets), keep, by_value, _pointer(out))
         return out
 
     def pair_distances(self, indexes: range) -> Doubles:
         """The lower triangle of squared distances between rows, summed over these slices in order."""
-        pairs, run = (
-            np.zeros(self.rows * (self.rows - 1) // 2),
-            range(self.slices)[indexes.start : indexes.stop],
-        )
-        _call(lib.add_pair_distances, self._struct, run.start, run.stop, _pointer(pairs))
+        run, twins = range(self.slices)[indexes.start : indexes.stop], np.empty(self.rows, np.int64)
+        lib.find_twins(self._struct, run.start, run.stop, _pointer(twins))
+        rows, among = np.unique(twins, return_inverse=True)
+        distinct = Block(self.values, self.slots[rows], self.scales[:, rows], self.tail)
+        measured = np.zeros(len(rows) * (len(rows) - 1) // 2)
+        _call(lib.add_pair_distances, distinct._struct, run.start, run.stop, _pointer(measured))
+        if len(rows) == self.rows:
+            return measured
+        pairs = np.empty(self.rows * (self.rows - 1) // 2)
+        lib.spread_pairs(_pointer(measured), _pointer(among), self.rows, _pointer(pairs))
         return pairs
 
     def subset_means(self, subsets: NDArray[np.uint32]) -> Floats:
         """(slices, count, width) means of the subsets that `pack_subsets` made, per slice or for all."""
-        count, shared = subsets.shape[2], len(subsets) == 1
-        words = _input(subsets, np.uint32, 1 if shared else self.slices, -(-self.rows // WORD_BITS), count)
-        out = np.empty((self.slices, count, self.width), np.float32)
-        self._run(lib.subset_means, words, 0 if shared else subsets[0].size, count, _pointer(out))
+        out = np.empty((self.slices, subsets.shape[2], self.width), np.float32)
+        self._run(lib.subset_means, *self._subsets(subsets), _pointer(out))
         return out
+
+    def _subsets(self, subsets: NDArray[np.uint32] | None) -> tuple[Any, int, int]:
+        """The words, their stride from slice to slice, and the number of subsets."""
+        if subsets is None:
+            return ffi.NULL, 0, 0
+        count, shared = subsets.shape[2], len(subsets) == 1
+        if count > MAX_WORKERS:
+            raise ValueError(f"expected at most {MAX_WORKERS} subsets")
+        words = _input(subsets, np.uint32, 1 if shared else self.slices, -(-self.rows // WORD_BITS), count)
+        return words, 0 if shared else subsets[0].size, count
 
 
 def _kept(point: Floats | None, keep: Doubles | None, slices: int, width: int) -> tuple[Any, Any]:
@@ -249,6 +266,15 @@ def pack_subsets(marks: Marks) -> NDArray[np.uint32]:
     padded = np.zeros((count, -(-rows // WORD_BITS) * WORD_BITS), np.bool_)
     padded[:, :rows] = marks
     return np.ascontiguousarray(np.packbits(padded, axis=1, bitorder="little").view(np.uint32).T)
+
+
+def pack_buckets(buckets: NDArray[np.int64], count: int) -> NDArray[np.uint32]:
+    """(S, words, count) bits, from the one subset that each of (S, rows) rows is in."""
+    slices, rows = buckets.shape
+    words, bits = np.divmod(np.arange(rows, dtype=np.uint32), WORD_BITS)
+    packed = np.zeros((slices, -(-rows // WORD_BITS), count), np.uint32)
+    np.add.at(packed, (np.arange(slices)[:, None], words, buckets), 1 << bits)
+    return packed
 
 
 def unpack_subsets(subsets: NDArray[np.uint32], rows: int) -> Marks:

@@ -8,8 +8,8 @@ from typing import ClassVar
 
 import numpy as np
 
-from turncoat.defenses.local import local
-from turncoat.defenses.pieces import Doubles, Pieces, Scope
+from turncoat.defenses.local import LocalPieces, local
+from turncoat.defenses.pieces import Array, Doubles, Pieces, Scope
 from turncoat.defenses.rule import Combined, Honest, Rule
 from turncoat.defenses.rules.mean_around_median import bound_around_median
 from turncoat.kernels.combine import select_in_turn
@@ -27,11 +27,12 @@ class Bulyan(Rule, frozen=True):
         neighbours = max(0, inputs - f - 2)
         chosen = here.decide_on_pairs(scope, lambda pairs: select_in_turn(pairs, neighbours, inputs - 2 * f))
 
-        def finish(index: int) -> Floats:
-            rows = np.flatnonzero(chosen[index if scope == "slice" else 0])
-            return here.part(index).select(rows).mean_around_median(inputs - 4 * f)
+        def finish(part: LocalPieces, marks: Array) -> Floats:
+            return part.select(np.flatnonzero(marks)).mean_around_median(inputs - 4 * f)
 
-        return Combined(np.concatenate(here.each_slice(finish)))
+        if scope == "whole":
+            return Combined(finish(here, chosen[0]))
+        return Combined(np.concatenate(here.each_slice(lambda k: finish(here.part(k), chosen[k]))))
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         return bound_around_median(honest, honest.inputs - 2 * f, honest.inputs - 4 * f)

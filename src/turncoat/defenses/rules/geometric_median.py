@@ -7,6 +7,7 @@ lying on the starting point cannot hold the iteration there.
 """
 
 import math
+from collections.abc import Callable
 from functools import partial
 from typing import Annotated, Literal
 
@@ -35,18 +36,20 @@ class GeometricMedian(Rule, frozen=True):
         return self.start == "previous"
 
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope) -> Combined:
-        point = start if self.uses_start else local(pieces).median()
+        here = local(pieces)
+        # Each point is made when it is needed. An owner who is told the weights needs only the last.
+        point: Callable[[], Floats] = (lambda: start) if self.uses_start else here.median
         decision = np.full((1, len(pieces) + 1), math.inf)
         share, widest = 1.0, None
         for _ in range(self.iterations):
             share = max(share * NARROWING, NARROWEST)
             before = decision
-            decision = pieces.decide(scope, pieces.distances(point), partial(self._weigh, before, share))
+            decision = here.decide_on_distances(scope, point, partial(self._weigh, before, share))
             if (decision == before).all():
                 break
             widest = decision[:, -1] if widest is None else widest
-            point = pieces.weighted_sum(decision[:, :-1])
-        return Combined(point, decision[:, :-1], widest)
+            point = partial(here.weighted_sum, decision[:, :-1])
+        return Combined(point(), decision[:, :-1], widest)
 
     def _weigh(self, before: Doubles, share: float, distances: Doubles) -> Doubles:
         """The weights, and the smoothing as one more column. A row that has settled stays as it was."""

@@ -10,6 +10,7 @@ from turncoat.spec.layout import Floats
 
 class Median(Rule, frozen=True):
     per_coordinate: ClassVar[bool] = True
+    by_order: ClassVar[bool] = True
 
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope) -> Combined:
         return Combined(local(pieces).median())

@@ -32,7 +32,7 @@ class Clipping(Stage, frozen=True):
         decision = pieces.decide(scope, pieces.distances(None), choose)
         return decision[:, :-1], decision[:, -1]
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope) -> Staged:
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
         factors, _ = self.factors(pieces, f, scope)
         return Staged(pieces.scaled(factors), lambda weights: weights * factors)
 

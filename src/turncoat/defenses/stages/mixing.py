@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Doubles, Scope
 from turncoat.defenses.rule import Honest, Stage, Staged
-from turncoat.kernels.combine import nearest, pack_subsets, unpack_subsets
+from turncoat.kernels.combine import nearest, pack_buckets, pack_subsets, unpack_subsets
 from turncoat.spec.schema import Positive
 
 
@@ -29,21 +29,23 @@ class Bucketing(Stage, frozen=True):
     def outputs(self, inputs: int) -> int:
         return -(-inputs // self.size)
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope) -> Staged:
-        def choose(norms: Doubles) -> NDArray[np.uint32]:
-            return np.stack([self._buckets(row) for row in norms])
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
+        buckets = pieces.decide_on_distances(scope, lambda: None, self._buckets)
+        sizes = np.bincount(buckets[0])
 
-        return _mixed(pieces, pieces.decide(scope, pieces.distances(None), choose))
+        def pull(weights: Doubles) -> Doubles:
+            return np.take_along_axis(weights / sizes, buckets, axis=1)
 
-    def _buckets(self, norms: Doubles) -> NDArray[np.uint32]:
-        inputs = len(norms)
-        places = np.arange(inputs)
-        keys = np.frombuffer(blake3(norms.tobytes()).digest(length=8 * inputs), "<u8")
-        marks = np.zeros((self.outputs(inputs), inputs), np.bool_)
-        marks[
-            places // min(self.size, inputs), np.argsort(keys, kind="stable") if self.shuffle else places
-        ] = True
-        return pack_subsets(marks)
+        return Staged(pieces.mixed(pack_buckets(buckets, len(sizes)), stored), pull)
+
+    def _buckets(self, norms: Doubles) -> NDArray[np.int64]:
+        """Each input's bucket, for each row of norms."""
+        inputs = norms.shape[1]
+        places = np.broadcast_to(np.arange(inputs), norms.shape)
+        if self.shuffle:
+            keys = [np.frombuffer(blake3(row.tobytes()).digest(length=8 * inputs), "<u8") for row in norms]
+            places = np.argsort(np.argsort(keys, kind="stable"))
+        return places // min(self.size, inputs)
 
     def bound(self, honest: Honest, f: int) -> tuple[Doubles, Doubles]:
         """For the worst shuffle, in which each bad input spoils a bucket of its own."""
@@ -59,28 +61,21 @@ class NearestNeighbourMixing(Stage, frozen=True):
     prefers_whole: ClassVar[bool] = True
     copies: ClassVar[bool] = True
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope) -> Staged:
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
         count = len(pieces) - f
-        return _mixed(
-            pieces, pieces.decide_on_pairs(scope, lambda pairs: pack_subsets(nearest(pairs, count)[0]))
-        )
+        subsets = pieces.decide_on_pairs(scope, lambda pairs: pack_subsets(nearest(pairs, count)[0]))
+
+        def pull_one(weights: Doubles, packed: NDArray[np.uint32]) -> Doubles:
+            return np.asarray((unpack_subsets(packed, len(pieces)) * (weights / count)[:, None]).sum(axis=0))
+
+        def pull(weights: Doubles) -> Doubles:
+            slices = range(max(len(weights), len(subsets)))
+            return np.stack([pull_one(weights[k % len(weights)], subsets[k % len(subsets)]) for k in slices])
+
+        return Staged(pieces.mixed(subsets, stored), pull)
 
     def bound(self, honest: Honest, f: int) -> tuple[Doubles, Doubles]:
         """A bad input gets into an honest one's mean only by being nearer than the one it displaces."""
         count = honest.inputs - f
         reach = honest.times(math.sqrt(8 * honest.bad * honest.count) / count + honest.subset_factor(count))
         return reach, reach
-
-
-def _mixed(pieces: LocalPieces, subsets: NDArray[np.uint32]) -> Staged:
-    def pull_one(weights: Doubles, packed: NDArray[np.uint32]) -> Doubles:
-        marks = unpack_subsets(packed, len(pieces))
-        return np.asarray((marks * (weights / marks.sum(axis=1))[:, None]).sum(axis=0))
-
-    def pull(weights: Doubles) -> Doubles:
-        count = max(len(weights), len(subsets))
-        return np.stack(
-            [pull_one(weights[k % len(weights)], subsets[k % len(subsets)]) for k in range(count)]
-        )
-
-    return Staged(pieces.mixed(subsets), pull)

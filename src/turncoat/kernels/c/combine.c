@@ -67,13 +67,16 @@ INLINE int64_t pair_index(int64_t i, int64_t j) { return i * (i - 1) / 2 + j; }
 #include "each_isa.h"
 #define KERNELS "combine_sums.h"
 #include "each_isa.h"
+#define KERNELS "combine_strips.h"
+#include "each_isa.h"
+#include "combine_mixing.h"
+#define KERNELS "combine_subsets.h"
+#include "each_isa.h"
 #define KERNELS "combine_order.h"
 #include "each_isa.h"
 #define KERNELS "combine_pairs.h"
 #include "each_isa.h"
 #define KERNELS "combine_nearest.h"
-#include "each_isa.h"
-#define KERNELS "combine_subsets.h"
 #include "each_isa.h"
 #include "combine_choices.h"
 
@@ -112,9 +115,10 @@ void finish_moments(int64_t first, int64_t end, int64_t width, int64_t rows, con
     DISPATCH(finish_moments)(first, end, width, rows, sums, units, square_units, mean, deviation);
 }
 
-int middle_mean(const struct block *block, int64_t first, int64_t end, int64_t keep, int by_value,
-                float *out) {
-    return DISPATCH(middle_mean)(block, first, end, keep, by_value, out);
+int middle_mean(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets,
+                int64_t stride, int64_t count, int64_t keep, int by_value, float *out) {
+    struct subsets given = {subsets, stride, count};
+    return DISPATCH(middle_mean)(block, first, end, subsets ? &given : NULL, keep, by_value, out);
 }
 
 int add_pair_distances(const struct block *block, int64_t first, int64_t end, double *pairs) {
@@ -126,6 +130,6 @@ void mark_nearest(const double *matrix, int64_t rows, int64_t count, uint8_t *ma
 }
 
 int subset_means(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets,
-                 int64_t subsets_stride, int64_t count, float *out) {
-    return DISPATCH(subset_means)(block, first, end, subsets, subsets_stride, count, out);
+                 int64_t stride, int64_t count, float *out) {
+    return DISPATCH(subset_means)(block, first, end, &(struct subsets){subsets, stride, count}, out);
 }

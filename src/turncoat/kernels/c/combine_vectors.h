@@ -1,4 +1,4 @@
-/* The widest vectors of each instruction set, for the two kernels that must stay in registers. */
+/* The widest vectors of each instruction set, for the kernels that must stay in registers. */
 
 #undef VECTOR_LANES
 #define VECTOR_LANES (4 << ISA)
@@ -30,5 +30,15 @@ INLINE PER_ISA(floats) PER_ISA(add_square)(PER_ISA(floats) sum, PER_ISA(floats) 
 #else
     for (int k = 0; k < VECTOR_LANES; k++) sum[k] = fmaf(value[k], value[k], sum[k]);
     return sum;
+#endif
+}
+
+INLINE PER_ISA(floats) PER_ISA(widen)(const int8_t *values) {
+#if ISA == ISA_AVX512
+    return _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(_mm_loadu_si128((const void *)values)));
+#elif ISA == ISA_AVX2
+    return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_loadl_epi64((const void *)values)));
+#else
+    return (PER_ISA(floats)){values[0], values[1], values[2], values[3]};
 #endif
 }

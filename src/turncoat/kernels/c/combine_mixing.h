@@ -1,0 +1,124 @@
+/* The plan of additions that gives the sums of many subsets of the rows.
+ *
+ * The order of a sum is fixed: four rows from left to right, then pairs of those groups up to a word
+ * of 32 rows, then the words from left to right. Subsets have most of their sums of eight rows in
+ * common, so the plan makes each once, in a table. Nothing is subtracted, so a huge row cannot touch
+ * a sum that leaves it out. Values are scaled down by a power of two, so that no sum can overflow.
+ */
+
+#define WORD_BITS 32
+#define GROUP_MASK 0xf
+#define BYTE_BITS 8
+#define WORD_BYTES (WORD_BITS / BYTE_BITS)
+#define PATTERNS (1 << BYTE_BITS)
+#define TABLE_SIZE (WORD_BYTES * PATTERNS) /* zero, the rows of one word, and their sums */
+
+/* Places in a table or a strip count 8 bytes, which an address scales for free. */
+typedef uint16_t place;
+#define PLACE_BITS 16
+#define PLACE_BYTES 8
+#define PLACE_OF(index) ((place)((index) * (LANES * sizeof(float) / PLACE_BYTES)))
+
+struct subsets {
+    const uint32_t *words; /* (slices, words, count) */
+    int64_t slice_stride, count;
+};
+
+/* What one word adds to one subset. */
+struct __attribute__((packed)) term {
+    uint64_t places; /* of its four bytes' sums. Loads are what limits mixing, and this takes one */
+    place subset;
+};
+
+struct word_plan {
+    place additions[TABLE_SIZE][2]; /* each makes the next entry of the table */
+    struct term *terms;
+    int addition_count, term_count;
+};
+
+/* Where a kernel's strips come from: a block's rows, or the means of subsets of them. */
+struct source {
+    const struct block *block;
+    const struct subsets *subsets;
+    struct strips decoded, result;
+    const uint32_t *planned; /* the subsets that the following are for */
+    struct word_plan *words;
+    float *divisors, (*table)[LANES], shrink;
+    int32_t *twins; /* for each subset, the first that equals it. Only those are added up */
+    int64_t word_count;
+};
+
+static void close_source(struct source *source) {
+    if (source->subsets) free(source->result.values);
+    free(source->decoded.values);
+    free(source->table);
+}
+
+static int open_source(struct source *source, const struct block *block, const struct subsets *subsets) {
+    struct strips decoded = allocate_strips(block->rows);
+    *source = (struct source){block, subsets, decoded, subsets ? allocate_strips(subsets->count) : decoded};
+    if (!subsets) return decoded.values ? 0 : -1;
+    int64_t count = subsets->count, words = source->word_count = (block->rows + WORD_BITS - 1) / WORD_BITS;
+    source->table = allocate(TABLE_SIZE * sizeof *source->table + words * sizeof *source->words +
+                             count * (sizeof(float) + sizeof(int32_t) + words * sizeof(struct term)));
+    if (!decoded.values || !source->result.values || !source->table) return close_source(source), -1;
+    source->words = (struct word_plan *)(source->table + TABLE_SIZE);
+    source->divisors = (float *)(source->words + words);
+    source->twins = (int32_t *)(source->divisors + count);
+    for (int64_t word = 0; word < words; word++)
+        source->words[word].terms = (struct term *)(source->twins + count) + word * count;
+    memset(source->table[0], 0, sizeof *source->table);
+    for (source->shrink = 1; source->shrink * block->rows >= 1;) source->shrink /= 2;
+    return 0;
+}
+
+/* The place of the sum of the rows in `pattern`, of one byte of a word. `known` has those planned so far. */
+static place plan_sum(struct word_plan *plan, int byte, unsigned pattern, place *known) {
+    if (!pattern || known[pattern]) return known[pattern];
+    int top = WORD_BITS - 1 - __builtin_clz(pattern);
+    if (pattern == 1u << top) return PLACE_OF(1 + byte * BYTE_BITS + top);
+    unsigned left = pattern & GROUP_MASK && pattern & ~GROUP_MASK ? pattern & GROUP_MASK : pattern ^ 1u << top;
+    place addition[2] = {plan_sum(plan, byte, left, known), plan_sum(plan, byte, pattern ^ left, known)};
+    memcpy(plan->additions[plan->addition_count], addition, sizeof addition);
+    return known[pattern] = PLACE_OF(1 + WORD_BITS + plan->addition_count++);
+}
+
+static void plan_word(struct word_plan *plan, const uint32_t *bits, const int32_t *twins, int64_t count) {
+    place known[WORD_BYTES][PATTERNS] = {{0}};
+    plan->addition_count = plan->term_count = 0;
+    for (int64_t i = 0; i < count; i++) {
+        if (!bits[i] || twins[i] != i) continue;
+        struct term *term = plan->terms + plan->term_count++;
+        *term = (struct term){.subset = PLACE_OF(i)};
+        for (int byte = 0; byte < WORD_BYTES; byte++) {
+            uint64_t sum = plan_sum(plan, byte, bits[i] >> byte * BYTE_BITS & (PATTERNS - 1), known[byte]);
+            term->places |= sum << byte * PLACE_BITS;
+        }
+    }
+}
+
+static int32_t first_equal_subset(const uint32_t *bits, int64_t words, int64_t count, int64_t subset) {
+    int64_t telling = 0; /* a word in which most others differ */
+    while (telling < words - 1 && !bits[telling * count + subset]) telling++;
+    for (int64_t other = 0;; other++) {
+        if (bits[telling * count + other] != bits[telling * count + subset]) continue;
+        int64_t word = 0;
+        while (word < words && bits[word * count + other] == bits[word * count + subset]) word++;
+        if (word == words) return other;
+    }
+}
+
+static void plan_slice(struct source *source, int64_t slice) {
+    const uint32_t *bits = source->subsets->words + slice * source->subsets->slice_stride;
+    int64_t count = source->subsets->count, words = source->word_count;
+    if (bits == source->planned) return;
+    source->planned = bits;
+    for (int64_t i = 0; i < count; i++) {
+        int members = 0;
+        for (int64_t word = 0; word < words; word++) members += __builtin_popcount(bits[word * count + i]);
+        source->divisors[i] = source->shrink * members;
+        source->twins[i] = first_equal_subset(bits, words, count, i);
+    }
+    for (int64_t word = 0; word < words; word++)
+        plan_word(source->words + word, bits + word * count, source->twins, count);
+}
