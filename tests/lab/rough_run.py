@@ -28,36 +28,65 @@ SECRET = b"secret"
 
 
 def write_rough_run(spec: Spec, base: Path, run: Path) -> None:
+    _write(spec, base, run, _step)
+
+
+def write_run_with_an_absence(spec: Spec, base: Path, run: Path, steps: list[int]) -> None:
+    """Two honest workers are away in these steps, and their parents are stored when they return."""
+
+    def step_of(engine, store, standing):
+        step, honest = standing.step + 1, sorted(engine.lab.roster.honest)
+        away, sending = honest[:2], _Sending(engine)
+        present = [worker for worker in honest if step not in steps or worker not in away]
+        late = {
+            standing.parents[worker]: engine.parent(worker).copy() for worker in away if step == steps[-1] + 1
+        }
+        sending.send(present)
+        sending.send(sorted(engine.lab.held(step)), Seen(tuple(present), ()))
+        return _commit(engine, store, standing, sending, stored=late)
+
+    _write(spec, base, run, step_of)
+
+
+def _write(spec, base, run, step_of):
     build_bundle(spec, base, run / "bundle", "rough", SECRET)
     manifest, genesis = read_manifest(run / "bundle")
     store = Store(store_folder(run / "machines" / "0", "rough"), genesis, spec.storage)
     standing = Standing.initial(manifest, genesis)
     with Engine(manifest, run / "bundle", 2) as engine:
         while standing.step < spec.steps:
-            standing = _step(engine, store, standing)
+            standing = step_of(engine, store, standing)
     store.close()
 
 
-def _step(engine, store, standing):
-    spec, step = engine.spec, standing.step + 1
-    held = sorted(engine.lab.held(step))
-    late, reset, unseen, *others = generator(step).permutation(sorted(engine.lab.roster.honest)).tolist()
+class _Sending:
+    def __init__(self, engine):
+        self.engine, self.results, self.notes = engine, {}, []
 
-    def send(workers, seen=None, resets=()):
+    def send(self, workers, seen=None, resets=()):
+        engine = self.engine
         crafted = engine.craft(seen.workers, ()) if seen else 0
         made = engine.run(
             [engine.order(worker, reset=worker in resets, crafted=crafted) for worker in workers]
         )
-        results.update(zip(workers, made, strict=True))
-        sent = [Sent(w, results[w].digest, 0.0, engine.input(w), seen) for w in workers]
-        notes.append(engine.lab.note(step, sent, b""))
+        self.results.update(zip(workers, made, strict=True))
+        sent = [Sent(w, self.results[w].digest, 0.0, engine.input(w), seen) for w in workers]
+        self.notes.append(engine.lab.note(engine.step + 1, sent, b""))
 
-    results, notes = {}, []
-    send([late, reset, *others])
-    send(held[:1], Seen(tuple(sorted([late, reset, *others])), ()))
-    send([reset, unseen], resets=[reset])
-    send(held[1:], Seen(tuple(sorted([reset, *others])), (reset,)))
 
+def _step(engine, store, standing):
+    step, sending = standing.step + 1, _Sending(engine)
+    held = sorted(engine.lab.held(step))
+    late, reset, unseen, *others = generator(step).permutation(sorted(engine.lab.roster.honest)).tolist()
+    sending.send([late, reset, *others])
+    sending.send(held[:1], Seen(tuple(sorted([late, reset, *others])), ()))
+    sending.send([reset, unseen], resets=[reset])
+    sending.send(held[1:], Seen(tuple(sorted([reset, *others])), (reset,)))
+    return _commit(engine, store, standing, sending, late=late, reset=reset, unseen=unseen)
+
+
+def _commit(engine, store, standing, sending, late=None, reset=None, unseen=None, stored=()):
+    spec, step, results, notes = engine.spec, standing.step + 1, sending.results, sending.notes
     entries = []
     for worker in sorted(results.keys() - {late}):
         digest, parent = results[worker].digest, standing.parent(spec, worker, worker == reset)
@@ -74,7 +103,7 @@ def _step(engine, store, standing):
     after = standing.after(entries, outcome)
     snapshot = encode_snapshot(after, engine.state) if stores_snapshot(spec, step) else None
     kept = [worker for worker in workers if worker != unseen] if stores_inputs(spec, step) else []
-    inputs = {after.parents[worker]: engine.parent(worker) for worker in kept}
+    inputs = {after.parents[worker]: engine.parent(worker) for worker in kept} | dict(stored)
     record = case.record(
         store.head()[1],
         outcome,

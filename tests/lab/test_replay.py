@@ -1,8 +1,9 @@
+import os
 from pathlib import Path
 
 import pytest
 
-from tests.lab.rough_run import write_rough_run
+from tests.lab.rough_run import write_rough_run, write_run_with_an_absence
 from tests.lab.small_runs import CORES, record_of, simulated, small_spec, verdict
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.apart import run_apart
@@ -25,7 +26,7 @@ def parents_into(run: Path, step: int, workers: list[int], into: Path) -> None:
 
 @pytest.fixture(autouse=True)
 def clean_processes_can_import_the_tests(monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(ROOT))
+    monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=os.pathsep)
 
 
 @pytest.fixture(scope="module")
@@ -45,6 +46,12 @@ def plan_of(run, history=FolderHistory, **goals):
     lab = make_lab(read_manifest(run / "bundle")[0].spec, run / "bundle")
     plan = Planner(history(run), lab.roster, lab).plan(Goals(**goals))
     return {work.step: len(unpack(work.inputs)) for work in plan}
+
+
+def test_the_last_step_stores_its_inputs_only_if_every_step_does(tmp_path):
+    for every, expected in ((2, [0, 13, 0, 0]), (1, [13] * 4)):
+        run, _ = simulated(tmp_path, f"every {every}", steps=4, storage={"inputs_every": every})
+        assert [len(record_of(run, step).stored_inputs) for step in range(1, 5)] == expected
 
 
 def test_a_step_is_replayed_from_the_last_stored_inputs_and_only_once(run):
@@ -92,6 +99,17 @@ def test_replay_follows_late_workers_resets_and_missing_stored_inputs(tmp_path):
     run_apart(write_rough_run, spec, tmp_path, tmp_path / "run")
     sound, said = verdict(tmp_path / "run", [22])
     assert sound and "step 22: 12 inputs and their aggregate match" in said, said
+
+
+def test_a_machine_that_is_away_when_inputs_are_stored_does_not_lengthen_a_replay(tmp_path):
+    attack = [{"name": "alie", "count": 3}]
+    spec = small_spec(tmp_path, steps=25, attack=attack, audit=NO_AUDITS, storage=THINNED)
+    run_apart(write_run_with_an_absence, spec, tmp_path, tmp_path / "run", [*range(18, 23)])
+    assert [step for step, inputs in plan_of(tmp_path / "run", steps=[25]).items() if inputs] == [
+        *range(21, 26)
+    ]
+    sound, said = verdict(tmp_path / "run", [25])
+    assert sound and "step 25: 13 inputs and their aggregate match" in said, said
 
 
 @pytest.mark.parametrize(

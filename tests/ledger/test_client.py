@@ -9,7 +9,7 @@ import pytest
 
 from tests.ledger.rig import GENESIS, STORAGE, Rig, Writer, eventually, make_step
 from turncoat.ledger import etcd
-from turncoat.ledger.client import Ledger
+from turncoat.ledger.client import INPUT_BATCH_BYTES, Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.keyspace import COMMITS_KEPT, RunKeys
@@ -115,6 +115,13 @@ def test_wrong_bytes_and_missing_inputs_get_no_acknowledgement(writer):
     with pytest.raises(Unavailable, match="aggregate of step 15 does not match"):
         writer.ledger.put_step(1, files._replace(aggregate=b"other"))
     assert writer.ledger.put_step(0, files)  # it fetches the inputs from keeper 1
+
+
+def test_only_the_inputs_that_a_keeper_lacks_are_sent(writer):
+    inputs = {hash_of(data): data for data in (bytes([n]) * INPUT_BATCH_BYTES for n in range(3))}
+    assert next(writer.ledger.send_inputs(0, 15, inputs)) == 2  # and then the link breaks
+    assert list(writer.ledger.send_inputs(0, 15, inputs)) == [1, 0]
+    assert list(writer.ledger.send_inputs(0, 15, inputs)) == []
 
 
 def test_the_end_is_final_and_etcd_keeps_no_step(shared, writer, run):

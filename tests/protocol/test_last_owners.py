@@ -26,7 +26,8 @@ def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, repor
     entries = [Entry(worker, NOTHING, bytes(64), 1.0) for worker in range(WORKERS)]
     seal = Seal(Ticket(attempt, 1), 1, entries, [], patience_s=100)
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
-    duty = Duty(Setting(spec, WORKERS, [1], [0]), ports, attendance, assignment, lambda: None)
+    storing = Mock(**{"due.return_value": {}})
+    duty = Duty(Setting(spec, WORKERS, [1], [0]), ports, attendance, storing, assignment, lambda: None)
     duty.on_combined(range(WORKERS), [NOTHING] * WORKERS, 0, 0.0)
     duty.on_built(None, Outcome(NOTHING, NOTHING, NOTHING))
     duty.on_noted(b"")

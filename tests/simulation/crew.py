@@ -43,6 +43,11 @@ class Inputs:
     def has(self, worker, digest):
         return digest in self.digests.get(worker, {}).values()
 
+    def step_of(self, worker, digest):
+        return min(
+            (step for step, each in self.digests.get(worker, {}).items() if each == digest), default=None
+        )
+
     def prune(self, standing):
         for worker, by_step in self.digests.items():
             for step, digest in list(by_step.items()):

@@ -35,6 +35,7 @@ class Node:
         self.place, self.cancel_inputs, self.ask_inputs = crew.place, crew.cancel_inputs, crew.ask_inputs
         self.take_over, self.beat, self.commit = keeping.take_over, keeping.beat, keeping.commit
         self.hash_snapshot, self.has_input = keeping.hash_snapshot, inputs.has
+        self.step_of_input = inputs.step_of
 
         self._generation = 0  # of the work that has not been abandoned
         self._requests = []
@@ -111,9 +112,9 @@ class Node:
     # The ledger and the workers
 
     def store(self, propose, keeper, version, inputs):
-        assert all(self.inputs.has(worker, digest) for worker, digest in inputs.items())
+        assert all(self.inputs.has(worker, digest) for digest, worker in inputs.items())
         then = partial(self._on_duty, propose.ticket, Duty.on_stored, keeper)
-        self._keeping.store(propose, keeper, version, inputs.values(), then)
+        self._keeping.store(propose, keeper, version, inputs.keys(), then)
 
     def restore(self, version, step):
         self._keeping.restore(version)

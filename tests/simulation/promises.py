@@ -129,6 +129,7 @@ class Recomputable(Checker):
         barred |= {c.worker for c in record.convictions if c.reason == "false_input" and spec.audit.expel}
         self.require(barred.isdisjoint(workers), f"{step} admits an expelled worker")
         self._check_audits(record, before)
+        self._check_replay_bound(record, before)
 
         noted = defaultdict(set)
         for contents, slices in map(msgspec.msgpack.decode, decode_lab(lab)):
@@ -140,6 +141,16 @@ class Recomputable(Checker):
                 contents_of(entries or record.entries) == contents and len(noted[contents]) == spec.workers
             )
             self.require(provable, f"{step} lacks the entries or the notes of a seal that it rests on")
+
+    def _check_replay_bound(self, record, before):
+        """An input builds on nothing from before the last step that stored inputs, unless that is stored."""
+        records, every = self.world.records, self.spec.storage.inputs_every
+        stored = {digest for each in records for digest in each.stored_inputs}
+        since = records[(record.step - 1) // every * every :]
+        at_hand = {NOTHING, *stored, *(entry.digest for each in since for entry in each.entries)}
+        for entry in record.entries:
+            parent = before.standing.parent(self.spec, entry.worker, entry.reset)
+            self.require(parent in at_hand, f"step {record.step} needs an old input of worker {entry.worker}")
 
     def _check_audits(self, record, before):
         spec, standing, step = self.spec, before.standing, f"step {record.step}"

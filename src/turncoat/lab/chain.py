@@ -12,7 +12,6 @@ from turncoat.protocol.record import (
     Standing,
     contents_of,
     quorum,
-    stores_inputs,
     stores_snapshot,
 )
 from turncoat.protocol.statements import NOTHING, is_authentic
@@ -43,9 +42,9 @@ def record_problems(manifest: Manifest, before: Standing, record: Record, assume
     if (record.snapshot != NOTHING) != stores_snapshot(spec, record.step):
         yield "it must have a snapshot exactly if the spec asks for one"
     if record.stored_inputs:
-        parents = before.after_record(record).parents
-        if not stores_inputs(spec, record.step) or not set(record.stored_inputs) <= set(parents):
-            yield "it stores inputs that are not the workers' parents at a step that the spec names"
+        parents = {*before.parents, *(entry.digest for entry in record.entries)}
+        if record.step < spec.storage.inputs_every or not parents.issuperset(record.stored_inputs):
+            yield "it stores inputs that are not the workers' parents, or before the spec asks for any"
 
     convicted = [conviction.worker for conviction in record.convictions]
     if convicted != sorted(set(record.caught).difference(before.convicted)):

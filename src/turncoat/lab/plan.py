@@ -3,17 +3,17 @@
 An input needs the model and the worker's parent. A crafted input also needs all that the lab had seen.
 A state needs the one before it and an aggregate, and a thinned aggregate needs all its inputs. The
 walk stops needing a state at a snapshot, and a parent where it is stored, reset or logged as bytes.
+A parent may be stored with a later step than the one that admitted it, and the walk meets that first.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from turncoat.lab.notes import Notes, pack
 from turncoat.lab.roster import Roster
-from turncoat.ledger.errors import Damaged
 from turncoat.ledger.history import History
 from turncoat.node.hooks import Lab
-from turncoat.protocol.record import Entry, Record, decode_record, decode_snapshot
+from turncoat.protocol.record import Entry, Record, decode_record
 from turncoat.protocol.statements import NOTHING
 
 
@@ -36,7 +36,7 @@ class Work:
     advance: bool = False  # apply an aggregate
     combine: bool = False  # recompute that aggregate, even if it is stored
     snapshot: bool = False  # load the state
-    stored: dict[int, bytes] = field(default_factory=dict)  # load these workers' parents, by digest
+    stored: dict[int, tuple[int, bytes]] = field(default_factory=dict)  # parents to load: step and digest
 
 
 class Planner:
@@ -45,6 +45,7 @@ class Planner:
         self._snapshots = set(history.snapshots())
         self._parents: set[int] = set()  # needed after the step that the walk has reached
         self._state = False
+        self._stored_with: dict[bytes, int] = {}  # the step of each stored input that the walk has passed
 
     def plan(self, goals: Goals) -> list[Work]:
         named, proofs = set(goals.steps), set(goals.proofs)
@@ -57,14 +58,15 @@ class Planner:
                 plan.append(
                     self._work(decode_record(self._history.record(step)), step in named, step in proofs)
                 )
-        return plan[::-1]
+        return [work for work in reversed(plan) if work != Work(work.step)]
 
     def _work(self, record: Record, named: bool, prove: bool) -> Work:
         step = record.step
         work = Work(step, prove)
         work.snapshot = self._state and not named and step in self._snapshots
         work.advance = named or (self._state and not work.snapshot)
-        work.stored = self._stored_parents(record, skip=record.entries if named else ())
+        self._stored_with.update(dict.fromkeys(record.stored_inputs, step))
+        work.stored = {} if named else self._stored_parents(record)
         self._parents.difference_update(work.stored)
         needs_all = all(entry.worker in self._parents for entry in record.entries)
         work.combine = named or (work.advance and not needs_all and self._history.aggregate(step) is None)
@@ -84,15 +86,12 @@ class Planner:
         self._parents.update(self._sources(step, set(entries)))
         return work
 
-    def _stored_parents(self, record: Record, skip: Iterable[Entry]) -> dict[int, bytes]:
-        wanted = self._parents.difference(entry.worker for entry in skip) if record.stored_inputs else ()
-        if not wanted:
-            return {}
-        snapshot = self._history.snapshot(record.step)
-        if snapshot is None:
-            raise Damaged(record.step, "its snapshot is missing")
-        parents, stored = decode_snapshot(snapshot)[0].parents, set(record.stored_inputs)
-        return {worker: parents[worker] for worker in wanted if parents[worker] in stored}
+    def _stored_parents(self, record: Record) -> dict[int, tuple[int, bytes]]:
+        return {
+            entry.worker: (self._stored_with[entry.digest], entry.digest)
+            for entry in record.entries
+            if entry.worker in self._parents and entry.digest in self._stored_with
+        }
 
     def _sources(self, step: int, entries: Collection[Entry]) -> set[int]:
         """The workers on whose parents these inputs depend."""

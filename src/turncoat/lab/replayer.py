@@ -65,8 +65,8 @@ class Replayer:
             check_outcome(record, engine.state)
             self.on_state(record)
         engine.admit(workers)
-        for worker, digest in work.stored.items():
-            engine.set_parent(worker, self._kept(step, "stored input", self.history.input(step, digest)))
+        for worker, (place, digest) in work.stored.items():
+            engine.set_parent(worker, self._kept(place, "stored input", self.history.input(place, digest)))
 
     def _advance(self, record: Record, work: Work, has_inputs: bool) -> None:
         stored = None if work.combine else self.history.aggregate(record.step)

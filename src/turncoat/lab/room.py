@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from turncoat.protocol.record import last_mark
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import Layout
 from turncoat.system.room import free_disk_bytes, free_memory_bytes
@@ -24,7 +25,7 @@ def store_bytes(spec: Spec, size: int) -> int:
         spec.steps * spec.workers * RECORD_BYTES_PER_WORKER
         + min(unthinned_bytes, max(storage.aggregates_mb * 10**6, checkpoint_bytes))
         + (1 + spec.steps // storage.keep_every) * state_bytes
-        + spec.steps // storage.inputs_every * spec.workers * layout.input_bytes
+        + last_mark(spec, spec.steps) // storage.inputs_every * spec.workers * layout.input_bytes
     )
 
 

@@ -96,7 +96,8 @@ class Simulation:
             self._standing = decode_snapshot(snapshot)[0]
         for step in range(nearest + 1, head + 1):
             self._standing = self._standing.after_record(decode_record(history.record(step)))
-        parents = range(self._spec.workers if head < self._spec.steps else 0)
+        workers = range(self._spec.workers if head < self._spec.steps else 0)
+        parents = set(workers) - self._standing.expelled(self._spec)
         goals = Goals(last=head, parents=parents, state=True)
         Replayer(engine, history, Roster(self._spec, self._bundle)).reach(goals, self._stopped)
 
@@ -133,7 +134,10 @@ class Simulation:
         lab = encode_lab(verdict.notes())
         snapshot = encode_snapshot(standing, engine.state) if stores_snapshot(self._spec, case.step) else None
         parents = enumerate(standing.parents) if stores_inputs(self._spec, case.step) else ()
-        inputs = {digest: engine.parent(worker) for worker, digest in parents if digest != NOTHING}
+        expelled = self._standing.expelled(self._spec)
+        inputs = {
+            digest: engine.parent(w) for w, digest in parents if digest != NOTHING and w not in expelled
+        }
         record = case.record(
             self._previous,
             outcome,

@@ -7,7 +7,7 @@ Each transaction here is safe to repeat, and recognises its own earlier success.
 
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from turncoat.ledger import etcd
@@ -29,15 +29,16 @@ from turncoat.ledger.keyspace import (
     unpack,
     unpack_head,
 )
-from turncoat.ledger.messages import GetCommits, GetSnapshots, PutInputs, PutStep, Request
+from turncoat.ledger.messages import GetCommits, GetLacking, GetSnapshots, PutInputs, PutStep, Request
 from turncoat.protocol.lead import Lead, Status
 from turncoat.spec.schema import StorageSpec
 
 __all__ = ["Ledger", "NoSuchRun", "StepFiles", "Unavailable"]
 
 PUT_PATIENCE_S = 3.0
+FETCH_PATIENCE_S = 10.0  # a keeper may itself be waiting for one that has been paused
 SLOWEST_DISK_BYTES_PER_S = 5e6
-INPUT_BATCH_BYTES = 64 << 20
+INPUT_BATCH_BYTES = 4 << 20  # small, so that a keeper sees them come even over a slow link
 MAX_REASON_CHARACTERS = 8000
 
 
@@ -134,21 +135,24 @@ class Ledger:
         parts = [as_bytes(part) for part in files if part is not None]
         return self._put(keeper, PutStep(self._run, [part.nbytes for part in parts]), parts)
 
-    def put_inputs(self, keeper: int, step: int, inputs: Mapping[bytes, Any]) -> int:
+    def put_inputs(self, keeper: int, step: int, inputs: Mapping[bytes, Any]) -> None:
         """Store inputs that the step's record will list, before the step itself is put."""
-        batches: list[dict[bytes, memoryview]] = [{}]
-        room = INPUT_BATCH_BYTES
-        for digest, buffer in inputs.items():
-            if room <= 0:
-                batches.append({})
-                room = INPUT_BATCH_BYTES
-            batches[-1][digest] = as_bytes(buffer)
-            room -= batches[-1][digest].nbytes
-        incarnations = []
-        for batch in batches:
-            request = PutInputs(self._run, step, list(batch), [part.nbytes for part in batch.values()])
-            incarnations.append(self._put(keeper, request, list(batch.values())))
-        return min(incarnations)
+        parts = [as_bytes(buffer) for buffer in inputs.values()]
+        self._put(keeper, PutInputs(self._run, step, list(inputs), [part.nbytes for part in parts]), parts)
+
+    def send_inputs(self, keeper: int, step: int, inputs: Mapping[bytes, Any]) -> Iterator[int]:
+        """Put those that the keeper lacks, a few at a time, and yield how many are left after each put."""
+        left = self._lacking(keeper, GetLacking(self._run, step, list(inputs))) if inputs else []
+        while left:
+            count = max(1, INPUT_BATCH_BYTES // as_bytes(inputs[left[0]]).nbytes)
+            self.put_inputs(keeper, step, {digest: inputs[digest] for digest in left[:count]})
+            # Attackers on many hosts may share one input, and the keeper may have fetched some.
+            left = self._lacking(keeper, GetLacking(self._run, step, left[count:])) if left[count:] else []
+            yield len(left)
+
+    def await_inputs(self, keeper: int, step: int, digests: list[bytes]) -> list[bytes]:
+        """Give the keeper a moment to get these inputs from whoever has them, and return what it lacks."""
+        return self._lacking(keeper, GetLacking(self._run, step, digests, wait=True))
 
     def announce(self, machine: int, port: int) -> None:
         """Say where this machine's host listens."""
@@ -178,6 +182,10 @@ class Ledger:
 
     def _txn(self, when: list[Condition], then: list[Operation], or_else: Any = ()) -> Result:
         return self._etcd.txn(when, then, or_else, repeatable=True)
+
+    def _lacking(self, keeper: int, request: GetLacking) -> list[bytes]:
+        patience_s = FETCH_PATIENCE_S if request.wait else PUT_PATIENCE_S
+        return self._keepers.call(keeper, request, patience_s=patience_s)[0].lacking
 
     def _put(self, keeper: int, request: Request, parts: list[memoryview]) -> int:
         patience_s = PUT_PATIENCE_S + sum(part.nbytes for part in parts) / SLOWEST_DISK_BYTES_PER_S

@@ -143,8 +143,8 @@ class Keeper:
     def _handle(self, request: Request, payload: memoryview) -> tuple[Reply, bytes]:
         data: bytes | None = None
         match request:
-            case messages.PutStep() | messages.PutInputs():
-                return Reply(incarnation=self._on_put(request, payload)), b""
+            case messages.PutStep() | messages.PutInputs() | messages.GetLacking():
+                return self._on_put(request, payload), b""
             case messages.GetCommits():
                 return self._on_get_commits(request), b""
             case messages.GetSnapshots():
@@ -164,7 +164,7 @@ class Keeper:
                 return Reply(report=self._report()), b""
         return Reply(found=data is not None), data or b""
 
-    def _on_put(self, request: Request, payload: memoryview) -> int:
+    def _on_put(self, request: Request, payload: memoryview) -> Reply:
         self._is_incarnate.wait(INCARNATION_WAIT_S)
         incarnation = self._incarnation
         self._writes.add(threading.get_ident())
@@ -180,11 +180,13 @@ class Keeper:
                 case messages.PutInputs(run, step, digests, sizes):
                     inputs = dict(zip(digests, split(payload, sizes), strict=True))
                     self._replicas.open(run).put_inputs(step, inputs)
+                case messages.GetLacking(run, step, digests, wait):
+                    return Reply(lacking=self._replicas.open(run).lacking(step, digests, wait))
                 case _:
                     raise ValueError("a step has three or four files")
         finally:
             self._writes.discard(threading.get_ident())
-        return incarnation
+        return Reply(incarnation=incarnation)
 
     def _on_get_commits(self, request: messages.GetCommits) -> Reply:
         shelf = self._replicas.shelf(request.run)

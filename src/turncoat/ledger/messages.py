@@ -8,7 +8,7 @@ from turncoat.ledger.items import Commit, Item
 from turncoat.ledger.wal import Disk
 from turncoat.protocol.statements import Hash
 
-PURPOSE = "keeper 1"  # the number is the version of these messages
+PURPOSE = "keeper 2"  # the number is the version of these messages
 MAX_COMMITS = 65_536  # in one answer
 
 
@@ -28,6 +28,15 @@ class PutInputs(_Request, frozen=True):
     step: int
     digests: list[Hash]
     sizes: list[int]
+
+
+class GetLacking(_Request, frozen=True):
+    """Which of these inputs it lacks."""
+
+    run: str
+    step: int
+    digests: list[Hash]
+    wait: bool = False  # whether to wait for them a moment, or to fetch some if no host is sending
 
 
 class GetCommits(_Request, frozen=True):
@@ -62,7 +71,7 @@ class Start(_Request, frozen=True):
     token: str = ""  # names a new cluster
 
 
-Request = PutStep | PutInputs | GetCommits | GetItem | GetSnapshots | GetReport | Halt | Start
+Request = PutStep | PutInputs | GetLacking | GetCommits | GetItem | GetSnapshots | GetReport | Halt | Start
 Role = Literal["waiting", "learner", "voter"]
 
 
@@ -86,4 +95,5 @@ class Reply(Struct, frozen=True, kw_only=True, omit_defaults=True):
     thinned: bool = False
     commits: list[Commit] = []
     steps: list[int] = []
+    lacking: list[Hash] = []
     report: Report | None = None

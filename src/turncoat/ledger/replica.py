@@ -4,13 +4,17 @@ A record is *sound* here when its whole checkpoint is durable here: it has its f
 snapshot or a sound record before it. Only sound records are acknowledged. A keeper that was away
 first copies the log of commits, then the checkpoint of the head, and older steps last, in the
 background. What it read from its own disk counts only after it has been hashed.
+
+A step's inputs come from many hosts at once, and can fill the link for seconds. So a keeper fetches
+one from another keeper only when no host has sent it any of that step for a while.
 """
 
 import contextlib
 import logging
 import threading
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +35,9 @@ log = logging.getLogger(__name__)
 
 CATCH_UP_WAIT_S = 0.5  # for another thread's catching up, before a step is refused
 IN_FLIGHT_S = 0.5  # how long a committed step may still be on its way from the leader
+QUIET_S = 2.0  # without an input from a host, before those of its step are fetched
+AWAIT_S = 0.5
+POLL_S = 0.02
 BATCH_STEPS = 32
 BATCH_BYTES = 32 << 20
 
@@ -45,6 +52,7 @@ class Replica:
         self._sound = {setup.genesis: 0}  # record hashes, and their steps
         self._secured = 0  # a committed step whose record is sound
         self._put_at = 0.0
+        self._inputs_at: dict[int, float] = {}  # when a host last sent inputs, for recent steps
         self._ledger_lock = threading.RLock()  # for the store's log, floor and label
         self._checkpoint_lock = threading.Lock()  # for securing a checkpoint, and for thinning
         self._writers_lock = threading.Lock()  # so that nothing is written into a closed copy
@@ -72,13 +80,7 @@ class Replica:
         outline, contents = outline_of(files.record), files.by_item()
         record = next(iter(contents))
         if outline.step > self._secured and not self.ended:
-            missing = [item for item in outline.input_items if not self.store.path(item).exists()]
-            try:
-                self._restore(missing)
-            except Unavailable as error:
-                raise Unavailable(
-                    f"not every input of step {outline.step} has arrived yet ({len(missing)} missing)"
-                ) from error
+            self._fetch_inputs(outline.step, outline.input_items)
             self._put(outline.step, contents)
         if outline.step > self.store.logged + MAX_UNLOGGED:
             self.learn()
@@ -100,6 +102,21 @@ class Replica:
 
     def put_inputs(self, step: int, inputs: Mapping[bytes, Any]) -> None:
         self._put(step, {Item(step, "input", digest): data for digest, data in inputs.items()})
+        recent = {other: at for other, at in self._inputs_at.items() if self._is_arriving(other)}
+        self._inputs_at = recent | {step: time.monotonic()}
+
+    def lacking(self, step: int, digests: Sequence[bytes], wait: bool) -> list[bytes]:
+        """With `wait`, spend a moment on getting them first."""
+        items = list(self._missing(Item(step, "input", digest) for digest in digests))
+        until = time.monotonic() + wait * AWAIT_S
+        while items and time.monotonic() < until:
+            if self._is_arriving(step):
+                time.sleep(POLL_S)
+            else:
+                in_time = takewhile(lambda _: time.monotonic() < until and not self._is_arriving(step), items)
+                self._fetch_inputs(step, in_time)
+            items = list(self._missing(items))
+        return [item.hash for item in items]
 
     def learn(self, locally: bool = False) -> None:
         """Bring the log of commits up to etcd's head."""
@@ -153,14 +170,18 @@ class Replica:
             if self._secured > self.store.label.whole or not self.store.label.closed:
                 self.store.thin(self._secured)
 
-    def fill(self) -> bool:
-        """Complete some of the steps after `whole`, and say whether more of them can be."""
+    def fill(self, patient: bool = True) -> bool:
+        """Complete some of the steps after `whole`, and say whether more of them can be at once.
+
+        With patience, stop at a step whose inputs the hosts are still sending.
+        """
         steps = range(self.store.whole + 1, min(self._secured, self.store.whole + BATCH_STEPS) + 1)
         records = [Item(step, "record", self._commit(step).record_hash) for step in steps]
-        self._restore([record for record in records if not self.store.path(record).exists()])
+        self._restore(self._missing(records))
         outlines = [self._outline(record) for record in records]
-        wanted = [item for outline in outlines for item in self.store.wanted(outline)]
-        thinned = self._restore([item for item in wanted if not self.store.path(item).exists()])
+        if patient:
+            outlines = list(takewhile(lambda outline: not self._awaits_hosts(outline), outlines))
+        thinned = self._restore(self._missing(item for each in outlines for item in self.store.wanted(each)))
         with self._checkpoint(), self._ledger_lock:
             self._require_kept()
             if thinned:
@@ -170,7 +191,7 @@ class Replica:
             for outline in outlines:
                 if outline.step == self.store.whole + 1:
                     self.store.settle(outline)
-        return self.store.whole < self._secured
+        return self.store.whole < self._secured and len(outlines) == len(records)
 
     def snapshots(self) -> list[int]:
         """The kept snapshots. Those that this copy has yet to fetch count too, as others have them."""
@@ -210,6 +231,22 @@ class Replica:
     def rest(self) -> None:
         with self._ledger_lock:
             self.store.rest()
+
+    def _missing(self, items: Iterable[Item]) -> Iterator[Item]:
+        """Lazy, so that a file that arrives while others are fetched is not fetched as well."""
+        return (item for item in items if not self.store.path(item).exists())
+
+    def _is_arriving(self, step: int) -> bool:
+        return step in (times := self._inputs_at) and time.monotonic() - times[step] < QUIET_S
+
+    def _awaits_hosts(self, outline: Outline) -> bool:
+        return self._is_arriving(outline.step) and any(self._missing(outline.input_items))
+
+    def _fetch_inputs(self, step: int, items: Iterable[Item]) -> None:
+        try:
+            self._restore(self._missing(items))
+        except Unavailable as error:
+            raise Unavailable(f"not every input of step {step} has arrived yet") from error
 
     def _put(self, step: int, contents: Mapping[Item, Any]) -> None:
         for item, data in contents.items():
@@ -256,20 +293,22 @@ class Replica:
             self._write({record: data})
         return outline_of(data)
 
-    def _restore(self, items: Sequence[Item]) -> Item | None:
+    def _restore(self, items: Iterable[Item]) -> Item | None:
         """Copy files from other keepers, and return the latest that they have thinned, if any."""
         batch: dict[Item, memoryview] = {}
         thinned = []
-        for item in items:
-            if (data := self._peers.fetch(self.run, item)) is None:
-                thinned.append(item)
-                continue
-            batch[item] = data
-            if sum(map(len, batch.values())) >= BATCH_BYTES:
+        try:
+            for item in items:
+                if (data := self._peers.fetch(self.run, item)) is None:
+                    thinned.append(item)
+                    continue
+                batch[item] = data
+                if sum(map(len, batch.values())) >= BATCH_BYTES:
+                    full, batch = batch, {}
+                    self._write(full)
+        finally:
+            if batch:  # also if the next file cannot be had, or these would come again with every try
                 self._write(batch)
-                batch = {}
-        if batch:
-            self._write(batch)
         return max(thinned, default=None)
 
     def _require_kept(self) -> None:

@@ -144,7 +144,7 @@ class Replicas:
             self._behind.pop(run, None)
             replica.learn()
             replica.follow(patient=not replica.ended)
-            if replica.fill():
+            if replica.fill(patient=not replica.ended):
                 self._behind[run] = 0.0
             elif not replica.is_complete:
                 self._behind[run] = now + RETRY_S
@@ -200,7 +200,7 @@ class Replicas:
                 replica = self._open.get(run) or self.open(run)
                 replica.learn(locally=not is_fenced)
                 replica.follow(patient=False)
-                while replica.fill() and time.monotonic() < deadline:
+                while replica.fill(patient=False) and time.monotonic() < deadline:
                     pass
                 replica.rest()
                 if is_fenced or replica.ended:

@@ -13,7 +13,7 @@ import numpy as np
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
-from turncoat.ledger.messages import PURPOSE, Reply, Request
+from turncoat.ledger.messages import PURPOSE, PutInputs, Reply, Request
 from turncoat.ledger.wire import Channel
 
 log = logging.getLogger(__name__)
@@ -60,13 +60,13 @@ class Server:
 
         def allocate(header: bytes, size: int) -> Any:
             nonlocal buffer
-            if size > REUSED_BYTES:
+            if size > REUSED_BYTES or isinstance(_REQUEST.decode(header), PutInputs):
                 return np.empty(size, np.uint8)
             if size > len(buffer):
                 buffer = np.empty(size + size // 8, np.uint8)
             return buffer[:size]
 
-        with connection, contextlib.suppress(OSError):
+        with connection, contextlib.suppress(OSError, msgspec.DecodeError):
             try:
                 connection.settimeout(IDLE_S)
                 channel = Channel.accept(connection, self._secret, self._purpose)

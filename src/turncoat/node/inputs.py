@@ -33,6 +33,10 @@ class Inputs:
                 return sent.data
         return None
 
+    def step_of(self, worker: int, digest: bytes) -> int | None:
+        by_step = self._steps.get(worker, {})
+        return min((step for step, sent in by_step.items() if sent.digest == digest), default=None)
+
     def prune(self, standing: Standing) -> None:
         """Keep only what is a parent at this committed step, or may become one."""
         for worker, by_step in self._steps.items():

@@ -2,14 +2,14 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.items import StepFiles
+from turncoat.ledger.items import StepFiles, outline_of
 from turncoat.node.threads import Inbox, Latest, start_thread
 from turncoat.protocol.lead import Lead, Status
-from turncoat.protocol.messages import Propose, Ticket
+from turncoat.protocol.messages import Propose
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import encode_snapshot, stores_snapshot
 from turncoat.protocol.statements import hash_of
@@ -25,7 +25,7 @@ class Keeping:
         self._ledger, self._spec, self._inbox = ledger, spec, inbox
         self._beats, self._elections, self._commits = Latest("beat"), Latest("elect"), Latest("commit")
         self._uploads = {keeper: Latest(f"keeper-{keeper}") for keeper in keepers}
-        self._has_inputs_of: dict[int, Ticket] = {}  # by keeper
+        self._wanted: dict[int, tuple[int, Propose]] = {}  # by keeper, the latest proposal and its step
 
     def watch(self, machine: int, port: int, on_lead: Callable[[Lead], None]) -> None:
         """Announce this host's port, then keep reading etcd."""
@@ -80,31 +80,43 @@ class Keeping:
         keeper: int,
         version: Version,
         inputs: Mapping[bytes, Bytes],
+        on_progress: Callable[[str], None],
         then: Callable[[int | None, str], None],
     ) -> None:
         def work() -> None:
             try:
-                self._inbox.post(then, self._store(propose, keeper, version, inputs), "")
+                for lacking in self._move_inputs(propose, keeper, version.standing.step, inputs):
+                    self._inbox.post(on_progress, f"keeper {keeper} is taking in inputs ({lacking} to come)")
+                if keeper in propose.keepers:
+                    self._inbox.post(then, self._put_step(propose, keeper, version), "")
             except Unavailable as error:
                 self._inbox.post(then, None, str(error))
 
+        self._wanted[keeper] = version.standing.step, propose
         self._uploads[keeper].submit(work)
 
-    def _store(self, propose: Propose, keeper: int, version: Version, inputs: Mapping[bytes, Bytes]) -> int:
-        step, incarnations = version.standing.step, []
-        # A keeper refuses the step until the other hosts' inputs are in, and these need not go again then.
-        if keeper not in propose.keepers or (inputs and self._has_inputs_of.get(keeper) != propose.ticket):
-            incarnations.append(self._ledger.put_inputs(keeper, step, dict(inputs)))
-            self._has_inputs_of[keeper] = propose.ticket
-        if keeper in propose.keepers:
-            snapshot = (
-                encode_snapshot(version.standing, version.state)
-                if stores_snapshot(self._spec, step)
-                else None
-            )
-            files = StepFiles(propose.record, propose.lab, version.state[0].data.cast("B"), snapshot)
-            incarnations.append(self._ledger.put_step(keeper, files))
-        return min(incarnations)
+    def _move_inputs(
+        self, propose: Propose, keeper: int, step: int, inputs: Mapping[bytes, Bytes]
+    ) -> Iterator[int]:
+        """Send this host's inputs, and await the others' if the step is to follow. Yields at each advance."""
+        for left in self._ledger.send_inputs(keeper, step, inputs):
+            yield left
+            if (wanted := self._wanted[keeper])[0] == step and wanted[1] is not propose:
+                raise Unavailable("the step has been sealed again")  # whose job goes on from here
+        digests = outline_of(propose.record).stored_inputs if keeper in propose.keepers else []
+        while digests:
+            if self._wanted[keeper][1] is not propose:
+                raise Unavailable(f"keeper {keeper} is behind")
+            lacking = self._ledger.await_inputs(keeper, step, digests)
+            if 0 < len(lacking) < len(digests):
+                yield len(lacking)
+            digests = lacking
+
+    def _put_step(self, propose: Propose, keeper: int, version: Version) -> int:
+        has_snapshot = stores_snapshot(self._spec, version.standing.step)
+        snapshot = encode_snapshot(version.standing, version.state) if has_snapshot else None
+        files = StepFiles(propose.record, propose.lab, version.state[0].data.cast("B"), snapshot)
+        return self._ledger.put_step(keeper, files)
 
     def _watch(self, machine: int, port: int, on_lead: Callable[[Lead], None]) -> None:
         announced = False

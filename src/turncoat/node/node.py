@@ -215,12 +215,13 @@ class Node:
         then = partial(self._as_leader, self.agent.on_commit, ticket)
         self._keeping.commit(ticket.attempt.epoch, step, previous, record, acks, then)
 
-    def store(self, propose: Propose, keeper: int, version: Version, inputs: Mapping[int, bytes]) -> None:
-        found = {digest: self.inputs.find(worker, digest) for worker, digest in inputs.items()}
+    def store(self, propose: Propose, keeper: int, version: Version, inputs: Mapping[bytes, int]) -> None:
+        found = {digest: self.inputs.find(worker, digest) for digest, worker in inputs.items()}
         present = {digest: data for digest, data in found.items() if data is not None}
         assert len(present) == len(found)
         then = partial(self._on_duty, propose.ticket, Duty.on_stored, keeper)
-        self._keeping.store(propose, keeper, version, present, then)
+        on_progress = partial(self._on_duty, propose.ticket, Duty.on_storing, keeper)
+        self._keeping.store(propose, keeper, version, present, on_progress, then)
 
     def hash_snapshot(self, ticket: Ticket, version: Version) -> None:
         self._keeping.hash_snapshot(version, partial(self.agent.on_snapshot_hashed, ticket))
@@ -258,6 +259,9 @@ class Node:
 
     def has_input(self, worker: int, digest: bytes) -> bool:
         return self.inputs.find(worker, digest) is not None
+
+    def step_of_input(self, worker: int, digest: bytes) -> int | None:
+        return self.inputs.step_of(worker, digest)
 
     def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:
         start_thread("recover", self._recover_parents, standing, workers)

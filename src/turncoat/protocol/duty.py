@@ -13,8 +13,9 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners
 from turncoat.protocol.ports import Ports, Setting, Version
-from turncoat.protocol.record import Outcome, contents_of, decode_record, stores_inputs
+from turncoat.protocol.record import Outcome, contents_of, decode_record
 from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
+from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
 
 # Owners who have to queue behind the next step's gradients would hold up the commit until those end.
@@ -37,6 +38,7 @@ class Duty:
         setting: Setting,
         ports: Ports,
         attendance: Attendance,
+        storing: Storing,
         assignment: Assignment,
         go_ahead: Callable[[], None],
     ) -> None:
@@ -67,7 +69,8 @@ class Duty:
         self._assumed = 0
         self._reported = False
 
-        self._inputs: dict[int, bytes] = {}  # parents to store with this step
+        self._storing = storing
+        self.inputs: dict[bytes, int] = {}  # parents to store with this step, and whose
         self._propose: Propose | None = None
         self._retry_at: dict[int, float] = {}  # by keeper
 
@@ -141,12 +144,8 @@ class Duty:
     def on_built(self, state: Any, outcome: Outcome) -> None:
         standing = self._version.standing.after(self._seal.entries, outcome)
         self.candidate, self._outcome = Version(standing, state), outcome
-        if stores_inputs(self._spec, self.step):
-            self._inputs = {
-                worker: digest
-                for worker, digest in enumerate(standing.parents)
-                if self._begin.placement[worker] == self._machine and self._ports.has_input(worker, digest)
-            }
+        here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
+        self.inputs = self._storing.due(self._version.standing, standing, here)
         self._advance()
 
     def on_noted(self, note: bytes) -> None:
@@ -160,7 +159,7 @@ class Duty:
         assert standing.basis == self.candidate.standing.basis
         self.proposed = Version(standing, self.candidate.state, hash_of(propose.record), record.outcome.model)
         self._propose = propose
-        for keeper in self._setting.keepers if stores_inputs(self._spec, self.step) else propose.keepers:
+        for keeper in self._setting.keepers if self.inputs else propose.keepers:
             self._store(keeper)
         return self.proposed
 
@@ -169,9 +168,12 @@ class Duty:
         if incarnation is None:
             self._retry_at[keeper] = self._ports.now() + Timing.retry_s
 
+    def on_storing(self, keeper: int, reason: str) -> None:
+        self._tell(Stored(self.ticket, keeper, None, reason, moving=True))
+
     def _store(self, keeper: int) -> None:
         assert self._propose and self.proposed
-        self._ports.store(self._propose, keeper, self.proposed, self._inputs)
+        self._ports.store(self._propose, keeper, self.proposed, self.inputs)
 
     def _start_audits(self) -> None:
         placement, standing = self._begin.placement, self._version.standing
@@ -228,7 +230,7 @@ class Duty:
                 self._give_up_on_workers()
         elif not self._disputes:
             self._reported, self._deadline = True, math.inf
-            confirmed, stored = len(self._confirmed), list(self._inputs.values())
+            confirmed, stored = len(self._confirmed), list(self.inputs)
             self._tell(
                 Report(
                     self.ticket,

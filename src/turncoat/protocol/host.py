@@ -27,6 +27,7 @@ from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import Entry, quorum
 from turncoat.protocol.round import Round
 from turncoat.protocol.statements import NOTHING, Signed
+from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
 
 COLD_STEPS = 3  # a new worker touches fresh memory in its first steps
@@ -48,6 +49,7 @@ class Host:
         self._proposed: Version | None = None  # outlives its attempt, whose commit may have gone through
         self._found: list[Found] = []
         self._attendance = Attendance()
+        self._storing = Storing(self._spec, ports)
         self._patience_s = Timing.floor_s
         self._workers: set[int] = set()
         self._cold_steps = 0
@@ -107,6 +109,8 @@ class Host:
     def _adopt(self, version: Version) -> None:
         if self.duty and not self.duty.proposed:
             self._ports.abandon()
+        if self.duty and self.duty.proposed is version:
+            self._storing.on_committed(self.duty.step, self.duty.inputs)
         ahead = self._ahead
         if ahead and ahead.basis == version.standing.basis:
             ahead.version = version
@@ -271,7 +275,9 @@ class Host:
         for worker in round_.owing:
             self._attendance.on_missed(worker, round_.step)
         assignment = Assignment(self._machine, self._leader, begin, round_.version, seal)
-        self.duty = Duty(self._setting, self._ports, self._attendance, assignment, self._go_ahead)
+        self.duty = Duty(
+            self._setting, self._ports, self._attendance, self._storing, assignment, self._go_ahead
+        )
 
     def _go_ahead(self) -> None:
         """Start the next gradients on the candidate, while this step is audited and stored."""

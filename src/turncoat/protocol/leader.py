@@ -211,6 +211,8 @@ class Leader:
                 self._on_report(sealing, case, machine, message)
             case Stored() if sealing and message.ticket == sealing.ticket:
                 sealing.on_stored(machine, message)
+                if message.moving:  # a slow link is no reason to seal again
+                    self._ticket_at = self._ports.now()
 
     def _on_arrived(self, machine: int, arrived: Arrived) -> None:
         assert self._begin

@@ -161,6 +161,7 @@ class Stored(Tagged, frozen=True):
     keeper: int
     incarnation: int | None
     reason: str
+    moving: bool = False  # more of the step's inputs have just reached the keeper
 
 
 class Fail(Tagged, frozen=True):

@@ -54,8 +54,11 @@ class Ports(Protocol):
     ) -> None:
         """`Agent.on_commit`."""
 
-    def store(self, propose: Propose, keeper: int, version: Version, inputs: Mapping[int, bytes]) -> None:
-        """Give a keeper these workers' inputs, and the step if the proposal names it. `Duty.on_stored`."""
+    def store(self, propose: Propose, keeper: int, version: Version, inputs: Mapping[bytes, int]) -> None:
+        """Give a keeper these workers' inputs, and the step if the proposal names it. `Duty.on_stored`.
+
+        Until then, `Duty.on_storing` whenever more of the step's inputs have reached the keeper.
+        """
 
     def hash_snapshot(self, ticket: Ticket, version: Version) -> None:
         """`Agent.on_snapshot_hashed`."""
@@ -72,6 +75,9 @@ class Ports(Protocol):
         """Have the workers apply a committed version."""
 
     def has_input(self, worker: int, digest: bytes) -> bool: ...
+
+    def step_of_input(self, worker: int, digest: bytes) -> int | None:
+        """The step for which this input was sent, if it is here."""
 
     def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:
         """Replay these workers' parents. `Host.on_parents_recovered`, also if it failed."""

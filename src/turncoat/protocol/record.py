@@ -25,8 +25,17 @@ def quorum(workers: int) -> int:
 
 
 def stores_inputs(spec: Spec, step: int) -> bool:
-    """Whether every worker's parent, as it stands after this step, is stored with it."""
-    return step % spec.storage.inputs_every == 0
+    """Whether this step is a mark: every worker's parent, as it stands after it, is stored with it.
+
+    No replay starts from the last step, so that is one only in a run that stores every input.
+    """
+    every = spec.storage.inputs_every
+    return every == 1 or (step % every == 0 and step != spec.steps)
+
+
+def last_mark(spec: Spec, step: int) -> int:
+    """The latest mark before this step, or 0."""
+    return step - 1 - (step - 1) % spec.storage.inputs_every
 
 
 def stores_snapshot(spec: Spec, step: int) -> bool:
@@ -106,7 +115,7 @@ class Record(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     convictions: list[Conviction]  # first convictions only
     caught: list[int]  # everyone whose statement was contradicted in this step
     tally: Tally
-    stored_inputs: list[Hash] = []  # digests of the parents that are stored with this step
+    stored_inputs: list[Hash] = []  # digests of parents, from before or after this step, stored with it
 
 
 class Standing(Struct, frozen=True, kw_only=True):
