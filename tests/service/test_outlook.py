@@ -26,3 +26,16 @@ def test_a_node_believes_the_ledger_over_an_old_word_of_the_scheduler(told, move
     assert (pace.step, pace.state) == (405, state)
     assert words in pace.reason
     assert bool(pace.reason) == (state != "running")
+
+
+def test_a_commit_that_a_node_sees_late_does_not_hide_a_stall():
+    head = Sighting(405, 0.0, True).after(JOB, 406, last_read_at=0.1, now=9.0)
+    assert pace_now(JOB, Pace(400, "running"), head, now=9.6).state == "stalled"
+
+
+@pytest.mark.parametrize("moved", [False, True], ids=["restart", "stall"])
+def test_running_is_said_only_a_moment_after_the_first_new_commit(moved):
+    head = Sighting(405, 0.0, moved).after(JOB, 406, last_read_at=8.9, now=9.0)
+    assert pace_now(JOB, Pace(400, "running"), head, now=9.1).state == "starting"
+    head = head.after(JOB, 407, last_read_at=9.5, now=9.6)
+    assert pace_now(JOB, Pace(400, "running"), head, now=9.6).state == "running"

@@ -72,15 +72,24 @@ def test_a_damaged_copy_of_the_bundle_is_repaired(tmp_path):
     assert (copy / "data" / "x").read_bytes() == b"right"
 
 
-def lead(beat, state="running", reason=""):
-    return Lead(step=7, record_hash=b"", beat=beat, status=Status(state, reason))
+def lead(beat, state="running", reason="", step=7, epoch=1):
+    return Lead(step=step, record_hash=b"", epoch=epoch, beat=beat, status=Status(state, reason))
 
 
-def test_a_resumed_run_is_starting_until_the_ledger_changes():
+def test_a_resumed_run_is_starting_until_it_commits():
     heard = Heard(0, 0).after(lead(1), 1).after(lead(1), 9)
     assert judge(heard, 9, []) == Status("starting")
-    assert judge(heard.after(lead(2), 9), 9, []) == Status("running")
+    assert judge(heard.after(lead(2, epoch=2), 9), 9, []) == Status("starting")
+    assert judge(heard.after(lead(2, step=8), 9), 9, []) == Status("running")
     assert judge(heard.after(lead(1), START_S + 1), START_S + 1, []).state == "stalled"
+
+
+def test_a_new_leader_that_repeats_running_does_not_hide_a_stall():
+    heard = Heard(0, 0).after(lead(1), 0).after(lead(1, step=8), 0.1).after(lead(2, step=8, epoch=2), 1)
+    assert judge(heard, 1, []) == Status("running")
+    heard = heard.after(lead(3, step=8, epoch=2), 5)
+    assert judge(heard, 5, []).state == "stalled"
+    assert judge(heard.after(lead(3, step=9, epoch=2), 9), 9, []) == Status("running")
 
 
 def test_silence_is_a_stall_and_says_whose():

@@ -36,12 +36,17 @@ class Heard:
     lead: Lead | None = None
     alive: bool = False  # whether any of them has changed since we began; until then the status is an old one
     error: str = ""
+    committed_at: float | None = None  # the earliest that the last commit we saw can have been
+    new_leader: bool = False  # since that commit; it repeats the status of the one before it
 
     def after(self, lead: Lead, now: float) -> "Heard":
         if self.lead is None or lead == self.lead:
             return replace(self, lead=lead, read_at=now, error="")
         fresh = (lead.step, lead.beat) != (self.lead.step, self.lead.beat)
-        return Heard(now, now, lead, self.alive or fresh)
+        committed = lead.step != self.lead.step
+        committed_at = self.read_at if committed else self.committed_at
+        new_leader = not committed and (self.new_leader or lead.epoch != self.lead.epoch)
+        return Heard(now, now, lead, self.alive or fresh, "", committed_at, new_leader)
 
 
 def judge(heard: Heard, now: float, troubles: list[str]) -> Status:
@@ -53,8 +58,16 @@ def judge(heard: Heard, now: float, troubles: list[str]) -> Status:
         status = Status("stalled", f"the ledger cannot be reached ({heard.error or 'no keeper answers'})")
     elif now - heard.moved_at > patience_s:
         status = Status("stalled", "no host leads the run")
+    elif heard.lead is None or not heard.alive:
+        status = Status("starting")
+    elif heard.lead.status.state != "running":
+        status = heard.lead.status
+    elif heard.committed_at is None:
+        status = Status("starting")
+    elif heard.new_leader and now - heard.committed_at > SILENCE_S:
+        status = Status("stalled", "a new leader has yet to commit a step")
     else:
-        status = heard.lead.status if heard.lead is not None and heard.alive else Status("starting")
+        status = heard.lead.status
     return Status(status.state, "; ".join(filter(None, [status.reason, *troubles])))
 
 

@@ -16,8 +16,7 @@ from turncoat.service.queue.demand import capacity_of, task_of
 from turncoat.service.queue.job import Health, Job, JobState, JobView, MachineView, Pace
 from turncoat.service.queue.table import Sighting, Table
 
-STALL_S = 3.0
-STALL_STEPS = 3  # for a job whose steps are slow
+RESUMING_S = 0.5  # a commit bears its leader's time, and by no client's clock may `running` come before it
 
 
 class Outlook:
@@ -77,14 +76,15 @@ def pace_now(job: Job, told: Pace, head: Sighting, now: float) -> Pace:
     """Correct what the scheduler last told, which may be old, by what this node has seen of the ledger."""
     told_stall = told.state == "stalled" and told.step >= head.step
     pace = replace(told, step=max(told.step, head.step))
-    silent_s = now - head.since
     if told_stall or head.step == job.steps:
         return pace
     if not head.moved:  # the board may be from before a crash, so only a commit shows that it runs
         goal = f"their workers, to resume after step {head.step}" if head.step else "their workers"
         return replace(pace, state="starting", reason=f"its hosts are starting {goal}", steps_per_s=None)
-    if silent_s > max(STALL_S, STALL_STEPS * job.step_s):
+    if head.is_stalled(job, now):
         return replace(pace, state="stalled", reason=f"nothing has been committed since step {head.step}")
+    if now - head.resumed_at < RESUMING_S:
+        return replace(pace, state="starting", reason="it has just begun to commit steps")
     return pace if told.state == "running" else replace(pace, state="running", reason="")
 
 

@@ -12,6 +12,7 @@ this machine's own clock, so no two clocks are ever compared. The same read take
 head from the ledger, so every node sees a stall for itself, even when the scheduler is among the lost.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -37,6 +38,8 @@ JOBS, GRANTS = f"{KEPT}jobs/", f"{KEPT}grants/"
 SILENT_S = 3.5  # a node that writes nothing for this long is down
 BLIND_S = 1.0  # a longer gap between our own refreshes does not count against the others
 READ_S = 2.0
+STALL_S = 3.0
+STALL_STEPS = 3  # for a job whose steps are slow
 MAX_REASON_LENGTH = 4000
 
 
@@ -52,8 +55,19 @@ class Sighting(Struct, frozen=True):
     """A running job's last committed step, as this node has seen it."""
 
     step: int
-    since: float  # on time.monotonic()
+    since: float  # the earliest that it can have committed, on time.monotonic()
     moved: bool  # whether it has seen any step of this turn commit
+    resumed_at: float = -math.inf  # when it saw the first commit after a start or a stall
+
+    def is_stalled(self, job: Job, now: float) -> bool:
+        return now - self.since > max(STALL_S, STALL_STEPS * job.step_s)
+
+    def after(self, job: Job, step: int, last_read_at: float, now: float) -> "Sighting":
+        """A node that could not read for a while must not take an old commit for a new one."""
+        if step <= self.step:
+            return self
+        resumes = not self.moved or self.is_stalled(job, now)
+        return Sighting(step, last_read_at, True, now if resumes else self.resumed_at)
 
 
 class _Versioned(Struct):
@@ -90,8 +104,8 @@ class Table:
         with self._lock:
             if result.revision >= self._now_revision:
                 self._now_revision = result.revision
-                self._take_now(entries)
                 self._take_heads(running, result.found[1:])
+                self._take_now(entries)
 
     @property
     def in_touch(self) -> bool:
@@ -227,12 +241,11 @@ class Table:
         self.healths, self._refreshed_at = healths, now
 
     def _take_heads(self, jobs: list[Job], founds: list[etcd.Found]) -> None:
-        heads = {}
+        heads, now = {}, time.monotonic()
         for job, found in zip(jobs, founds, strict=True):
             if found.entries and isinstance(head := unpack_head(found.entries[0]), Head):
-                seen = self.heads.get(job.id)
-                fresh = Sighting(head.step, time.monotonic(), moved=seen is not None)
-                heads[job.id] = seen if seen and seen.step == head.step else fresh
+                seen = self.heads.get(job.id, Sighting(head.step, now, moved=False))
+                heads[job.id] = seen.after(job, head.step, self._refreshed_at, now)
         self.heads = heads
 
 
