@@ -66,11 +66,8 @@ def test_a_stopped_run_leaves_nothing_and_resumes_elsewhere_on_other_ports(exper
 
     experiment.out = experiment.out.rename(experiment.out.with_name("moved"))
     first_port = tomllib.loads((experiment.out / "cluster.toml").read_text())["machine"][0]["port"]
-    etcd_peer_port = first_port + 2
-    with socket.create_server(("127.0.0.1", etcd_peer_port)):
-        assert f"port {etcd_peer_port}" in experiment.run(*WAIT, code=2)
     with ExitStack() as taken:
-        for port in set(range(first_port, first_port + 5)) - {etcd_peer_port}:
+        for port in range(first_port, first_port + 5):
             taken.enter_context(socket.create_server(("127.0.0.1", port)))
         experiment.run(*WAIT)
     assert experiment.lines("steps")[:held_at] == before

@@ -12,7 +12,8 @@ from turncoat.ledger import etcd
 from turncoat.ledger.client import INPUT_BATCH_BYTES, Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.keyspace import COMMITS_KEPT, RunKeys
+from turncoat.ledger.keeper import raise_incarnation
+from turncoat.ledger.keyspace import COMMITS_KEPT, RunKeys, incarnation_key
 from turncoat.ledger.messages import PURPOSE
 from turncoat.ledger.wire import Channel
 from turncoat.protocol.lead import Status
@@ -144,6 +145,14 @@ def test_a_deleted_run_stays_deleted(writer):
     for call in (writer.ledger.read, lambda: writer.ledger.create(GENESIS, STORAGE)):
         with pytest.raises(NoSuchRun, match="deleted"):
             call()
+
+
+def test_an_old_read_does_not_keep_an_incarnation_from_rising(shared, monkeypatch):
+    client = Etcd(shared.cluster)
+    assert [raise_incarnation(client, 7) for _ in range(2)] == [1, 2]
+    monkeypatch.setattr(client, "get", lambda *_: None)
+    assert raise_incarnation(client, 7) == 3
+    assert client.read_surely(etcd.get(incarnation_key(7))).found[0].entries[0].version == 3
 
 
 def test_a_range_can_ask_for_what_changed(shared):

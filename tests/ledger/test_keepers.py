@@ -1,5 +1,6 @@
 """Real keepers and real etcd, killed, paused and given wrong disks."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -12,13 +13,15 @@ from unittest import mock
 
 import pytest
 
-from tests.ledger.rig import LIMIT_S, Writer, eventually
+from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
 from turncoat.ledger import etcd, wal
-from turncoat.ledger.cluster import load_cluster, refresh_local_cluster, write_local_cluster
+from turncoat.ledger.client import Ledger
+from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.health import diagnose
+from turncoat.ledger.health import diagnose, survey
 from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.ledger.shelf import read_label
 from turncoat.ledger.wal import read_disk
 from turncoat.protocol.lead import Status
@@ -26,6 +29,12 @@ from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 
 NO_BUDGET = StorageSpec(snapshot_every=5, keep_every=20, inputs_every=15, aggregates_mb=0)
+
+
+def listener(port):
+    with contextlib.suppress(OSError):  # until a killed etcd has let go of it
+        return socket.create_server(("127.0.0.1", port))
+    return None
 
 
 def turncoat(*arguments):
@@ -46,6 +55,43 @@ def test_a_stopped_cluster_is_complete_and_resumes_on_other_ports(rig):
         rig.start()
         writer.write(9)
         rig.stop()
+    rig.check_copies(writer)
+
+
+@pytest.mark.parametrize(("rig", "taken"), [(1, [0]), (3, [1]), (5, [0, 2, 4])], indirect=["rig"])
+def test_a_killed_cluster_resumes_with_every_commit_while_its_peer_ports_are_taken(rig, taken):
+    writer = Writer(rig.cluster)
+    writer.write(7)
+    rig.kill()  # before any member has written down that the last entry is committed
+    old_ports = [rig.cluster.machines[keeper].peer_port for keeper in taken]
+    with contextlib.ExitStack() as stack:
+        for port in old_ports:
+            stack.enter_context(eventually(lambda port=port: listener(port)))
+        refresh_local_cluster(rig.cluster.path)
+        rig.start()
+        assert eventually(writer.ledger.read).step == 7
+        writer.write(3)
+        rig.ready()
+        rig.stop()
+    rig.check_copies(writer)
+
+
+def test_a_copy_of_a_live_cluster_goes_its_own_way(rig, tmp_path_factory):
+    writer = Writer(rig.cluster)
+    writer.write(4)
+    rig.stop()
+    with contextlib.closing(Rig(tmp_path_factory.mktemp("copy"))) as copy:
+        shutil.copytree(rig.folder, copy.folder, dirs_exist_ok=True)
+        rig.start()
+        writer.write(2)
+        rig.ready()
+        refresh_local_cluster(copy.cluster.path)
+        copy.cluster = load_cluster(copy.cluster.path)
+        copy.start()
+        copy.ready()
+        writer.write(2)
+        assert eventually(Ledger(copy.cluster, writer.run).read).step == 4
+    rig.stop()
     rig.check_copies(writer)
 
 
@@ -117,6 +163,25 @@ def test_an_empty_disk_is_restored_under_load_and_its_old_word_is_void(rig):
     rig.stop()
     rig.check_copies(writer)
     rig.check_copies(finished)
+
+
+def test_a_keeper_that_keeps_up_is_not_said_to_be_restoring(rig):
+    writer, reports = Writer(rig.cluster), []
+    for _ in range(100):
+        writer.write(1)
+        reports += survey(rig.cluster).values()
+    assert len(reports) > 100 and not any(report.restoring for report in reports)
+
+
+def test_a_keeper_that_cannot_get_an_old_file_is_said_to_be_restoring(rig):
+    Writer(rig.cluster).write(16)
+    rig.stop()
+    for path in rig.folder.glob("machines/*/store/run/steps/*/*.input.*"):
+        path.unlink()
+    rig.wipe(2)
+    rig.start()
+    eventually(lambda: (report := survey(rig.cluster).get(2)) and report.ready and "input" in report.reason)
+    assert survey(rig.cluster)[2].restoring == 1
 
 
 def test_a_keeper_acknowledges_only_with_the_whole_checkpoint(rig):

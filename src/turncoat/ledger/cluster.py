@@ -15,7 +15,6 @@ from typing import Annotated, Any, Literal
 import msgspec
 import tomli_w
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.files import write_file
@@ -198,7 +197,7 @@ def write_local_cluster(folder: Path, machines: int, cores: float | None = None,
         raise ClusterError(f"a cluster has 1 to {MAX_MACHINES} machines, not {machines}")
     share = (cores or len(os.sched_getaffinity(0))) / machines
     keepers = keepers if machines >= keepers else 1
-    ports = _reserve_ports(machines)
+    ports = reserve_ports(machines)
     listed = [Machine(port=port, keeper=index < keepers, cores=share) for index, port in enumerate(ports)]
     from turncoat.ledger.keys import write_keys
 
@@ -207,32 +206,7 @@ def write_local_cluster(folder: Path, machines: int, cores: float | None = None,
     return folder / FILE_NAME
 
 
-def refresh_local_cluster(path: Path) -> None:
-    """Move a stopped local cluster to free ports, if any of its own has been taken since.
-
-    The ports between etcd's members stay, because its log names them.
-    """
-    machines = read_machines(path)
-    for machine in machines:
-        if machine.keeper and not _is_free(machine.peer_port):
-            raise ClusterError(
-                f"port {machine.peer_port}, which this run's etcd needs, is in use. Stop the program "
-                "that listens there, which may be another copy of this run"
-            )
-    if not all(_is_free(port) for m in machines for port in (m.keeper_port, m.etcd_port, m.http_port)):
-        moves = zip(machines, _reserve_ports(len(machines)), strict=True)
-        write_machines(path, [replace(m, port=port, etcd_peer_port=m.peer_port) for m, port in moves])
-
-
-def _is_free(port: int) -> bool:
-    try:
-        socket.create_server((LOOPBACK, port)).close()
-    except OSError:
-        return False
-    return True
-
-
-def _reserve_ports(count: int) -> list[int]:
+def reserve_ports(count: int) -> list[int]:
     chosen: list[int] = []
     for port in random.SystemRandom().sample(LOCAL_PORTS, len(LOCAL_PORTS)):
         if all(abs(port - other) >= PORTS_PER_MACHINE for other in chosen) and _reserve(port):

@@ -19,6 +19,7 @@ T = TypeVar("T")
 Operation = dict[str, Any]
 Condition = dict[str, Any]
 TIMEOUT_S = 3.0
+UNUSED_KEY = "unused"
 MAX_OPERATIONS = 2048  # in one branch of a transaction
 
 
@@ -160,6 +161,13 @@ class Etcd:
         """Several reads at one revision."""
         return self.txn((), reads, repeatable=True, timeout_s=timeout_s)
 
+    def read_surely(self, *reads: Operation) -> Result:
+        """A member that has been paused can answer a plain read with old values (etcd's issue 20418).
+
+        A transaction with a write goes through the log, and this one's changes nothing.
+        """
+        return self.txn((), [*reads, delete(UNUSED_KEY)], repeatable=True)
+
     def read_locally(self, *reads: Operation, timeout_s: float = TIMEOUT_S) -> Result:
         """Committed but perhaps old values, from a member that needs no quorum to answer."""
         stale = [{"request_range": {**read["request_range"], "serializable": True}} for read in reads]
@@ -187,6 +195,10 @@ class Etcd:
 
     def promote(self, member: Member) -> None:
         self._call("cluster/member/promote", {"ID": member.id}, _MembersReply, TIMEOUT_S, False)
+
+    def move(self, member: Member, peer_url: str) -> None:
+        request = {"ID": member.id, "peerURLs": [peer_url]}
+        self._call("cluster/member/update", request, _MembersReply, TIMEOUT_S, False)
 
     def remove(self, member: Member) -> None:
         self._call("cluster/member/remove", {"ID": member.id}, _MembersReply, TIMEOUT_S, False)

@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import logging
 import os
+import secrets
 import signal
 import sys
 import threading
@@ -89,22 +90,12 @@ class Keeper:
         thread.start()
         return thread
 
-    def _raise_incarnation(self, timeout_s: float = etcd.TIMEOUT_S) -> int:
-        """Raise it past the value read, which a late repeat of the transaction cannot do again."""
-        key = incarnation_key(self._index)
-        entry = self._etcd.get(key, timeout_s)
-        seen = entry.version if entry else 0
-        self._etcd.txn(
-            [etcd.version_is(key, seen)], [etcd.put(key, b"")], repeatable=True, timeout_s=timeout_s
-        )
-        return seen + 1
-
     def _sweep(self) -> None:
         while not self._stopping.is_set():
             with contextlib.suppress(*TROUBLES):
                 if not self._incarnation:
                     self._membership.hold_place()
-                    self._incarnation = self._raise_incarnation()
+                    self._incarnation = raise_incarnation(self._etcd, self._index)
                     self._is_incarnate.set()
                 self._replicas.sweep()
                 entry = self._etcd.get(incarnation_key(self._index))
@@ -127,7 +118,7 @@ class Keeper:
             is_fenced = _wait_until(lambda: not self._writes, FENCE_LIMIT_S)
             _wait_until(lambda: not any(chore.is_alive() for chore in chores), FENCE_LIMIT_S)
             try:
-                self._raise_incarnation(FENCE_LIMIT_S)
+                raise_incarnation(self._etcd, self._index, FENCE_LIMIT_S)
             except Unavailable:
                 is_fenced = False
             self._replicas.finish(is_fenced, deadline)
@@ -165,13 +156,13 @@ class Keeper:
         return Reply(found=data is not None), data or b""
 
     def _on_put(self, request: Request, payload: memoryview) -> Reply:
-        self._is_incarnate.wait(INCARNATION_WAIT_S)
+        _wait_until(lambda: self._is_incarnate.is_set() and self._membership.has_voted, INCARNATION_WAIT_S)
         incarnation = self._incarnation
         self._writes.add(threading.get_ident())
         try:
             if self._stopping.is_set():
                 raise Unavailable("it is stopping")
-            if not incarnation:
+            if not incarnation or not self._membership.has_voted:  # so no commit rests on one member's disk
                 raise Unavailable(self._membership.reason or "it is waiting for etcd")
             match request:
                 case messages.PutStep(run, sizes) if len(sizes) in (3, 4):
@@ -220,6 +211,20 @@ class Keeper:
             finishing=self._is_finishing,
             reason=reason,
         )
+
+
+def raise_incarnation(client: Etcd, keeper: int, timeout_s: float = etcd.TIMEOUT_S) -> int:
+    """Raise it past the value read, which a late repeat of the transaction cannot do again."""
+    key, claim = incarnation_key(keeper), secrets.token_bytes(8)
+    entry = client.get(key, timeout_s)
+    while not entry or entry.value != claim:  # the first read may be an old one
+        seen = entry.version if entry else 0
+        unchanged, write = etcd.version_is(key, seen), etcd.put(key, claim)
+        result = client.txn(
+            [unchanged], [write, etcd.get(key)], [etcd.get(key)], repeatable=True, timeout_s=timeout_s
+        )
+        (entry,) = result.found[0].entries
+    return entry.version
 
 
 def _wait_until(condition: Callable[[], bool], limit_s: float) -> bool:

@@ -75,8 +75,13 @@ class MemberProcess:
         """Whether it exited by itself, rather than by a signal."""
         return self._process is not None and (self._process.poll() or 0) > 0
 
-    def start(self, peers: Mapping[str, str] | None = None, token: str = "") -> None:
-        """Start on the disk as it is, or on an empty one among `peers`, in a new cluster if `token`."""
+    def start(
+        self, peers: Mapping[str, str] | None = None, token: str = "", apart: Cluster | None = None
+    ) -> None:
+        """Start on the disk as it is, or on an empty one among `peers`, in a new cluster if `token`.
+
+        With `apart` it drops all other members, and has only that cluster's keys to talk to any.
+        """
         cluster, machine = self._cluster, self._cluster.machines[self._keeper]
         name, client_url = member_name(self._keeper), f"https://{machine.address}:{machine.etcd_port}"
         members = peers or {name: machine.peer_url}
@@ -90,11 +95,12 @@ class MemberProcess:
             "initial-cluster": ",".join(f"{member}={url}" for member, url in members.items()),
             "initial-cluster-state": "new" if token else "existing",  # never bootstrap by accident
             "initial-cluster-token": token or "unused",
+            "force-new-cluster": "true" if apart else "false",
         }
-        for side in ("", "peer-"):
-            settings[f"{side}trusted-ca-file"] = cluster.ca_file
-            settings[f"{side}cert-file"] = cluster.cert_file
-            settings[f"{side}key-file"] = cluster.key_file
+        for side, keys in (("", cluster), ("peer-", apart or cluster)):
+            settings[f"{side}trusted-ca-file"] = keys.ca_file
+            settings[f"{side}cert-file"] = keys.cert_file
+            settings[f"{side}key-file"] = keys.key_file
         command = [str(self._program), *(f"--{flag}={value}" for flag, value in settings.items())]
         with contextlib.suppress(OSError):
             reserve_space(self.data_folder)

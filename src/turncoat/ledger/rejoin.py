@@ -54,6 +54,7 @@ class Membership:
         self.process = MemberProcess(cluster, keeper, folder)
         self.role: Role = "waiting"
         self.is_serving = False  # a voter that has answered a linearizable read
+        self.has_voted = False  # at any time since this keeper started
         self.reason = ""
         self._since = self._patient_from = time.monotonic()  # of the role, and of waiting for a quorum
         self._answered_at = -math.inf
@@ -176,6 +177,7 @@ class Membership:
                     self._forget_witness()
                     self._witness = os.open(self.process.data_folder / "member/wal", os.O_RDONLY)
                     self.is_serving, self._failed_starts, self._join_limit_s = True, 0, LEARNER_STUCK_S
+                    self.has_voted = True
                     log.info("etcd votes")
         self.reason = ""
 

@@ -13,7 +13,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
 from typing import Any
@@ -118,9 +118,9 @@ class Replica:
             items = list(self._missing(items))
         return [item.hash for item in items]
 
-    def learn(self, locally: bool = False) -> None:
+    def learn(self, read: Callable[..., etcd.Result] | None = None) -> None:
         """Bring the log of commits up to etcd's head."""
-        keys, read = self._keys, self._etcd.read_locally if locally else self._etcd.read
+        keys, read = self._keys, read or self._etcd.read
         heads, recent, ends = read(
             etcd.get(keys.head), etcd.get_prefix(keys.commits), etcd.get(keys.end)
         ).found
@@ -151,7 +151,7 @@ class Replica:
                 step = 0 if outline.has_snapshot else step - 1
             if self._restore(missing[::-1]):
                 raise Unavailable("catching up: the checkpoint has moved on")
-            for folder in folders:
+            for folder in folders | {folder.parent for folder in folders}:
                 sync(folder)  # the process that named these files may have died before it did
             self._secured = head
             self._sound[self._commit(head).record_hash if head else self.store.label.genesis] = head

@@ -8,11 +8,13 @@ hashes everything and puts back what has rotted.
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from turncoat.ledger import etcd
 from turncoat.ledger.calls import Keepers
@@ -32,6 +34,7 @@ log = logging.getLogger(__name__)
 
 IDLE_S = 60.0
 RETRY_S = 0.5
+LAG_S = 3.0  # a copy of a live run is always a moment behind; by more than this, it is being restored
 TROUBLE_S = 10.0  # one that has not come up again for this long is over
 TOMBSTONE_S = 90 * 86400.0  # a disk that returns later than this keeps the deleted run's files
 SCRUB_BYTES_PER_S = 20e6
@@ -42,16 +45,24 @@ MAX_SUSPECTS = 1024
 TROUBLES = (Unavailable, OSError, FormatError)
 
 
+class Owed(NamedTuple):
+    """A head up to which a copy has yet to be completed."""
+
+    step: int
+    since: float  # the earliest that it can have committed
+
+
 class Replicas:
     def __init__(self, cluster: Cluster, keeper: int, folder: Path) -> None:
         self._cluster, self._folder = cluster, folder
         self._etcd = Etcd(cluster, keeper)
         self._peers = Keepers(cluster, keeper, others_only=True)
-        self._lock = threading.Lock()  # for opening and removing
+        self._lock = threading.Lock()  # for opening and removing, and for changing `_owed`
         self._open: dict[str, Replica] = {}
         self._revision = 0  # heads are swept up to here
         self._behind: dict[str, float] = {}  # runs that `restore` has work on, and when to try next
-        self._restoring = ""
+        self._owed: dict[str, deque[Owed]] = {}  # by run, oldest first
+        self._swept_at = -math.inf
         self._deleted: dict[str, float] = {}  # removed again for a while, as a write may be under way
         self._suspects: deque[tuple[str, int]] = deque(maxlen=MAX_SUSPECTS)  # steps that a read found bad
         self._trouble, self._trouble_at = "", 0.0
@@ -63,7 +74,13 @@ class Replicas:
 
     @property
     def behind(self) -> int:
-        return len(self._behind) + bool(self._restoring) + (not self._revision)
+        """Of how many runs it lacks files that it should have by now."""
+        due = time.monotonic() - LAG_S
+        late = [
+            any(head.since < due and not self._holds(run, head.step) for head in list(heads))
+            for run, heads in list(self._owed.items())
+        ]
+        return sum(late) + (not self._revision)
 
     def has_any(self) -> bool:
         return bool(names_in(self._folder / "store"))
@@ -93,6 +110,7 @@ class Replicas:
             if replica:
                 log.warning("run %s: its folder has changed under this keeper", run)
                 replica.drop()
+                self._owed.setdefault(run, deque()).appendleft(Owed(replica.store.logged, -math.inf))
             folder = self.shelf(run).folder
             self._open[run] = opened = Replica(run, folder, unpack(entry, Setup), self._etcd, self._peers)
             if not opened.store.label.ended:
@@ -105,6 +123,7 @@ class Replicas:
 
     def sweep(self, locally: bool = False) -> None:
         read = self._etcd.read_locally if locally else self._etcd.read
+        began = time.monotonic()
         result = read(etcd.get_prefix(HEADS, self._revision + 1))
         for entry in result.found[0].entries:
             run, head = entry.key.removeprefix(HEADS), unpack_head(entry)
@@ -113,15 +132,18 @@ class Replicas:
                     self._deleted[run] = time.monotonic()
                 self._remove(run)
                 self._expire(entry, head)
-            elif replica := self._open.get(run):
-                self._keep_up(replica)
-            elif not self._is_closed_at(run, head) or self._revision:
+            elif run in self._open or self._revision or not self._is_closed_at(run, head):
+                with self._lock:
+                    self._owed.setdefault(run, deque()).append(Owed(head.step, self._swept_at))
+                if replica := self._open.get(run):
+                    self._keep_up(replica)
                 self._behind.setdefault(run, 0.0)
         for run, heard_at in list(self._deleted.items()):
             self._remove(run)
             if time.monotonic() - heard_at > IDLE_S:
                 del self._deleted[run]
-        self._revision = max(self._revision, result.revision)
+        self._revision, self._swept_at = max(self._revision, result.revision), began
+        self._forget_paid()
         for run, replica in list(self._open.items()):
             if replica.needs_work:
                 self._behind.setdefault(run, 0.0)
@@ -137,7 +159,7 @@ class Replicas:
         due = [run for run, when in list(self._behind.items()) if when <= now]
         if not due:
             return False
-        self._restoring = run = next((run for run in due if run in self._open), due[0])
+        run = next((run for run in due if run in self._open), due[0])
         self._behind.pop(run, None)
         try:
             replica = self.open(run)
@@ -157,8 +179,6 @@ class Replicas:
         except TROUBLES as error:
             self._complain(run, error)
             self._behind[run] = time.monotonic() + RETRY_S
-        finally:
-            self._restoring = ""
         return True
 
     def scrub(self, stop: threading.Event) -> None:
@@ -198,7 +218,7 @@ class Replicas:
                 if time.monotonic() > deadline and run not in self._open:
                     continue
                 replica = self._open.get(run) or self.open(run)
-                replica.learn(locally=not is_fenced)
+                replica.learn(self._etcd.read_surely if is_fenced else self._etcd.read_locally)
                 replica.follow(patient=False)
                 while replica.fill(patient=False) and time.monotonic() < deadline:
                     pass
@@ -216,7 +236,18 @@ class Replicas:
             replica.follow()
         except TROUBLES as error:
             self._complain(replica.run, error)
-        self._behind.setdefault(replica.run, 0.0)
+
+    def _holds(self, run: str, step: int) -> bool:
+        replica = self._open.get(run)
+        return replica is not None and replica.store.whole >= step
+
+    def _forget_paid(self) -> None:
+        with self._lock:
+            for run, heads in list(self._owed.items()):
+                while heads and self._holds(run, heads[0].step):
+                    heads.popleft()
+                if not heads:
+                    del self._owed[run]
 
     def _is_closed_at(self, run: str, head: Head) -> bool:
         shelf = self.shelf(run)
@@ -231,6 +262,7 @@ class Replicas:
             if replica := self._open.pop(run, None):
                 replica.drop()
             self._behind.pop(run, None)
+            self._owed.pop(run, None)
             remove_folder(self.shelf(run).folder)
 
     def _expire(self, entry: Entry, tombstone: Tombstone) -> None:

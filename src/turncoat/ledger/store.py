@@ -53,6 +53,7 @@ class Store(Shelf):
         super().__init__(folder)
         self._scratch = folder / SCRATCH_NAME
         self._spares: deque[Path] = deque()  # thinned aggregates, to be written over
+        self._synced: set[Path] = set()  # folders whose names are known to be durable
         try:
             self.label = read_label(folder)
         except Damaged:
@@ -93,6 +94,9 @@ class Store(Shelf):
         paths = {item: self.path(item) for item in contents}
         for folder in {self._scratch, *(path.parent for path in paths.values())}:
             make_folder(folder)
+            if folder not in self._synced:  # whoever made it may not have got that far
+                sync(folder.parent)
+                self._synced.add(folder)
         scratch = {paths[item]: self._scratch_for(item, data) for item, data in contents.items()}
         files.write_files({paths[item]: data for item, data in contents.items()}, scratch)
 

@@ -11,6 +11,7 @@ import struct
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import google_crc32c
 from msgspec import Struct
@@ -84,8 +85,19 @@ def _frames(segment: mmap.mmap) -> list[slice]:
     return frames
 
 
-def _records(segment: Path, most: int) -> Iterator[tuple[int, bytes]]:
-    """The kind and data of a segment's opening records and its last `most`, up to the first torn one."""
+class _Record(NamedTuple):
+    kind: int
+    data: bytes
+    checksum: int  # of the segment up to here
+    end: int  # the offset of the next frame
+
+
+def _padded(size: int) -> int:
+    return -(-size // _LENGTH.size) * _LENGTH.size
+
+
+def _records(segment: Path, most: int) -> Iterator[_Record]:
+    """A segment's opening records and its last `most`, up to the first torn one."""
     if not segment.stat().st_size:
         return
     with segment.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
@@ -102,7 +114,7 @@ def _records(segment: Path, most: int) -> Iterator[tuple[int, bytes]]:
             checksum = claimed & 0xFFFFFFFF if starts_anew else google_crc32c.extend(checksum, data)
             if checksum != claimed:
                 return
-            yield kind, data
+            yield _Record(kind, data, checksum, _padded(frame.stop))
 
 
 def _read_snapshot(path: Path) -> tuple[int, int, set[int]]:
@@ -123,7 +135,7 @@ def _read_disk(member_folder: Path, most: int) -> Disk | None:
     markers: list[tuple[int, int]] = []  # the index and term of each snapshot
     entries: list[bytes] = []
     for segment in segments:
-        for kind, data in _records(segment, most):
+        for kind, data, _, _ in _records(segment, most):
             if kind == _ENTRY:
                 entries.append(data)
             elif kind == _STATE:
@@ -169,6 +181,36 @@ def _entries_after(index: int, written: list[bytes]) -> list[_Message]:
     return tail[::-1]
 
 
+def _encode_numbers(*numbers: int) -> bytes:
+    encoded = bytearray()
+    for number in numbers:
+        groups = [number >> shift & 0x7F for shift in range(0, number.bit_length() or 1, 7)]
+        encoded += bytes([*(group | 0x80 for group in groups[:-1]), groups[-1]])
+    return bytes(encoded)
+
+
+def commit_whole_log(data_folder: Path, disk: Disk) -> None:
+    """Mark every entry of a stopped member's log as committed. Safe only for the highest log of all.
+
+    etcd does not sync the index of its last commit, and discards what lies past it when it is made
+    to go on alone.
+    """
+    segment = max(data_folder.glob("member/wal/*.wal"))
+    records = list(_records(segment, sys.maxsize))
+    old = _Message(next((record.data for record in reversed(records) if record.kind == _STATE), b""))
+    term, vote = max(disk.term, old.number(1)), old.number(2)
+    state = _encode_numbers(1 << 3, term, 2 << 3, vote, 3 << 3, disk.index)
+    checksum = google_crc32c.extend(records[-1].checksum, state)
+    record = _encode_numbers(1 << 3, _STATE, 2 << 3, checksum, 3 << 3 | _BYTES, len(state)) + state
+    padding = _padded(len(record)) - len(record)
+    length = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    with segment.open("r+b") as file:
+        file.truncate(records[-1].end)  # anything after is torn
+        file.seek(records[-1].end)
+        file.write(_LENGTH.pack(length) + record + bytes(padding))
+    sync(segment)
+
+
 def release_space(data_folder: Path) -> None:
     """Free the 128 MB that etcd sets aside for its log, most of a small run's folder. It must be stopped."""
     for unused in data_folder.glob("member/wal/*.tmp"):
@@ -176,9 +218,7 @@ def release_space(data_folder: Path) -> None:
     for segment in sorted(data_folder.glob("member/wal/*.wal"))[-1:]:
         with segment.open("r+b") as file:
             with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
-                end = max(
-                    (-(-frame.stop // _LENGTH.size) * _LENGTH.size for frame in _frames(mapped)), default=0
-                )
+                end = max((_padded(frame.stop) for frame in _frames(mapped)), default=0)
                 is_last = not any(mapped[end : end + _LENGTH.size])  # where etcd stops reading too
             if is_last:
                 file.truncate(end)

@@ -16,8 +16,9 @@ from pathlib import Path
 
 import psutil
 
-from turncoat.ledger.cluster import FILE_NAME, load_cluster, refresh_local_cluster, write_local_cluster
+from turncoat.ledger.cluster import FILE_NAME, load_cluster, write_local_cluster
 from turncoat.ledger.member import check_etcd
+from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.service.child import Child, module_command
 from turncoat.service.client import Client
 from turncoat.service.errors import BadRequest, NotNow

@@ -33,11 +33,11 @@ from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import (
     KEYS_FOLDER,
     read_machines,
-    refresh_local_cluster,
     write_local_cluster,
     write_machines,
 )
 from turncoat.ledger.member import check_etcd
+from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError
 from turncoat.service.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch

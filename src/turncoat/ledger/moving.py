@@ -1,0 +1,107 @@
+"""Moving a stopped local cluster to free ports, when some of its own have been taken.
+
+etcd's log names the ports between its members, and only a quorum can change them. So if one of those
+is taken, the member with the highest log goes on alone, as a quorum of one, and gives itself a new
+port. The others then join it like any keeper whose disk is old. While it still knows the old ports
+it has keys that nobody shares, because a copy of this very cluster may be what listens there.
+"""
+
+import contextlib
+import socket
+import tempfile
+import time
+from pathlib import Path
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from turncoat.ledger.cluster import (
+    FILE_NAME,
+    KEYS_FOLDER,
+    LOOPBACK,
+    Cluster,
+    Machine,
+    load_cluster,
+    read_machines,
+    reserve_ports,
+    write_machines,
+)
+from turncoat.ledger.errors import ClusterError, Unavailable
+from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.files import write_file
+from turncoat.ledger.member import MemberProcess
+from turncoat.ledger.messages import Report
+from turncoat.ledger.plan import plan_restart
+from turncoat.ledger.wal import commit_whole_log, read_disk
+from turncoat.system.files import lock_folder, make_folder, sync
+from turncoat.system.processes import write_processes
+
+MOVING_NAME = ".moving"  # exists while the cluster file and etcd's log may name different ports
+ALONE_S = 60.0
+POLL_S = 0.05
+
+
+def refresh_local_cluster(path: Path) -> None:
+    """Machine K's disk is `machines/K` beside the file. Safe to interrupt and to repeat."""
+    machines, moving = read_machines(path), path.with_name(MOVING_NAME)
+    if moving.exists() or not all(_is_free(machine.peer_port) for machine in machines if machine.keeper):
+        write_file(moving, b"")
+        write_machines(path, [replace(machine, etcd_peer_port=UNSET) for machine in _moved(machines)])
+        _move_members(load_cluster(path))
+        moving.unlink()
+        sync(path.parent)
+    elif not all(_is_free(port) for m in machines for port in (m.keeper_port, m.etcd_port, m.http_port)):
+        write_machines(path, _moved(machines))
+
+
+def _moved(machines: list[Machine]) -> list[Machine]:
+    moves = zip(machines, reserve_ports(len(machines)), strict=True)
+    return [replace(machine, port=port, etcd_peer_port=machine.peer_port) for machine, port in moves]
+
+
+def _is_free(port: int) -> bool:
+    try:
+        socket.create_server((LOOPBACK, port)).close()
+    except OSError:
+        return False
+    return True
+
+
+def _move_members(cluster: Cluster) -> None:
+    folders = {keeper: cluster.path.parent / "machines" / str(keeper) for keeper in cluster.keepers}
+    with contextlib.ExitStack() as stack:
+        for folder in folders.values():
+            make_folder(folder / "keeper")
+            stack.enter_context(lock_folder(folder / "keeper"))
+        disks = {keeper: read_disk(folder / "etcd") for keeper, folder in folders.items()}
+        plan = plan_restart({keeper: Report(role="waiting", disk=disk) for keeper, disk in disks.items()})
+        if not plan.start:
+            raise ClusterError(plan.reason)
+        best = plan.start[0]
+        if not plan.is_new and (disk := disks[best]):
+            commit_whole_log(folders[best] / "etcd", disk)
+            _go_on_alone(cluster, best, folders[best])
+
+
+def _go_on_alone(cluster: Cluster, keeper: int, folder: Path) -> None:
+    from turncoat.ledger.keys import write_keys  # slow to import
+
+    process, deadline = MemberProcess(cluster, keeper, folder), time.monotonic() + ALONE_S
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        contextlib.closing(Etcd(cluster, keeper, only=True)) as client,
+    ):
+        write_keys(Path(scratch, KEYS_FOLDER), [LOOPBACK])
+        try:
+            process.start(apart=Cluster(Path(scratch, FILE_NAME), [], b""))
+            while process.is_running and time.monotonic() < deadline:
+                with contextlib.suppress(Unavailable):
+                    client.read_surely()  # by then it has replayed its log, and dropped the others
+                    member = next(member for member in client.members() if not member.is_learner)
+                    client.move(member, cluster.machines[keeper].peer_url)
+                    return
+                time.sleep(POLL_S)
+        finally:
+            process.stop()
+            write_processes(folder, [])
+    raise ClusterError(f"etcd's ports are taken, and it does not start on others; see {process.log_path}")
