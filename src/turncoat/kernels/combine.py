@@ -55,6 +55,21 @@ def _call(kernel: Callable[..., int | None], *arguments: Any) -> None:
         raise MemoryError("a defense's kernel could not allocate its working space")
 
 
+class RoundedPoint:
+    """A point made ready once, for measuring many 8-bit blocks. Distances keep their bits."""
+
+    def __init__(self, point: Floats) -> None:
+        self._shape = slices, width = point.shape
+        self._arrays = np.empty(point.shape, np.int16), np.empty(slices), np.empty(slices, np.int64)
+        self._struct = ffi.new("struct rounded *", [_pointer(array) for array in self._arrays])
+        lib.round_slices(_input(point, np.float32, slices, width), slices, width, self._struct)
+
+    def struct_for(self, slices: int, width: int) -> Any:
+        if self._shape != (slices, width):
+            raise ValueError(f"expected a point of shape {slices, width}, not {self._shape}")
+        return self._struct
+
+
 class Block:
     """The pieces `values[:, slots]`, each times its scale. `tail` holds further slices, if any."""
 
@@ -116,9 +131,14 @@ class Block:
         lib.decode(self._struct, range(self.slices)[index], _pointer(out))
         return out
 
-    def distances(self, point: Floats | None) -> Doubles:
+    def distances(self, point: Floats | RoundedPoint | None) -> Doubles:
         out = np.empty((self.slices, self.rows))
-        self._run(lib.distances, _input(point, np.float32, self.slices, self.width), _pointer(out))
+        if isinstance(point, RoundedPoint):
+            self._expect(is_float=False)
+            given = ffi.NULL, point.struct_for(self.slices, self.width)
+        else:
+            given = _input(point, np.float32, self.slices, self.width), ffi.NULL
+        self._run(lib.distances, *given, _pointer(out))
         return out
 
     def integer_sum(self, weights: NDArray[np.int16]) -> NDArray[np.int32]:

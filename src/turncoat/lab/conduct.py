@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from turncoat.lab.attacks.encoded import rescale
 from turncoat.lab.attacks.plugin import guarded, repeated
-from turncoat.lab.roster import Coalition, Roster
+from turncoat.lab.roster import Coalition, Crafting, Roster
 from turncoat.node.hooks import Conduct, InputJob, Reply
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import PluginError
@@ -26,15 +26,17 @@ class Attacker(Conduct):
     def write_input(self, job: InputJob) -> float | None:
         if job.draft:
             return self._write_draft(job)
-        plan = self._roster.plan(job.step)
-        coalition = plan.deciding(self._worker, "input")
-        crafting = next((crafting for crafting in plan.craftings if crafting.coalition is coalition), None)
+        coalition, crafting = self._deciding_input(job.step)
         if coalition is None or (crafting and not job.crafted):
             return super().write_input(job)
         if crafting:
             job = replace(job, crafted=job.crafted[crafting.vectors])
         write = partial(coalition.attack.write_input, job, coalition.turn(job.step, self._worker))
         return _answer(coalition, write, lambda _: hash_of(job.out))
+
+    def repeats(self, job: InputJob) -> int | None:
+        crafting = self._deciding_input(job.step)[1] if job.crafted else None
+        return crafting.vectors.start if crafting and crafting.attack.only_copies() else None
 
     def audit(self, step: int, target: int, committed: bytes, recompute: Callable[[], bytes]) -> bytes | None:
         coalition = self._roster.plan(step).deciding(self._worker, "audit")
@@ -60,6 +62,11 @@ class Attacker(Conduct):
                 guarded(coalition.table.name, partial(_listed, speak)) if coalition.table.file else speak()
             )
         return frames
+
+    def _deciding_input(self, step: int) -> tuple[Coalition | None, Crafting | None]:
+        plan = self._roster.plan(step)
+        coalition = plan.deciding(self._worker, "input")
+        return coalition, next((each for each in plan.craftings if each.coalition is coalition), None)
 
     def _write_draft(self, job: InputJob) -> float:
         """A bare gradient. The worker's parent is an earlier false input, so it is of no use here."""

@@ -1,8 +1,7 @@
 """The host's shared memory: the host writes it, and its workers map it read-only.
 
 A block is a plain array, and goes back to the arena when its last view is gone. A request keeps
-views of all that it refers to, so nothing under a live request can change. The memory has no name,
-so the kernel frees it when the last process ends.
+views of all that it refers to, so nothing under a live request can change.
 """
 
 import math
@@ -17,9 +16,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from turncoat.node.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, map_shared, shared_file
 from turncoat.spec.layout import Bytes, Layout, aligned
 
 ADDRESS_FACTOR = 64  # address space, in whole steps of inputs; only blocks in use take memory
+INPUTS_PER_WORKER = 3  # a committed parent, the input being committed, and the next
+PREPARED_AT_ONCE = 16  # inputs
 
 
 class Ref(NamedTuple):
@@ -30,18 +32,12 @@ class Ref(NamedTuple):
     shape: tuple[int, ...]
 
 
-def shared_file(name: str, size: int) -> int:
-    descriptor = os.memfd_create(name)
-    os.ftruncate(descriptor, size)
-    return descriptor
-
-
 class Arena:
     def __init__(self, layout: Layout) -> None:
         self._input_bytes = layout.input_bytes
         size = aligned(ADDRESS_FACTOR * (layout.slices + 64) * layout.input_bytes + (1 << 32), mmap.PAGESIZE)
         descriptor = shared_file("turncoat-arena", size)
-        self._memory = mmap.mmap(descriptor, size)
+        self._memory = map_shared(descriptor, writable=True)
         self.read_only_descriptor = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
         os.close(descriptor)
         everything = np.frombuffer(self._memory, np.uint8)
@@ -49,7 +45,8 @@ class Arena:
         # Every input lies on this grid, so that kernels can take any set of them as rows of one array.
         self.slots: Bytes = everything[: size - size % self._input_bytes].reshape(-1, self._input_bytes)
         self._free: dict[tuple[int, Hashable], deque[int]] = defaultdict(deque)
-        self._end = 0
+        self._end = 0  # of the blocks
+        self._backed_end = 0  # of the memory for which huge pages were asked
         self._lock = threading.Lock()
 
     def take(self, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
@@ -61,6 +58,11 @@ class Arena:
     def take_input(self, user: Hashable) -> Bytes:
         """Room for an encoded input. One `user` gets the same few, so a worker seldom maps new pages."""
         return self._block(self._input_bytes, self._input_bytes, self._input_bytes, ("input", user))
+
+    def prepare(self, workers: int) -> None:
+        """Get the memory that this many workers will need, which would else slow the first steps. Blocks."""
+        for inputs in range(0, INPUTS_PER_WORKER * workers, PREPARED_AT_ONCE):
+            self._back(0, min(inputs + PREPARED_AT_ONCE, INPUTS_PER_WORKER * workers) * self._input_bytes)
 
     def share(self, array: NDArray[Any]) -> NDArray[Any]:
         block = self.take(array.shape, array.dtype)
@@ -85,16 +87,25 @@ class Arena:
                 self._end = offset + room
         if offset + room > len(self._memory):
             raise MemoryError("the host's shared memory is used up")
+        self._back(offset, offset + size)
         block = np.frombuffer(self._memory, np.uint8, size, offset)
         weakref.finalize(block, free.append, offset).atexit = False
         return block
+
+    def _back(self, start: int, end: int) -> None:
+        if end > self._backed_end:
+            with self._lock:
+                start = max(self._backed_end, start - start % HUGE_PAGE_BYTES)
+                self._backed_end = max(start, aligned(end, HUGE_PAGE_BYTES))
+                fresh = self._memory[start : self._backed_end]
+            ask_for_huge_pages(fresh)
 
 
 class ArenaView:
     """The arena as a worker sees it."""
 
     def __init__(self, descriptor: int) -> None:
-        self._memory = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+        self._memory = map_shared(descriptor, writable=False)
 
     def array(self, ref: Ref) -> NDArray[Any]:
         return np.ndarray(ref.shape, ref.dtype, self._memory, ref.offset)
@@ -102,4 +113,5 @@ class ArenaView:
 
 def outbox_bytes(layout: Layout) -> int:
     """Each worker has one outbox, the only shared memory that it can write."""
-    return aligned(layout.input_bytes, mmap.PAGESIZE)
+    is_large = layout.input_bytes > HUGE_PAGE_BYTES // 2
+    return aligned(layout.input_bytes, HUGE_PAGE_BYTES if is_large else mmap.PAGESIZE)

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from turncoat.defenses import Defense, Pieces, combine, make_defense
+from turncoat.defenses.pieces import Doubles
 from turncoat.kernels.codec import encode
 from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
@@ -54,6 +55,7 @@ class Combining:
         self._spec, self._layout, self._arena, self._lab = manifest.spec, manifest.layout, arena, lab
         self._defense = make_defense(manifest.spec, bundle)
         self._sums = uses_sums(manifest.spec, self._defense, lab)
+        self.measures = self._sums and self._defense.rule.uses_start  # each input, as it arrives
         self._stripes: tuple[tuple[Attempt, int], Stripes] | None = None
 
     def stripes_for(self, attempt: Attempt, step: int, group: Group) -> Stripes | None:
@@ -97,13 +99,12 @@ class Combining:
         stripes: Stripes | None,
         version: Version,
         sent: Sequence[Sent],
-        ranks: Mapping[int, int],
         progress: Progress,
     ) -> None:
         began_at, step = time.monotonic(), version.standing.step + 1
-        pieces, start = self._gather(
-            group, stripes, version, {each.worker: each.data for each in sent}, ranks
-        )
+        inputs = {each.worker: each.data for each in sent}
+        from_start = {each.worker: each.from_start for each in sent if each.from_start is not None}
+        pieces, start = self._gather(group, stripes, version, inputs, from_start if self.measures else None)
         combined = combine(self._defense, pieces, start)
         hashes = [hash_of(row) for row in combined.aggregate]
         work, holds = self._share(group, stripes, pieces, start)
@@ -122,14 +123,14 @@ class Combining:
         stripes: Stripes | None,
         version: Version,
         inputs: Mapping[int, Bytes],
-        ranks: Mapping[int, int] | None,
+        from_start: Mapping[int, Doubles] | None,
     ) -> tuple[Pieces, Floats]:
         """This host's slices of everyone's inputs, and of the last aggregate."""
         start = version.state[0].reshape(self._layout.slices, -1)
         pieces = (
             stripes.gather(group, inputs)
             if stripes
-            else SpreadPieces(self._layout, self._arena, group, inputs, start, ranks)
+            else SpreadPieces(self._layout, self._arena, group, inputs, start, from_start)
         )
         return pieces, start[group.cuts[group.rank]]
 

@@ -61,7 +61,7 @@ class InputRequest(Numbered):
     model: Ref
     parent: Ref | None
     patience_s: float
-    crafted: list[Ref] = []
+    crafted: list[tuple[Ref, Hash]] = []  # each with its digest
     draft: bool = False
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal
 
-from turncoat.defenses.pieces import Pieces
+from turncoat.defenses.pieces import Doubles, Pieces
 from turncoat.protocol.statements import Signed, Signer, Statement
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.seeds import derive
@@ -58,6 +58,10 @@ class Conduct:
         """Fill `job.out` and return the batch's loss. The worker then commits to those bytes."""
         return job.task.compute_input(job.model, job.step, job.worker, job.parent, job.out)
 
+    def repeats(self, job: InputJob) -> int | None:
+        """Which of `job.crafted` `write_input` would only copy, if any. Its host has those bytes already."""
+        return None
+
     def audit(self, step: int, target: int, committed: bytes, recompute: Callable[[], bytes]) -> bytes | None:
         """The digest to sign for the input of `target`, who committed to `committed`."""
         return recompute()
@@ -88,6 +92,7 @@ class Sent:
     loss: float
     data: Bytes
     seen: Seen | None  # for a held worker
+    from_start: Doubles | None = None  # its pieces' squared distances, if they were measured on arrival
 
 
 @dataclass

@@ -4,31 +4,30 @@ This is also where the lab holds back its workers' requests until it has seen th
 """
 
 import math
-import mmap
-import os
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
-from turncoat.kernels.codec import check_input
-from turncoat.node.arena import Arena, outbox_bytes, shared_file
+from turncoat.node.arena import Arena, outbox_bytes
 from turncoat.node.crew import Crew, Live
+from turncoat.node.examining import Examined, Examiner
 from turncoat.node.frames import Answer, InputRequest
 from turncoat.node.hooks import Lab, Seen, Sent
 from turncoat.node.inputs import Inputs
+from turncoat.node.memory import map_shared, shared_file
 from turncoat.node.threads import Inbox, Pool
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version
-from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of, is_authentic
+from turncoat.protocol.statements import NOTHING, Signed, Statement, is_authentic
 from turncoat.spec.layout import Bytes, Layout
 
 
 class Outboxes:
     def __init__(self, layout: Layout) -> None:
         self.descriptor = shared_file("turncoat-outboxes", layout.slices * outbox_bytes(layout))
-        memory = mmap.mmap(self.descriptor, os.fstat(self.descriptor).st_size, prot=mmap.PROT_READ)
+        memory = map_shared(self.descriptor, writable=False)
         self.rows = np.frombuffer(memory, np.uint8).reshape(layout.slices, -1)[:, : layout.input_bytes]
 
 
@@ -60,8 +59,14 @@ class Services:
 
 class Intake:
     def __init__(
-        self, services: Services, outboxes: Outboxes, on_input: Callable[[int, Signed | None, float], None]
+        self,
+        services: Services,
+        outboxes: Outboxes,
+        on_input: Callable[[int, Signed | None, float], None],
+        measures: bool = False,
     ) -> None:
+        """With `measures`, each input comes with its distances from the last aggregate."""
+        self._measures = measures
         self._services, self._outboxes, self._on_input = services, outboxes, on_input
         self._layout = services.manifest.layout
         self._live: dict[int, Live] = {}  # the request that each worker is working on
@@ -70,13 +75,16 @@ class Intake:
         self._basis = b""
         self.drafts: dict[int, Bytes] = {}  # for the basis last asked on
         self.resets: set[int] = set()  # likewise
+        self.examiner = Examiner(self._layout, None)  # likewise
+        self._crafted: dict[bytes, Examined] = {}  # likewise, by digest
         self._on_drafts: Callable[[], None] | None = None
 
     def ask(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
         services, standing = self._services, version.standing
         step = standing.step + 1
         if standing.basis != self._basis:
-            self._basis, self.drafts, self.resets = standing.basis, {}, set()
+            self._basis, self.drafts, self.resets, self._crafted = standing.basis, {}, set(), {}
+            self.examiner = Examiner(self._layout, version.state[0] if self._measures else None)
         held, drafts = set(services.lab.held(step)), set(services.lab.drafts(step))
         model = services.arena.ref(version.state[1])
         for worker, digest in parents.items():
@@ -107,8 +115,9 @@ class Intake:
             self._on_drafts = None
             call()
 
-    def release(self, crafted: Sequence[Bytes], seen: Seen) -> None:
-        refs = [self._services.arena.ref(data) for data in crafted]
+    def release(self, crafted: Sequence[Examined], seen: Seen) -> None:
+        refs = [(self._services.arena.ref(each.data), each.digest) for each in crafted]
+        self._crafted = {each.digest: each for each in crafted}
         held, self.held = self.held, {}
         for worker, live in held.items():
             self._withdraw(worker)
@@ -127,21 +136,24 @@ class Intake:
 
     def _on_answer(self, live: Live, answer: Answer) -> None:
         self._services.report_script_error(live, answer)
-        self._services.checks.submit(self._check, live, answer)
+        self._services.checks.submit(
+            self._check, live, answer, self.examiner, self._crafted.get(answer.result)
+        )
 
-    def _check(self, live: Live, answer: Answer) -> None:
-        """Runs on the pool. The hash is of the copy, so what was checked is what will be used."""
-        services, data, norm = self._services, None, math.nan
+    def _check(self, live: Live, answer: Answer, examiner: Examiner, examined: Examined | None) -> None:
+        """Runs on the pool. A commitment to bytes that this host has `examined` needs no second copy."""
+        services = self._services
         signed = signed_answer(live.request.claim, answer, services.manifest.public_keys)
-        if signed:
-            data = services.arena.take_input(live.worker)
-            norm = check_input(self._layout, self._outboxes.rows[live.worker], data)
-            if math.isnan(norm) or hash_of(data) != answer.result:
-                signed = data = None
-        services.inbox.post(self._on_checked, live, answer, signed, data, norm)
+        if signed and not examined:
+            examined = examiner.examine(
+                self._outboxes.rows[live.worker], services.arena.take_input(live.worker)
+            )
+        if not signed or not examined or math.isnan(examined.norm) or examined.digest != answer.result:
+            signed = examined = None
+        services.inbox.post(self._on_checked, live, answer, signed, examined)
 
     def _on_checked(
-        self, live: Live, answer: Answer, signed: Signed | None, data: Bytes | None, norm: float
+        self, live: Live, answer: Answer, signed: Signed | None, examined: Examined | None
     ) -> None:
         if live.withdrawn:
             return
@@ -149,13 +161,12 @@ class Intake:
         assert isinstance(request, InputRequest)
         del self._live[worker]
         if request.draft:
-            if data is not None:
-                self.drafts[worker] = data
+            if examined:
+                self.drafts[worker] = examined.data
             self.after_drafts(self._on_drafts)
             return
         seen = self._seen.pop(worker, None)
-        if data is not None:
-            self._services.inputs.add(
-                request.claim.step, Sent(worker, answer.result, answer.loss, data, seen)
-            )
-        self._on_input(worker, signed, norm)
+        if examined:
+            sent = Sent(worker, examined.digest, answer.loss, examined.data, seen, examined.from_start)
+            self._services.inputs.add(request.claim.step, sent)
+        self._on_input(worker, signed, examined.norm if examined else math.nan)

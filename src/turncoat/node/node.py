@@ -21,6 +21,7 @@ from turncoat.node.checking import Checking, Lent
 from turncoat.node.children import Nursery
 from turncoat.node.combining import Combining, Progress
 from turncoat.node.crew import Crew
+from turncoat.node.examining import Examined
 from turncoat.node.frames import Plan, Start, Work
 from turncoat.node.group import Group, Mailbox, Part
 from turncoat.node.hooks import Lab, Phase, PhaseHook, Roles, Seen
@@ -44,7 +45,7 @@ from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Outcome, Standing
 from turncoat.protocol.statements import Statement, key_seed
 from turncoat.protocol.timing import Timing
-from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.layout import Floats
 from turncoat.system.processes import spawn
 
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
@@ -101,9 +102,11 @@ class Node:
         )
         self._mesh = Mesh(cluster, manifest.run, self._machine, self._peers(setting))
         self._mailbox = Mailbox()
-        self._intake = Intake(services, outboxes, lambda *answer: self.agent.host.on_input(*answer))
         self._checking = Checking(services, self.referees, self._mesh)
         self._combining = Combining(manifest, config.bundle, self._arena, self._lab)
+        self._intake = Intake(
+            services, outboxes, lambda *answer: self.agent.host.on_input(*answer), self._combining.measures
+        )
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
         self._ledger = Ledger(cluster, manifest.run, self._machine)
         self._keeping = Keeping(self._ledger, spec, cluster.keepers, self._inbox)
@@ -247,6 +250,7 @@ class Node:
 
     def place(self, workers: Collection[int]) -> None:
         self.crew.place(workers)
+        start_thread("prepare", self._arena.prepare, len(workers))
 
     def adopt(self, version: Version) -> None:
         step = version.standing.step
@@ -315,7 +319,7 @@ class Node:
         group = self._group(begin, preview.ticket)
         stripes = self._combining.stripes_for(begin.attempt, step, group)
 
-        def on_crafted(crafted: list[Bytes], seen: Seen) -> None:
+        def on_crafted(crafted: list[Examined], seen: Seen) -> None:
             self.phases.end(step, "craft")
             self._intake.release(crafted, seen)
             self.agent.host.on_previewed()
@@ -330,9 +334,13 @@ class Node:
                 w: data for w, data in drafts if w not in expelled and begin.placement[w] == self._machine
             }
             resets, report = set(self._intake.resets), self._jobs.reporter(on_crafted)
-            self._jobs.start(
-                lambda: report(*self._combining.preview(group, stripes, version, inputs, resets))
-            )
+            examine = self._intake.examiner.examine
+
+            def craft() -> None:
+                crafted, seen = self._combining.preview(group, stripes, version, inputs, resets)
+                report([examine(data) for data in crafted], seen)
+
+            self._jobs.start(craft)
 
         if self._manifest.spec.exchange.late == "drop":
             self._draft_timer = self._loop.call_later(self._patience_s, show)
@@ -361,13 +369,11 @@ class Node:
             self.phases.end(step, "build")
             self._on_duty(ticket, Duty.on_built, state, outcome)
 
-        rank_of = {member.machine: rank for rank, member in enumerate(begin.members)}
-        ranks = {entry.worker: rank_of[begin.placement[entry.worker]] for entry in seal.entries}
         reporter = self._jobs.reporter
         progress = Progress(
             reporter(on_combined), reporter(on_built), reporter(partial(self._on_duty, ticket, Duty.on_noted))
         )
-        self._jobs.start(partial(self._combining.combine, group, stripes, version, sent, ranks, progress))
+        self._jobs.start(partial(self._combining.combine, group, stripes, version, sent, progress))
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         self._checking.lend_parent(ticket, machine, worker, digest)

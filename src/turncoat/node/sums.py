@@ -5,8 +5,7 @@ partial sum from each machine. Integer sums are exact, so the bits are those of 
 """
 
 import copy
-from collections.abc import Callable, Mapping
-from functools import cached_property
+from collections.abc import Callable, Mapping, Sequence
 from typing import Self
 
 import numpy as np
@@ -29,11 +28,12 @@ class SpreadPieces(Pieces):
         group: Group,
         inputs: Mapping[int, Bytes],
         start: Floats,
-        ranks: Mapping[int, int] | None,
+        from_start: Mapping[int, Doubles] | None,
     ):
-        """`start` is the whole last aggregate. `ranks` says where each input is, if that is known."""
+        """`start` is the whole last aggregate. Distances from it are given on every host, or on none."""
         self.layout, self.slices, self.link = layout, group.held[group.rank], group
-        self._group, self._start, self._inputs = group, start, inputs
+        self._group, self._start = group, start
+        self._inputs = inputs  # keeps their blocks from being used again
         self.answers: list[Array] = []  # everything that came from the exchange, for the owners
         mine = sorted(inputs)
         values = layout.pieces(arena.slots).swapaxes(0, 1)
@@ -42,48 +42,36 @@ class SpreadPieces(Pieces):
             layout, range(layout.slices), values, layout.scales(arena.slots).T, slots, mine
         )
 
-        # Each holder gets its slices' scales, with the workers' ids as one more row.
-        ids = np.array([mine], np.float32)
-        self._finish_tables = group.begin_all_to_all(
-            [np.concatenate([ids, self._here.scales[cut]]) for cut in group.cuts]
+        # Each holder gets a table with a column for each input: its worker, its scales and its distances.
+        ids, known = np.array([mine], np.float64), [self._here.scales]
+        if from_start is not None:
+            known.append(np.array([from_start[worker] for worker in mine]).reshape(-1, layout.slices).T)
+        tables = group.all_to_all(
+            [np.concatenate([ids, *(rows[cut] for rows in known)]) for cut in group.cuts]
         )
-        if ranks is None:
-            self._read_tables()
-        else:
-            self.workers = np.array(sorted(ranks), np.int64)
-            self._ranks = np.array([ranks[worker] for worker in sorted(ranks)])
-
-    @cached_property
-    def scales(self) -> Floats:  # type: ignore[override]
-        """When it is known who is in, the scales travel during the first pass over the pieces."""
-        return self._read_tables()
-
-    def _read_tables(self) -> Floats:
-        tables = self._finish_tables()
-        table = np.concatenate(tables, axis=1)
-        order = np.argsort(table[0])
-        self.workers = table[0, order].astype(np.int64)
-        self._ranks = np.repeat(np.arange(self._group.size), [each.shape[1] for each in tables])[order]
-        self.scales = table[1:].take(order, axis=1)
-        return self.scales
+        workers = np.concatenate([table[0] for table in tables]).astype(np.int64)
+        ranks = np.repeat(np.arange(group.size), [table.shape[1] for table in tables])
+        order = np.argsort(workers)
+        self.workers, self._ranks = workers[order], ranks[order]
+        table, count = self._by_worker(tables), len(self.slices)
+        self.scales = table[1 : 1 + count].astype(np.float32)
+        self._from_start = None if from_start is None else table[1 + count :]
 
     def select(self, rows: NDArray[np.int64]) -> Self:
-        scales = self.scales
+        if len(rows) == len(self):
+            return self
         pieces = copy.copy(self)
-        pieces.workers, pieces.scales, pieces._ranks = (
-            self.workers[rows],
-            scales.take(rows, axis=1),
-            self._ranks[rows],
-        )
+        pieces.workers, pieces._ranks = self.workers[rows], self._ranks[rows]
+        pieces.scales, pieces._from_start = self.scales.take(rows, axis=1), None
         pieces._here = self._here.select(np.flatnonzero(np.isin(self._here.workers, pieces.workers)))
         return pieces
 
     def distances(self, point: Floats | None) -> Doubles:
         group, whole = self._group, self._whole(point)  # an exchange, even for a host without inputs
-        here = self._here.distances(whole) if len(self._here) else np.empty((self.layout.slices, 0))
-        by_rank = np.concatenate(group.all_to_all([here[cut] for cut in group.cuts]), axis=1)
-        order = np.argsort(self._ranks, kind="stable")
-        distances = by_rank if (np.diff(order) > 0).all() else by_rank.take(np.argsort(order), axis=1)
+        distances = self._from_start if whole is self._start else None
+        if distances is None:
+            here = self._here.distances(whole) if len(self._here) else np.empty((self.layout.slices, 0))
+            distances = self._by_worker(group.all_to_all([here[cut] for cut in group.cuts]))
         self.answers.append(distances)
         return distances
 
@@ -94,6 +82,11 @@ class SpreadPieces(Pieces):
         return self._add_up(
             np.stack([first, second], axis=1), (2,), lambda mine: self._here.integer_moments(*mine)
         )
+
+    def _by_worker(self, by_rank: Sequence[Array]) -> Array:
+        """Join each host's columns, in the order of the workers."""
+        joined, order = np.concatenate(by_rank, axis=1), np.argsort(self._ranks, kind="stable")
+        return joined if (np.diff(order) > 0).all() else joined.take(np.argsort(order), axis=1)
 
     def _whole(self, point: Floats | None) -> Floats | None:
         """All slices of a point, of which each holder has its own."""

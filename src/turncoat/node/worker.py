@@ -5,7 +5,6 @@ A referee is the same process with an honest conduct, and with no id, outbox or 
 
 import contextlib
 import math
-import mmap
 import os
 import select
 import socket
@@ -39,6 +38,7 @@ from turncoat.node.frames import (
     encode,
 )
 from turncoat.node.hooks import Conduct, InputJob, Reply
+from turncoat.node.memory import ask_for_huge_pages, map_shared
 from turncoat.node.owning import combine_slice
 from turncoat.protocol.statements import NOTHING, SIGNATURE_BYTES, Signed, Signer, hash_of
 from turncoat.spec.layout import Bytes
@@ -74,7 +74,8 @@ class Worker:
         self._patience_s = 0.0
         if start.worker is not None:
             size = outbox_bytes(self._layout)
-            memory = mmap.mmap(kit.outboxes, size, offset=start.worker * size)
+            memory = map_shared(kit.outboxes, writable=True, size=size, offset=start.worker * size)
+            ask_for_huge_pages(memory)
             self._outbox = np.frombuffer(memory, np.uint8, self._layout.input_bytes)
         os.close(kit.outboxes)
         if self._is_referee:
@@ -152,7 +153,7 @@ class Worker:
 
             return self._conduct.audit(claim.step, claim.subject, claim.result, recompute), 0.0
         self._patience_s = request.patience_s
-        crafted = [kit.arena.array(ref) for ref in request.crafted]
+        crafted = [kit.arena.array(ref) for ref, _ in request.crafted]
         job = InputJob(
             kit.task,
             claim.step,
@@ -164,6 +165,8 @@ class Worker:
             request.draft,
             request.patience_s,
         )
+        if (index := self._conduct.repeats(job)) is not None:
+            return request.crafted[index][1], 0.0
         loss = self._conduct.write_input(job)
         return (None, 0.0) if loss is None else (hash_of(self._outbox), float(loss))
 

@@ -82,8 +82,14 @@ INLINE int64_t pair_index(int64_t i, int64_t j) { return i * (i - 1) / 2 + j; }
 
 void decode(const struct block *block, int64_t slice, float *out) { DISPATCH(decode)(block, slice, out); }
 
-int distances(const struct block *block, int64_t first, int64_t end, const float *point, double *out) {
-    return DISPATCH(distances)(block, first, end, point, out);
+void round_slices(const float *point, int64_t slices, int64_t width, const struct rounded *out) {
+    for (int64_t slice = 0, at = 0; slice < slices; slice++, at += width)
+        out->units[slice] = DISPATCH(round_point)(point + at, width, out->values + at, out->squares + slice);
+}
+
+int distances(const struct block *block, int64_t first, int64_t end, const float *point,
+              const struct rounded *rounded, double *out) {
+    return DISPATCH(distances)(block, first, end, point, rounded, out);
 }
 
 void integer_sum(const struct block *block, int64_t first, int64_t end, const int16_t *weights,

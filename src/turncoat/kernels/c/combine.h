@@ -15,7 +15,18 @@ struct block {
 };
 
 void decode(const struct block *block, int64_t slice, float *out);
-int distances(const struct block *block, int64_t first, int64_t end, const float *point, double *out);
+
+/* A point as the distances of 8-bit pieces see it: each slice in multiples of its unit. */
+struct rounded {
+    int16_t *values;  /* (slices, width) */
+    double *units;    /* (slices,) */
+    int64_t *squares; /* (slices,) the sum of each slice's squared values */
+};
+
+void round_slices(const float *point, int64_t slices, int64_t width, const struct rounded *out);
+/* `rounded` may be null, and else stands for `point`. Without either, distances are from zero. */
+int distances(const struct block *block, int64_t first, int64_t end, const float *point,
+              const struct rounded *rounded, double *out);
 
 void integer_sum(const struct block *block, int64_t first, int64_t end, const int16_t *weights, int32_t *out);
 void integer_moments(const struct block *block, int64_t first, int64_t end, const int16_t *weights,

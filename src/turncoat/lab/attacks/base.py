@@ -124,6 +124,9 @@ class CraftedAttack(Attack, kw_only=True):
     def remembers(self) -> bool:
         return type(self).remember is not CraftedAttack.remember
 
+    def only_copies(self) -> bool:
+        return type(self).write_input is CraftedAttack.write_input and not self.jitter
+
     def write_input(self, job: InputJob, turn: Turn) -> float | None:
         if self.jitter:
             write_slices(job, turn.seed, partial(self.jittered, turn), job.crafted[0])

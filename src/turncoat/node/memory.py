@@ -1,0 +1,54 @@
+"""Shared memory without a name, which the kernel frees when the last process ends.
+
+A step touches each page of every input about once, so with small pages much of its time goes to
+walking page tables. Mappings are therefore placed so that the kernel can back them with huge pages.
+"""
+
+import ctypes
+import mmap
+import os
+
+from turncoat.spec.layout import aligned
+
+HUGE_PAGE_BYTES = 2 << 20
+PROT_NONE, MAP_FIXED, MADV_POPULATE_READ, MADV_COLLAPSE = 0, 0x10, 22, 25  # of mmap(2) and madvise(2)
+MAP_FAILED = ctypes.c_void_p(-1).value
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_void_p
+_libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
+_libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+
+
+def shared_file(name: str, size: int) -> int:
+    descriptor = os.memfd_create(name)
+    os.ftruncate(descriptor, size)
+    return descriptor
+
+
+def map_shared(descriptor: int, *, writable: bool, size: int | None = None, offset: int = 0) -> memoryview:
+    """Map a file, or a part of it, for the life of the process, starting at a huge page's border."""
+    size = os.fstat(descriptor).st_size if size is None else size
+    room = _map(None, size + HUGE_PAGE_BYTES, PROT_NONE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+    protection = mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0)
+    address = _map(
+        aligned(room, HUGE_PAGE_BYTES), size, protection, mmap.MAP_SHARED | MAP_FIXED, descriptor, offset
+    )
+    memory = memoryview((ctypes.c_ubyte * size).from_address(address)).cast("B")
+    return memory if writable else memory.toreadonly()
+
+
+def ask_for_huge_pages(memory: memoryview) -> None:
+    """For whole huge pages of a writable mapping. No byte changes, and Linux is free to decline."""
+    if len(memory) >= HUGE_PAGE_BYTES:
+        address = ctypes.addressof(ctypes.c_ubyte.from_buffer(memory))
+        for offset in range(0, len(memory), HUGE_PAGE_BYTES):  # a range without any page is refused
+            _libc.madvise(address + offset, mmap.PAGESIZE, MADV_POPULATE_READ)
+        _libc.madvise(address, len(memory), MADV_COLLAPSE)
+
+
+def _map(address: int | None, size: int, protection: int, flags: int, descriptor: int, offset: int) -> int:
+    mapped: int = _libc.mmap(address, size, protection, flags, descriptor, offset)
+    if mapped == MAP_FAILED:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return mapped
