@@ -116,7 +116,7 @@ class Node:
         then = partial(self._on_duty, propose.ticket, Duty.on_stored, keeper)
         self._keeping.store(propose, keeper, version, inputs.keys(), then)
 
-    def restore(self, version, step):
+    def restore(self, version):
         self._keeping.restore(version)
 
     def adopt(self, version):

@@ -55,21 +55,6 @@ def _call(kernel: Callable[..., int | None], *arguments: Any) -> None:
         raise MemoryError("a defense's kernel could not allocate its working space")
 
 
-class RoundedPoint:
-    """A point made ready once, for measuring many 8-bit blocks. Distances keep their bits."""
-
-    def __init__(self, point: Floats) -> None:
-        self._shape = slices, width = point.shape
-        self._arrays = np.empty(point.shape, np.int16), np.empty(slices), np.empty(slices, np.int64)
-        self._struct = ffi.new("struct rounded *", [_pointer(array) for array in self._arrays])
-        lib.round_slices(_input(point, np.float32, slices, width), slices, width, self._struct)
-
-    def struct_for(self, slices: int, width: int) -> Any:
-        if self._shape != (slices, width):
-            raise ValueError(f"expected a point of shape {slices, width}, not {self._shape}")
-        return self._struct
-
-
 class Block:
     """The pieces `values[:, slots]`, each times its scale. `tail` holds further slices, if any."""
 
@@ -131,14 +116,9 @@ class Block:
         lib.decode(self._struct, range(self.slices)[index], _pointer(out))
         return out
 
-    def distances(self, point: Floats | RoundedPoint | None) -> Doubles:
+    def distances(self, point: Floats | None) -> Doubles:
         out = np.empty((self.slices, self.rows))
-        if isinstance(point, RoundedPoint):
-            self._expect(is_float=False)
-            given = ffi.NULL, point.struct_for(self.slices, self.width)
-        else:
-            given = _input(point, np.float32, self.slices, self.width), ffi.NULL
-        self._run(lib.distances, *given, _pointer(out))
+        self._run(lib.distances, _input(point, np.float32, self.slices, self.width), _pointer(out))
         return out
 
     def integer_sum(self, weights: NDArray[np.int16]) -> NDArray[np.int32]:
@@ -153,6 +133,18 @@ class Block:
         weights = self._per_row(first, np.int16), self._per_row(second, np.int16)
         self._run(lib.integer_moments, *weights, _pointer(out))
         return out
+
+    def sums_and_distances(
+        self, point: Floats, first: NDArray[np.int16], second: NDArray[np.int16] | None = None
+    ) -> tuple[NDArray[np.int32], Doubles]:
+        """`integer_sum`, or with `second` `integer_moments`, and `distances`, for the price of one pass."""
+        self._expect(is_float=False)
+        sums = np.empty((self.slices, *(() if second is None else (2,)), self.width), np.int32)
+        distances = np.empty((self.slices, self.rows))
+        weights = self._per_row(first, np.int16), _input(second, np.int16, self.slices, self.rows)
+        origin = _input(point, np.float32, self.slices, self.width)
+        self._run(lib.sums_and_distances, *weights, _pointer(sums), origin, _pointer(distances))
+        return sums, distances
 
     def float_sum(self, weights: Doubles, point: Floats | None, keep: Doubles | None) -> Floats:
         self._expect(is_float=True)

@@ -9,15 +9,15 @@ from typing import Any
 import numpy as np
 
 from turncoat.defenses import Defense, Pieces, combine, make_defense
-from turncoat.defenses.pieces import Doubles
 from turncoat.kernels.codec import encode
 from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
 from turncoat.node.frames import Work
 from turncoat.node.group import Group
 from turncoat.node.hooks import Lab, Seen, Sent, crafted_seed
+from turncoat.node.intake import Examined, examine
 from turncoat.node.stripes import Stripes
-from turncoat.node.sums import SpreadPieces
+from turncoat.node.sums import SpreadPieces, Sums
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.ports import Version
@@ -26,6 +26,8 @@ from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.training.state import advance_state
+
+Exchange = Stripes | Sums
 
 
 def uses_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
@@ -55,29 +57,32 @@ class Combining:
         self._spec, self._layout, self._arena, self._lab = manifest.spec, manifest.layout, arena, lab
         self._defense = make_defense(manifest.spec, bundle)
         self._sums = uses_sums(manifest.spec, self._defense, lab)
-        self.measures = self._sums and self._defense.rule.uses_start  # each input, as it arrives
-        self._stripes: tuple[tuple[Attempt, int], Stripes] | None = None
+        self._exchange: tuple[tuple[Attempt, bytes], Exchange] | None = None
 
-    def stripes_for(self, attempt: Attempt, step: int, group: Group) -> Stripes | None:
-        """The matrix of this step, unless the run takes the sums exchange. Called on the loop's thread."""
-        if self._sums:
-            return None
-        if self._stripes is None or self._stripes[0] != (attempt, step):
-            self._stripes = None  # so that its block can serve again
-            self._stripes = (attempt, step), Stripes(self._layout, self._arena, group.held[group.rank])
-        return self._stripes[1]
+    def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange:
+        """What the preview and the seals on top of a version share. Called on the loop's thread."""
+        key, layout, arena = (attempt, version.standing.basis), self._layout, self._arena
+        if self._exchange is None or self._exchange[0] != key:
+            self._exchange = None  # so that its blocks can serve again
+            exchange = (
+                Sums(layout, arena, self._start(version), self._defense.rule.uses_start)
+                if self._sums
+                else Stripes(layout, arena, group.held[group.rank])
+            )
+            self._exchange = key, exchange
+        return self._exchange[1]
 
     def preview(
         self,
         group: Group,
-        stripes: Stripes | None,
+        exchange: Exchange,
         version: Version,
         inputs: Mapping[int, Bytes],
         resets: Collection[int],
-    ) -> tuple[list[Bytes], Seen]:
+    ) -> tuple[list[Examined], Seen]:
         """Return the lab's vectors as whole encoded inputs, and what it saw."""
         layout, step = self._layout, version.standing.step + 1
-        pieces, start = self._gather(group, stripes, version, inputs, None)
+        pieces, start = self._gather(group, exchange, version, inputs, sealed=False)
         vectors = self._lab.craft(step, pieces, start)
         parts = [array for k, vector in enumerate(vectors) for array in self._encode(vector, step, k, pieces)]
         parts.append(np.array(sorted(inputs.keys() & set(resets)), np.int64))
@@ -91,48 +96,49 @@ class Combining:
             for target in (view(data)[cut] for data in crafted for view in (layout.scales, layout.pieces)):
                 target.reshape(-1).view(np.uint8)[:], rest = rest[: target.nbytes], rest[target.nbytes :]
             seen_resets += np.frombuffer(rest, np.int64).tolist()
-        return crafted, Seen(tuple(pieces.workers.tolist()), tuple(sorted(seen_resets)))
+        seen = Seen(tuple(pieces.workers.tolist()), tuple(sorted(seen_resets)))
+        return [examine(layout, data) for data in crafted], seen
 
     def combine(
         self,
         group: Group,
-        stripes: Stripes | None,
+        exchange: Exchange,
         version: Version,
         sent: Sequence[Sent],
         progress: Progress,
     ) -> None:
         began_at, step = time.monotonic(), version.standing.step + 1
         inputs = {each.worker: each.data for each in sent}
-        from_start = {each.worker: each.from_start for each in sent if each.from_start is not None}
-        pieces, start = self._gather(group, stripes, version, inputs, from_start if self.measures else None)
+        pieces, start = self._gather(group, exchange, version, inputs, sealed=True)
         combined = combine(self._defense, pieces, start)
+        state = self._arena.take(version.state.shape, np.float32)
+        finish_join = group.begin_join(combined.aggregate, state[0].reshape(self._layout.slices, -1))
+
         hashes = [hash_of(row) for row in combined.aggregate]
-        work, holds = self._share(group, stripes, pieces, start)
+        work, holds = self._share(group, exchange, pieces, start)
         assumed = self._defense.assumed(len(pieces))
         progress.on_combined(pieces.slices, hashes, assumed, time.monotonic() - began_at, work, holds)
 
-        state = self._arena.take(version.state.shape, np.float32)
-        group.join(combined.aggregate, state[0].reshape(self._layout.slices, -1))
+        finish_join()
         advance_state(self._spec, step, version.state, state)
         progress.on_built(state, outcome_of(state))
         progress.on_noted(self._lab.note(step, sent, self._lab.observe(step, pieces, start, combined)))
 
+    def _start(self, version: Version) -> Floats:
+        """The last aggregate, slice by slice."""
+        start: Floats = version.state[0].reshape(self._layout.slices, -1)
+        return start
+
     def _gather(
-        self,
-        group: Group,
-        stripes: Stripes | None,
-        version: Version,
-        inputs: Mapping[int, Bytes],
-        from_start: Mapping[int, Doubles] | None,
+        self, group: Group, exchange: Exchange, version: Version, inputs: Mapping[int, Bytes], sealed: bool
     ) -> tuple[Pieces, Floats]:
         """This host's slices of everyone's inputs, and of the last aggregate."""
-        start = version.state[0].reshape(self._layout.slices, -1)
         pieces = (
-            stripes.gather(group, inputs)
-            if stripes
-            else SpreadPieces(self._layout, self._arena, group, inputs, start, from_start)
+            exchange.gather(group, inputs, sealed)
+            if isinstance(exchange, Sums)
+            else exchange.gather(group, inputs)
         )
-        return pieces, start[group.cuts[group.rank]]
+        return pieces, self._start(version)[group.cuts[group.rank]]
 
     def _encode(self, vector: Floats, step: int, index: int, pieces: Pieces) -> tuple[Floats, Any]:
         seed, first = crafted_seed(step, index), pieces.slices.start
@@ -144,11 +150,9 @@ class Combining:
         )
         return scales, values
 
-    def _share(
-        self, group: Group, stripes: Stripes | None, pieces: Pieces, start: Floats
-    ) -> tuple[Work, Any]:
+    def _share(self, group: Group, exchange: Exchange, pieces: Pieces, start: Floats) -> tuple[Work, Any]:
         """Put what the owners need where they can read it."""
-        arena = self._arena
+        arena, matrix = self._arena, exchange.matrix if isinstance(exchange, Stripes) else None
         workers, scales = arena.share(pieces.workers), arena.share(pieces.scales)
         answers = (
             [arena.share(answer) for answer in pieces.answers] if isinstance(pieces, SpreadPieces) else []
@@ -159,8 +163,8 @@ class Combining:
             arena.ref(start),
             arena.ref(workers),
             arena.ref(scales),
-            arena.ref(stripes.matrix) if stripes else None,
+            None if matrix is None else arena.ref(matrix),
             [arena.ref(answer) for answer in answers],
             [arena.ref(plan) for plan in plans],
         )
-        return work, (start, workers, scales, stripes, answers, plans)
+        return work, (start, workers, scales, matrix, answers, plans)

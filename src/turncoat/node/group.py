@@ -138,12 +138,21 @@ class Group:
 
     def join(self, part: Array, whole: Array) -> None:
         """Fill `whole`, which leads with all slices, from each member's `part` for its own slices."""
+        self.begin_join(part, whole)()
+
+    def begin_join(self, part: Array, whole: Array) -> Callable[[], None]:
+        """Send now, and return the function that waits until `whole` is filled."""
         targets = [whole[cut] for cut in self.cuts]
         for rank in self.others:
             self.expect(rank, self._calls, targets[rank])
-        for target, array in zip(targets, self.all_gather(part), strict=True):
-            if array is not target:  # it is this host's own, or came before it was expected
-                target[...] = array
+        receive = self.begin_all_to_all([np.ascontiguousarray(part)] * self.size)
+
+        def finish() -> None:
+            for target, array in zip(targets, receive(), strict=True):
+                if array is not target:  # it is this host's own, or came before it was expected
+                    target[...] = array
+
+        return finish
 
     def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
         """`Link.agree`. Small partials go to everyone at once; large ones are added on their way."""

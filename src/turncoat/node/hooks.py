@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal
 
-from turncoat.defenses.pieces import Doubles, Pieces
+from turncoat.defenses.pieces import Pieces
 from turncoat.protocol.statements import Signed, Signer, Statement
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.seeds import derive
@@ -92,7 +92,6 @@ class Sent:
     loss: float
     data: Bytes
     seen: Seen | None  # for a held worker
-    from_start: Doubles | None = None  # its pieces' squared distances, if they were measured on arrival
 
 
 @dataclass

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from turncoat.kernels.codec import check_input
 from turncoat.node.arena import Arena, outbox_bytes
 from turncoat.node.crew import Crew, Live
-from turncoat.node.examining import Examined, Examiner
 from turncoat.node.frames import Answer, InputRequest
 from turncoat.node.hooks import Lab, Seen, Sent
 from turncoat.node.inputs import Inputs
@@ -20,7 +20,7 @@ from turncoat.node.memory import map_shared, shared_file
 from turncoat.node.threads import Inbox, Pool
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version
-from turncoat.protocol.statements import NOTHING, Signed, Statement, is_authentic
+from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of, is_authentic
 from turncoat.spec.layout import Bytes, Layout
 
 
@@ -29,6 +29,19 @@ class Outboxes:
         self.descriptor = shared_file("turncoat-outboxes", layout.slices * outbox_bytes(layout))
         memory = map_shared(self.descriptor, writable=False)
         self.rows = np.frombuffer(memory, np.uint8).reshape(layout.slices, -1)[:, : layout.input_bytes]
+
+
+@dataclass(frozen=True)
+class Examined:
+    data: Bytes  # where no worker can write
+    digest: bytes
+    norm: float  # NaN if it is malformed
+
+
+def examine(layout: Layout, source: Bytes, copy: Bytes | None = None) -> Examined:
+    """With `copy`, everything is judged from that, so the source may change meanwhile."""
+    data, norm = source if copy is None else copy, check_input(layout, source, copy)
+    return Examined(data, hash_of(data), norm)
 
 
 def signed_answer(claim: Statement, answer: Answer, public_keys: Sequence[bytes]) -> Signed | None:
@@ -63,28 +76,24 @@ class Intake:
         services: Services,
         outboxes: Outboxes,
         on_input: Callable[[int, Signed | None, float], None],
-        measures: bool = False,
     ) -> None:
-        """With `measures`, each input comes with its distances from the last aggregate."""
-        self._measures = measures
         self._services, self._outboxes, self._on_input = services, outboxes, on_input
         self._layout = services.manifest.layout
         self._live: dict[int, Live] = {}  # the request that each worker is working on
         self.held: dict[int, Live] = {}  # requests not yet sent
         self._seen: dict[int, Seen] = {}
+        self.patience_s = 0.0  # as last asked with
         self._basis = b""
         self.drafts: dict[int, Bytes] = {}  # for the basis last asked on
         self.resets: set[int] = set()  # likewise
-        self.examiner = Examiner(self._layout, None)  # likewise
         self._crafted: dict[bytes, Examined] = {}  # likewise, by digest
         self._on_drafts: Callable[[], None] | None = None
 
     def ask(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
         services, standing = self._services, version.standing
-        step = standing.step + 1
+        step, self.patience_s = standing.step + 1, patience_s
         if standing.basis != self._basis:
             self._basis, self.drafts, self.resets, self._crafted = standing.basis, {}, set(), {}
-            self.examiner = Examiner(self._layout, version.state[0] if self._measures else None)
         held, drafts = set(services.lab.held(step)), set(services.lab.drafts(step))
         model = services.arena.ref(version.state[1])
         for worker, digest in parents.items():
@@ -136,18 +145,18 @@ class Intake:
 
     def _on_answer(self, live: Live, answer: Answer) -> None:
         self._services.report_script_error(live, answer)
-        self._services.checks.submit(
-            self._check, live, answer, self.examiner, self._crafted.get(answer.result)
-        )
+        if known := self._crafted.get(answer.result):  # only the signature is left to check
+            self._check(live, answer, known)
+        else:
+            self._services.checks.submit(self._check, live, answer, None)
 
-    def _check(self, live: Live, answer: Answer, examiner: Examiner, examined: Examined | None) -> None:
-        """Runs on the pool. A commitment to bytes that this host has `examined` needs no second copy."""
+    def _check(self, live: Live, answer: Answer, examined: Examined | None) -> None:
+        """Safe on any thread."""
         services = self._services
         signed = signed_answer(live.request.claim, answer, services.manifest.public_keys)
         if signed and not examined:
-            examined = examiner.examine(
-                self._outboxes.rows[live.worker], services.arena.take_input(live.worker)
-            )
+            copy = services.arena.take_input(live.worker)
+            examined = examine(self._layout, self._outboxes.rows[live.worker], copy)
         if not signed or not examined or math.isnan(examined.norm) or examined.digest != answer.result:
             signed = examined = None
         services.inbox.post(self._on_checked, live, answer, signed, examined)
@@ -167,6 +176,6 @@ class Intake:
             return
         seen = self._seen.pop(worker, None)
         if examined:
-            sent = Sent(worker, examined.digest, answer.loss, examined.data, seen, examined.from_start)
+            sent = Sent(worker, examined.digest, answer.loss, examined.data, seen)
             self._services.inputs.add(request.claim.step, sent)
         self._on_input(worker, signed, examined.norm if examined else math.nan)

@@ -19,12 +19,11 @@ from turncoat.ledger.errors import Unavailable
 from turncoat.node.arena import Arena
 from turncoat.node.checking import Checking, Lent
 from turncoat.node.children import Nursery
-from turncoat.node.combining import Combining, Progress
+from turncoat.node.combining import Combining
 from turncoat.node.crew import Crew
-from turncoat.node.examining import Examined
-from turncoat.node.frames import Plan, Start, Work
-from turncoat.node.group import Group, Mailbox, Part
-from turncoat.node.hooks import Lab, Phase, PhaseHook, Roles, Seen
+from turncoat.node.frames import Plan, Start
+from turncoat.node.group import Part
+from turncoat.node.hooks import Lab, Phase, PhaseHook, Roles
 from turncoat.node.inputs import Inputs
 from turncoat.node.intake import Intake, Outboxes, Services
 from turncoat.node.jobs import Jobs
@@ -33,6 +32,7 @@ from turncoat.node.mesh import CONTROL, Mesh
 from turncoat.node.phases import Phases
 from turncoat.node.referees import Referees
 from turncoat.node.restoring import ArithmeticDiffers, restore
+from turncoat.node.teamwork import Teamwork
 from turncoat.node.threads import Inbox, Pool, start_thread
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Recheck
@@ -42,10 +42,9 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket, ToLeader
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.ports import Setting, Version
-from turncoat.protocol.record import Outcome, Standing
+from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import Statement, key_seed
 from turncoat.protocol.timing import Timing
-from turncoat.spec.layout import Floats
 from turncoat.system.processes import spawn
 
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
@@ -73,7 +72,6 @@ class Node:
     ) -> None:
         """`leave` ends the process, with a reason if this machine may not take part in the run."""
         self._config, self._machine, self._lab, self._leave = config, config.machine, config.lab, leave
-        self._loop = asyncio.get_running_loop()
         self._manifest, self._genesis = manifest, _ = read_manifest(config.bundle)
         spec, layout, cluster = manifest.spec, manifest.layout, config.cluster
         self.timing = Timing.for_size(manifest.size)
@@ -95,23 +93,20 @@ class Node:
         self.inputs = Inputs(self._arena, config.folder)
         self.phases = Phases(config.folder)
 
-        self._inbox = Inbox(self._loop)
+        self._inbox = Inbox(asyncio.get_running_loop())
         checks = Pool("check", -(-config.cores // 2))  # checking is under half of an input's cost
         services = Services(
             manifest, self._lab, self._arena, self.inputs, self.crew, self._inbox, checks, self._fail
         )
         self._mesh = Mesh(cluster, manifest.run, self._machine, self._peers(setting))
-        self._mailbox = Mailbox()
+        self._intake = Intake(services, outboxes, lambda *answer: self.agent.host.on_input(*answer))
         self._checking = Checking(services, self.referees, self._mesh)
-        self._combining = Combining(manifest, config.bundle, self._arena, self._lab)
-        self._intake = Intake(
-            services, outboxes, lambda *answer: self.agent.host.on_input(*answer), self._combining.measures
-        )
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
+        combining = Combining(manifest, config.bundle, self._arena, self._lab)
+        parts = self._mesh, self._intake, self._checking, combining, self._jobs, self.phases
+        self._teamwork = Teamwork(services, self._machine, *parts, self._at)
         self._ledger = Ledger(cluster, manifest.run, self._machine)
         self._keeping = Keeping(self._ledger, spec, cluster.keepers, self._inbox)
-        self._draft_timer: asyncio.TimerHandle | None = None
-        self._patience_s = self.timing.floor_s
         self._ticked_at = self.now()
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
@@ -179,7 +174,7 @@ class Node:
     def allocate(self, machine: int, header: bytes, size: int) -> Any:
         decoded = _headers.decode(header)
         return (
-            self._mailbox.allocate(machine, decoded)
+            self._teamwork.mailbox.allocate(machine, decoded)
             if isinstance(decoded, Part)
             else self._arena.take_input("lent")
         )
@@ -187,7 +182,7 @@ class Node:
     def on_bulk(self, machine: int, header: bytes, payload: Any) -> None:
         decoded = _headers.decode(header)
         if isinstance(decoded, Part):
-            self._mailbox.put(machine, decoded, payload)
+            self._teamwork.mailbox.put(machine, decoded, payload)
         else:
             self._inbox.post(self._checking.on_lent, decoded, payload)
 
@@ -229,7 +224,7 @@ class Node:
     def hash_snapshot(self, ticket: Ticket, version: Version) -> None:
         self._keeping.hash_snapshot(version, partial(self.agent.on_snapshot_hashed, ticket))
 
-    def restore(self, version: Version | None, step: int) -> None:
+    def restore(self, version: Version | None) -> None:
         start_thread("restore", self._restore, [version])
 
     def _restore(self, start: list[Version | None]) -> None:
@@ -284,7 +279,6 @@ class Node:
 
     def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
         step = version.standing.step + 1
-        self._patience_s = patience_s
         self.phases.open(step)
         self._intake.ask(version, parents, patience_s)
         self._at(step, "send")
@@ -298,82 +292,13 @@ class Node:
     # The work of one ticket
 
     def abandon(self) -> None:
-        self._jobs.abandon()
-        self._mailbox.open(None)
-        self._checking.abandon()
-        self._stop_waiting_for_drafts()
-
-    def _group(self, begin: Begin, ticket: Ticket) -> Group:
-        self._mailbox.open(ticket)
-        self._checking.on_ticket(ticket)
-        return Group(self._mesh, self._mailbox, self._manifest.layout, self._machine, begin, ticket)
-
-    def _stop_waiting_for_drafts(self) -> None:
-        self._intake.after_drafts(None)
-        if self._draft_timer:
-            self._draft_timer.cancel()
+        self._teamwork.abandon()
 
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:
-        step = version.standing.step + 1
-        self.phases.end(step, "send")
-        group = self._group(begin, preview.ticket)
-        stripes = self._combining.stripes_for(begin.attempt, step, group)
-
-        def on_crafted(crafted: list[Examined], seen: Seen) -> None:
-            self.phases.end(step, "craft")
-            self._intake.release(crafted, seen)
-            self.agent.host.on_previewed()
-
-        def show() -> None:
-            self._stop_waiting_for_drafts()
-            held, expelled = set(self._lab.held(step)), version.standing.expelled(self._manifest.spec)
-            shown = [w for w in preview.workers if begin.placement[w] == self._machine and w not in held]
-            inputs = {worker: self.inputs.at(worker, step).data for worker in shown}
-            drafts = self._intake.drafts.items()
-            inputs |= {
-                w: data for w, data in drafts if w not in expelled and begin.placement[w] == self._machine
-            }
-            resets, report = set(self._intake.resets), self._jobs.reporter(on_crafted)
-            examine = self._intake.examiner.examine
-
-            def craft() -> None:
-                crafted, seen = self._combining.preview(group, stripes, version, inputs, resets)
-                report([examine(data) for data in crafted], seen)
-
-            self._jobs.start(craft)
-
-        if self._manifest.spec.exchange.late == "drop":
-            self._draft_timer = self._loop.call_later(self._patience_s, show)
-        self._intake.after_drafts(show)
+        self._teamwork.preview(begin, version, preview, self.agent.host.on_previewed)
 
     def combine(self, begin: Begin, version: Version, seal: Seal) -> None:
-        step, ticket = version.standing.step + 1, seal.ticket
-        self.phases.end(step, "send")
-        self.phases.end(step, "extension")
-        self._at(step, "seal")
-        group = self._group(begin, ticket)
-        stripes = self._combining.stripes_for(begin.attempt, step, group)
-        sent = [
-            self.inputs.at(e.worker, step) for e in seal.entries if begin.placement[e.worker] == self._machine
-        ]
-
-        def on_combined(
-            slices: range, hashes: list[bytes], assumed: int, took_s: float, work: Work, holds: Any
-        ) -> None:
-            self.phases.end(step, "combine")
-            self._checking.on_work(work, holds)
-            self._on_duty(ticket, Duty.on_combined, slices, hashes, assumed, took_s)
-            self._at(step, "combine")
-
-        def on_built(state: Floats, outcome: Outcome) -> None:
-            self.phases.end(step, "build")
-            self._on_duty(ticket, Duty.on_built, state, outcome)
-
-        reporter = self._jobs.reporter
-        progress = Progress(
-            reporter(on_combined), reporter(on_built), reporter(partial(self._on_duty, ticket, Duty.on_noted))
-        )
-        self._jobs.start(partial(self._combining.combine, group, stripes, version, sent, progress))
+        self._teamwork.combine(begin, version, seal, partial(self._on_duty, seal.ticket))
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         self._checking.lend_parent(ticket, machine, worker, digest)

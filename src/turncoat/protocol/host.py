@@ -104,7 +104,7 @@ class Host:
     def _catch_up(self) -> None:
         if self.step < self._head and not self._restoring:
             self._restoring = True
-            self._ports.restore(self.version, self._head)
+            self._ports.restore(self.version)
 
     def _adopt(self, version: Version) -> None:
         if self.duty and not self.duty.proposed:

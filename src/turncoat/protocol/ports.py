@@ -63,8 +63,8 @@ class Ports(Protocol):
     def hash_snapshot(self, ticket: Ticket, version: Version) -> None:
         """`Agent.on_snapshot_hashed`."""
 
-    def restore(self, version: Version | None, step: int) -> None:
-        """Rebuild committed versions up to `step`. `Host.on_restored` for each, then `on_restore_ended`."""
+    def restore(self, version: Version | None) -> None:
+        """Rebuild committed versions up to the head. `Host.on_restored` for each, then `on_restore_ended`."""
 
     # The workers here
 
@@ -105,7 +105,7 @@ class Ports(Protocol):
         """Send a parent to the machine of the peer who audits its worker."""
 
     def ask_peer(self, ticket: Ticket, version: Version, claim: Statement, lender: int | None) -> None:
-        """Have the claim's signer recompute its result. `Duty.on_peer`."""
+        """Have the claim's signer recompute its result, on a parent from `lender` if any. `Duty.on_peer`."""
 
     def ask_owner(self, ticket: Ticket, claim: Statement) -> None:
         """Have the claim's signer combine its slice. `Duty.on_owner`."""

@@ -82,14 +82,8 @@ INLINE int64_t pair_index(int64_t i, int64_t j) { return i * (i - 1) / 2 + j; }
 
 void decode(const struct block *block, int64_t slice, float *out) { DISPATCH(decode)(block, slice, out); }
 
-void round_slices(const float *point, int64_t slices, int64_t width, const struct rounded *out) {
-    for (int64_t slice = 0, at = 0; slice < slices; slice++, at += width)
-        out->units[slice] = DISPATCH(round_point)(point + at, width, out->values + at, out->squares + slice);
-}
-
-int distances(const struct block *block, int64_t first, int64_t end, const float *point,
-              const struct rounded *rounded, double *out) {
-    return DISPATCH(distances)(block, first, end, point, rounded, out);
+int distances(const struct block *block, int64_t first, int64_t end, const float *point, double *out) {
+    return DISPATCH(distances)(block, first, end, point, out);
 }
 
 void integer_sum(const struct block *block, int64_t first, int64_t end, const int16_t *weights,
@@ -100,6 +94,18 @@ void integer_sum(const struct block *block, int64_t first, int64_t end, const in
 void integer_moments(const struct block *block, int64_t first, int64_t end, const int16_t *weights,
                      const int16_t *square_weights, int32_t *out) {
     DISPATCH(integer_moments)(block, first, end, weights, square_weights, out);
+}
+
+int sums_and_distances(const struct block *block, int64_t first, int64_t end, const int16_t *weights,
+                       const int16_t *square_weights, int32_t *sums, const float *point, double *out) {
+    for (int64_t slice = first; slice < end; slice++) { /* its pieces stay in the second-level cache */
+        if (square_weights)
+            integer_moments(block, slice, slice + 1, weights, square_weights, sums);
+        else
+            integer_sum(block, slice, slice + 1, weights, sums);
+        if (distances(block, slice, slice + 1, point, out)) return -1;
+    }
+    return 0;
 }
 
 void float_sum(const struct block *block, int64_t first, int64_t end, const double *weights,

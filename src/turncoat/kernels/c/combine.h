@@ -15,22 +15,14 @@ struct block {
 };
 
 void decode(const struct block *block, int64_t slice, float *out);
-
-/* A point as the distances of 8-bit pieces see it: each slice in multiples of its unit. */
-struct rounded {
-    int16_t *values;  /* (slices, width) */
-    double *units;    /* (slices,) */
-    int64_t *squares; /* (slices,) the sum of each slice's squared values */
-};
-
-void round_slices(const float *point, int64_t slices, int64_t width, const struct rounded *out);
-/* `rounded` may be null, and else stands for `point`. Without either, distances are from zero. */
-int distances(const struct block *block, int64_t first, int64_t end, const float *point,
-              const struct rounded *rounded, double *out);
+int distances(const struct block *block, int64_t first, int64_t end, const float *point, double *out);
 
 void integer_sum(const struct block *block, int64_t first, int64_t end, const int16_t *weights, int32_t *out);
 void integer_moments(const struct block *block, int64_t first, int64_t end, const int16_t *weights,
                      const int16_t *square_weights, int32_t *out);
+/* `integer_moments`, or `integer_sum` without `square_weights`, and `distances`, reading memory once. */
+int sums_and_distances(const struct block *block, int64_t first, int64_t end, const int16_t *weights,
+                       const int16_t *square_weights, int32_t *sums, const float *point, double *out);
 void float_sum(const struct block *block, int64_t first, int64_t end, const double *weights,
                const float *point, const double *keep, float *out);
 void float_moments(const struct block *block, int64_t first, int64_t end, float *mean, float *deviation);

@@ -68,20 +68,16 @@ static void PER_ISA(integer_products)(const int8_t *values, const int16_t *point
 }
 
 static int PER_ISA(distances)(const struct block *block, int64_t first, int64_t end, const float *point,
-                              const struct rounded *known, double *out) {
+                              double *out) {
     int64_t width = block->width, rows = block->rows;
     float *zeros = allocate(width * (sizeof(float) + sizeof(int16_t)));
     if (!zeros) return -1;
+    int16_t *rounded = (int16_t *)(zeros + width);
     if (!point) memset(zeros, 0, width * sizeof(float));
     for (int64_t slice = first; slice < end; slice++) {
         const float *from = point ? point + slice * width : zeros;
         int64_t point_squares = 0, squares, products;
-        int16_t *rounded = known ? known->values + slice * width : (int16_t *)(zeros + width);
-        double unit = 0;
-        if (known)
-            unit = known->units[slice], point_squares = known->squares[slice];
-        else if (!block->is_float)
-            unit = PER_ISA(round_point)(from, width, rounded, &point_squares);
+        double unit = block->is_float ? 0 : PER_ISA(round_point)(from, width, rounded, &point_squares);
         for (int64_t row = 0; row < rows; row++) {
             const void *values = piece_at(block, slice, row, 0);
             const void *next = piece_at(block, slice, LEAST(row + 1, rows - 1), 0);
