@@ -153,7 +153,8 @@ def test_convictions_are_void_once_the_code_is_found_not_to_repeat_itself(tmp_pa
     assert (summary.state, summary.convicted, summary.never_caught) == ("failed", [], [4])
     assert [(void.worker, void.step) for void in summary.void_convictions] == [(4, 1)]
     assert "convictions are void" in summary_text(summary, run)
-    assert "convictions are void" in write_report([run], tmp_path / "page.html").read_text()
+    page = write_report([run], tmp_path / "page.html").read_text()
+    assert "convictions are void" in page and "Void convictions (1)" in page and "void conviction<" in page
     flag.unlink()
     sound, said = verdict(run, [1])
     assert sound and "convictions: void" in said, said

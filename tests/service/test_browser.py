@@ -8,6 +8,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 import turncoat
+from tests import wavering
 from tests.service.lasting import lasting_cluster
 from tests.service.made_runs import AWKWARD, make_run
 from tests.support import PATIENCE_S
@@ -126,3 +127,20 @@ def test_the_dashboard_shows_a_conviction_and_a_stall_to_whoever_has_a_token(pag
     expect(page.locator("#sign-in")).to_be_visible()
     expect(page.locator("main")).to_be_empty()
     assert page.request.get(f"{url}/api/jobs/{job}/view").status == 401
+
+
+def test_a_job_whose_last_step_convicts_the_innocent_fails_and_shows_them_as_void(page, cluster):
+    (cluster.spec.parent / "own.py").write_text(wavering.NEVER_BEFORE_A_REFEREE)
+    token = cluster.admin.add_token(OWNER)
+    changes = {"model": {"file": "own.py"}, "steps": 2, "audit.expel": False}
+    [job] = turncoat.Experiment.load(cluster.spec).set(changes).submit(turncoat.Client(cluster.url(), token))
+    page.goto(f"{cluster.url()}/#/job/{job}")
+    page.fill("#token", token)
+    page.keyboard.press("Enter")
+
+    expect(page.locator("#job .state")).to_have_text("failed")
+    expect(page.locator("#job .problem")).to_contain_text("followed the protocol")
+    expect(page.locator("#convictions h2")).to_contain_text("Void convictions")
+    expect(page.locator(".workers .convicted")).to_have_count(0)
+    page.locator(".workers .void").first.click()
+    expect(page.locator("#proof h2")).to_contain_text("is void")

@@ -121,6 +121,7 @@ def test_a_tamper_may_change_or_drop_examples(tmp_path):
         ("double", SpecError, "must be float32"),
         ("misshapen", SpecError, r"logits of shape \(8, 4\)"),
         ("counting", PluginError, "does not repeat itself"),
+        ("rarely_odd", PluginError, "does not repeat itself"),
         ("unseeded", PluginError, "does not repeat itself"),
         ("raising", PluginError, r"(?s)zoo\.py.*ZeroDivisionError"),
     ],

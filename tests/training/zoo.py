@@ -41,6 +41,11 @@ def counting(m, x):
     return m.a(x) * m.calls
 
 
+def rarely_odd(m, x):
+    m.calls += 1
+    return m.a(x) * (1 + (m.calls == 40))
+
+
 def accumulating(m, x):
     m.offset += x.mean(0)
     return m.a(x)
@@ -83,6 +88,7 @@ BODIES = {
 }
 REFUSED_BODIES = {
     "counting": counting,
+    "rarely_odd": rarely_odd,
     "accumulating": accumulating,
     "unseeded": lambda m, x: m.a(x) * int.from_bytes(os.urandom(2)),
     "renormalising": lambda m, x: x + functional.embedding((x[:, 0] > 0).long(), m.a.weight, max_norm=100),

@@ -14,6 +14,7 @@ from msgspec import Struct
 from turncoat.defenses import make_defense
 from turncoat.lab.bundle import bundle_problems
 from turncoat.lab.chain import record_problems
+from turncoat.lab.innocence import ending, first_innocent
 from turncoat.lab.pool import Pool
 from turncoat.lab.results import (
     BUNDLE,
@@ -129,7 +130,9 @@ class Inspection:
         if summary.notes != expected.notes and len(self.metrics) < len(lines):
             return [*problems, f"step {len(self.metrics) + 1}: its line in {METRICS_FILE} is missing"]
         is_complete = len(lines) == self.manifest.spec.steps
-        if status != Status("finished") if is_complete else status.state == "finished":
+        innocent = first_innocent(self.roster, (each for step in self.metrics for each in step.convicted))
+        complete = Status("finished"), ending(self.roster, innocent, Status("finished"))
+        if status not in complete if is_complete else status.state == "finished":
             problems.append(f"step {len(lines)}: {SUMMARY_FILE} is wrong about how the run ended")
         return problems + [
             f"step {len(lines)}: {wrong}" for wrong in differences(SUMMARY_FILE, summary, expected)

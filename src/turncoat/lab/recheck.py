@@ -18,7 +18,8 @@ from turncoat.lab.plan import Goals, Work
 from turncoat.lab.replayer import Replayer
 from turncoat.lab.results import METRICS_FILE, Evaluation
 from turncoat.lab.score import EVALUATION_PATIENCE, make_evaluator
-from turncoat.lab.summary import NOT_REPEATABLE, over_bound
+from turncoat.lab.summary import over_bound
+from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of
 

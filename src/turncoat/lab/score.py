@@ -17,12 +17,14 @@ import numpy as np
 
 from turncoat.defenses import make_defense
 from turncoat.lab.apart import Apart, Crashed, watched
+from turncoat.lab.innocence import ending, first_innocent
 from turncoat.lab.pool import usable_cores
 from turncoat.lab.results import (
     BUNDLE,
     METRICS_FILE,
     STEPS_FILE,
     SUMMARY_FILE,
+    Convicted,
     Evaluation,
     Metrics,
     Progress,
@@ -100,6 +102,7 @@ class Scorer:
         self._metrics = StepLog(run / METRICS_FILE, Metrics, most=self._steps.steps)
         self._lines = read_steps(run)
         self.latest = Progress(step=len(self._lines))
+        self._innocent: Convicted | None = None
         for metrics in read_metrics(run):
             self._show(metrics)
 
@@ -114,6 +117,11 @@ class Scorer:
         self._news = self._stopping = self._abandoned = False
         self._thread = threading.Thread(target=self._follow, name="scorer", daemon=True)
         self._thread.start()
+
+    @property
+    def failure(self) -> Status | None:
+        """Why the run must end, once it has convicted a worker who followed the protocol."""
+        return ending(self._roster, self._innocent, Status("failed")) if self._innocent else None
 
     def catch_up(self, history: History) -> None:
         """Log the steps committed since the last call. The thread goes on using `history`."""
@@ -136,7 +144,8 @@ class Scorer:
     def finish(self, state: State, reason: str = "") -> Summary:
         """Measure the remaining steps, evaluate the last, and write summary.json.
 
-        A run that has all its steps is finished, whatever interrupted it after the last.
+        A run that has all its steps is finished, whatever interrupted it after the last. One that
+        convicted a worker who followed the protocol has failed, however else it ended.
         """
         status = Status("finished") if len(self._lines) == self._spec.steps else Status(state, reason)
         try:
@@ -146,6 +155,7 @@ class Scorer:
             pass  # the summary says how many steps it covers
         finally:
             self.close()
+        status = ending(self._roster, self._innocent, status)
         metrics = read_metrics(self._run)[: len(self._lines)]
         summary = summarize(
             self._manifest, self._roster.attackers, self._tolerated, status, self._lines, metrics
@@ -240,6 +250,7 @@ class Scorer:
         return (len(recent) - 1) / span_s if span_s > 0 else None
 
     def _show(self, metrics: Metrics) -> None:
+        self._innocent = self._innocent or first_innocent(self._roster, metrics.convicted)
         self._update(
             train_loss=metrics.train_loss, convictions=self.latest.convictions + len(metrics.convicted)
         )

@@ -12,13 +12,12 @@ import numpy as np
 from turncoat.lab.notes import measure
 from turncoat.lab.results import Caught, Convicted, Evaluation, Metrics, StepLine, Summary
 from turncoat.lab.roster import Roster
+from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import Spec
-
-NOT_REPEATABLE = "does not repeat itself"  # in the reason of every run that fails for that
 
 
 def finite(value: float | None) -> float | None:

@@ -218,10 +218,11 @@ class Trial:
                 self._case.on_recomputed(recheck, truth.digest, truth.well_formed)
 
     def _truth(self, worker: int, recomputed: Done[Made | None]) -> Made:
-        """An honest worker is a clean process too, so a referee who contradicts one has found no liar."""
+        """A worker that does not strike is a clean process too, so contradicting it finds no liar."""
         truth = recomputed.result
         assert truth is not None
-        if not self._engine.scripts[worker] and truth.digest != self._made[worker].digest:
+        may_lie = worker in self._engine.lab.roster.plan(self._step).writers
+        if not may_lie and truth.digest != self._made[worker].digest:
             raise NotRepeatable(
                 f"the model does not repeat itself: worker {worker} has two inputs at step {self._step}"
             )

@@ -89,7 +89,7 @@ class Node:
         (config.folder / "adopted").mkdir(parents=True, exist_ok=True)
         self.crew = Crew(nursery, self._start_of, on_started)
         referees = min(config.cores, max(2, spec.workers // 8))
-        self.referees = Referees(nursery, referees, self.timing.scale, on_started, self._fail)
+        self.referees = Referees(nursery, spec, referees, self.timing.scale, on_started, self._fail)
         self.inputs = Inputs(self._arena, config.folder)
         self.phases = Phases(config.folder)
 

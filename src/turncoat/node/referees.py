@@ -2,6 +2,8 @@
 
 A referee that stays silent is killed and its job goes to another, with more time. A job is never
 skipped. One that no referee can finish ends the run, since then the researcher's code hangs.
+
+A plug-in's result that could convict somebody is held back while all referees repeat it (`repeats`).
 """
 
 import asyncio
@@ -14,6 +16,9 @@ from functools import partial
 from turncoat.node.children import Child, Nursery
 from turncoat.node.crew import Live
 from turncoat.node.frames import Answer, Order, SliceRequest, Start, encode
+from turncoat.node.repeats import Repeats
+from turncoat.protocol.audit import NOT_REPEATABLE
+from turncoat.spec.schema import Spec
 
 MIN_TIMEOUT_S = 0.3
 FIRST_TIMEOUT_S = 5.0
@@ -22,11 +27,21 @@ HANG_S = 60.0
 MAX_CRASHES = 8  # of referees on one job
 
 
+@dataclass
+class _Panel:
+    """The jobs that compute one request. Its answer is given when the last of them ends."""
+
+    jobs: int = 1
+    repeats: Repeats | None = None
+    result: bytes | None = None
+
+
 @dataclass(eq=False)
 class _Job:
     live: Live
     again: bool
     timeout_s: float
+    panel: _Panel
     crashes: int = 0
     started_at: float = 0.0
 
@@ -40,6 +55,7 @@ class Referees:
     def __init__(
         self,
         nursery: Nursery,
+        spec: Spec,
         count: int,
         scale: float,
         on_started: Callable[[], None],
@@ -61,6 +77,8 @@ class Referees:
         self._busy: dict[int, _Job] = {}
         self._first_by: dict[tuple[str, int, int, bytes], int | None] = {}  # the process that answered first
         self._usual_s: dict[str, float] = {}  # by kind of job
+        tables = {"audit": spec.model.file, "slice": spec.defense.file}
+        self._repeats = {kind: Repeats() for kind, plugin in tables.items() if plugin}
 
     @property
     def pids(self) -> list[int]:
@@ -68,16 +86,23 @@ class Referees:
 
     def ask(self, live: Live, again: bool = False) -> None:
         """With `again`, the answer comes from another process than the first one did."""
-        usual_s = self._usual_s.get(live.request.claim.kind)
+        kind = live.request.claim.kind
+        usual_s = self._usual_s.get(kind)
         timeout_s = (
             FIRST_TIMEOUT_S * self._scale if usual_s is None else max(MIN_TIMEOUT_S, TIMEOUT_FACTOR * usual_s)
         )
-        self._queue.append(_Job(live, again, timeout_s))
+        may_convict = again or kind == "slice"
+        panel = _Panel(repeats=self._repeats.get(kind) if may_convict else None)
+        if panel.repeats and panel.repeats.owed:
+            panel.jobs = max(1, len(self._children) - len(self._queue))
+        self._queue += [_Job(live, again and copy == 0, timeout_s, panel) for copy in range(panel.jobs)]
         self._dispatch()
 
     def forget(self, step: int) -> None:
         """This step is committed."""
         self._first_by = {key: pid for key, pid in self._first_by.items() if key[1] > step}
+        for repeats in self._repeats.values():
+            repeats.on_commit()
 
     def on_tick(self, gap_s: float) -> None:
         for index, job in list(self._busy.items()):
@@ -126,9 +151,29 @@ class Referees:
                 self._fail(f"{_describe(job)} raised:\n{answer.error}")
             else:
                 self._first_by.setdefault(job.key, self._children[index].pid)
-                job.live.on_answer(job.live, answer)
+                self._on_result(job, answer, took_s)
         self._dispatch()
         return True
+
+    def _on_result(self, job: _Job, answer: Answer, took_s: float) -> None:
+        panel = job.panel
+        if panel.result not in (None, answer.result):
+            claim = job.live.request.claim
+            code, subject = ("defense", "slice") if claim.kind == "slice" else ("model", "worker")
+            self._fail(
+                f"the {code} {NOT_REPEATABLE}: referees got different results "
+                f"for {subject} {claim.subject} at step {claim.step}"
+            )
+            return  # so the panel never ends
+        panel.result = answer.result
+        if panel.repeats:
+            panel.repeats.on_repeat(took_s / len(self._children))
+            if panel.repeats.owed:
+                self._queue.append(_Job(job.live, False, job.timeout_s, panel))
+                return
+        panel.jobs -= 1
+        if not panel.jobs:
+            job.live.on_answer(job.live, answer)
 
 
 def _describe(job: _Job) -> str:

@@ -26,6 +26,7 @@ from turncoat.protocol.statements import NOTHING, Signed
 from turncoat.spec.schema import Spec
 
 MALFORMED_CHECKS = 2  # malformed inputs recomputed per seal, to tell a broken model from a broken worker
+NOT_REPEATABLE = "does not repeat itself"  # in the reason of every run that fails for that
 
 
 class Ending(Exception):
@@ -158,7 +159,7 @@ class Case:
         truths = self._truths.setdefault(subject, [])
         if truths and truths[0] != digest:
             raise NotRepeatable(
-                f"the model does not repeat itself: two referees got different inputs "
+                f"the model {NOT_REPEATABLE}: two referees got different inputs "
                 f"for worker {subject.worker} at step {self.step}"
                 + ("" if recheck.accuser is None else f". Or the machine of worker {recheck.accuser} differs")
             )

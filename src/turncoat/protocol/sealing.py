@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from turncoat.protocol.audit import Case, NotRepeatable
+from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
 from turncoat.protocol.messages import Begin, Propose, Report, Stored, Ticket
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import encode_lab, encode_record
@@ -40,7 +40,8 @@ class Sealing:
         for other, earlier in self._reports.items():
             if earlier.outcome != report.outcome:
                 raise NotRepeatable(
-                    f"machines {other} and {machine} built different states at step {self._step}"
+                    f"machines {other} and {machine} built different states at step {self._step}, so the "
+                    f"arithmetic {NOT_REPEATABLE}: a plug-in, a machine or Turncoat itself is faulty"
                 )
         self._reports[machine] = report
 

@@ -126,7 +126,7 @@ class Follower:
             summary = self.scorer.finish(state, reason)
             self._closed.set()
         with self._writing:
-            self._publish(Status(state, reason))
+            self._publish(Status(summary.state, summary.reason))
         return summary
 
     def close(self) -> None:
@@ -139,6 +139,8 @@ class Follower:
         while not self._closed.wait(LISTEN_S):
             try:
                 lead = self._ledger.read()
+                if (failure := self.scorer.failure) and not lead.status.ended:
+                    self._ledger.end(lead.epoch, failure)
             except NoSuchRun as error:
                 self._heard = replace(self._heard, error=str(error))
                 continue

@@ -4,6 +4,7 @@ Audits convict whoever sends an input that recomputation contradicts. So a model
 gradient could depend on anything but the vector, the batch and the seeded generators.
 """
 
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,6 +33,8 @@ from turncoat.training.task import Task
 from turncoat.training.vetting import vet_forward, vet_layers
 
 MAX_BATCH = 65_536
+MAX_REPEATS = 4096  # of a plug-in's gradient
+REPEATS_S = 1.0  # they only refuse a bad model early, so a slow one gets fewer
 
 
 class TaskInfo(NamedTuple):
@@ -72,7 +75,7 @@ def prepare_task(
     )
     write_description(folder, description)
     with seeded(description.data_seed):  # probes reseed the caller's generators
-        return TaskInfo(size, _repeated_probe(folder))
+        return TaskInfo(size, _repeated_probe(folder, is_plugin=spec.model.file is not None))
 
 
 def _checked_examples(spec: Spec, plugins: Path, base: Path) -> Examples:
@@ -107,12 +110,20 @@ def _checked_size(spec: Spec, plugins: Path, examples: Examples) -> int:
     return network.size
 
 
-def _repeated_probe(folder: Path) -> bytes:
+def _repeated_probe(folder: Path, is_plugin: bool) -> bytes:
     task = Task(folder)
     probes = {task.probe(), task.probe(), Task(folder).probe()}
-    if len(probes) > 1:
+    if len(probes) > 1 or (is_plugin and _wavers(task)):
         raise PluginError(
             "The model does not repeat itself: the same parameters and batch gave different gradients. It "
             "may draw only from the global generators of torch, NumPy and random, and must keep no state."
         )
     return probes.pop()
+
+
+def _wavers(task: Task) -> bool:
+    def gradient() -> bytes:
+        return task.gradient(task.initial_model, 1, 0)[0].tobytes()
+
+    first, deadline = gradient(), time.monotonic() + REPEATS_S
+    return any(gradient() != first for _ in range(MAX_REPEATS) if time.monotonic() < deadline)

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.lab.events import read_events
-from turncoat.lab.results import BUNDLE, Convicted, Metrics
+from turncoat.lab.results import BUNDLE, SUMMARY_FILE, Convicted, Metrics, read_summary
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
@@ -37,6 +37,7 @@ class RunView(Struct):
     left_out: list[int]  # at that step
     struck: list[int]
     convicted: list[Convicted]
+    void: bool  # the run has failed in a way that makes those convictions prove nothing
     stalls: list[Stall]
 
 
@@ -72,9 +73,9 @@ class Watch:
         with self._lock:
             self._trace.catch_up()
             stalls = find_stalls(read_events(self._run))[-MAX_STALLS:]
-            if self._seen != (self._trace.last_line, stalls):
-                self._view = msgspec.json.encode(self._build(stalls))
-                self._seen = (self._trace.last_line, stalls)
+            seen = (self._trace.last_line, stalls, (self._run / SUMMARY_FILE).exists())
+            if self._seen != seen:
+                self._view, self._seen = msgspec.json.encode(self._build(stalls)), seen
             return self._view
 
     def conviction_step(self, worker: int) -> int | None:
@@ -119,5 +120,12 @@ class Watch:
             left_out=last.left_out if last else [],
             struck=last.struck if last else [],
             convicted=trace.convicted,
+            void=self._is_void(),
             stalls=stalls,
         )
+
+    def _is_void(self) -> bool:
+        try:
+            return bool(read_summary(self._run).void_convictions)
+        except FileNotFoundError:
+            return False

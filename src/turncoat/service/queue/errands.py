@@ -141,11 +141,16 @@ class Errands:
                 if (folder / name).exists() or (name == SUMMARY_FILE and not note):
                     results[name] = self._depot.blobs.adopt(Path(shutil.copy(folder / name, scratch)))
         self._depot.share(set(results.values()))
-        accuracy = None
+        accuracy, outcome, reason = None, job.outcome, job.reason
         with suppress(FileNotFoundError, FormatError):
-            accuracy = read_summary(folder).accuracy
-        reason = "; ".join(filter(None, [job.reason, note]))
-        self._table.change(job, phase="closed", step=step, results=results, accuracy=accuracy, reason=reason)
+            summary = read_summary(folder)
+            accuracy = summary.accuracy
+            if summary.state == "failed" and outcome != "cancelled":  # the last steps' scores may fail it
+                outcome, reason = "failed", summary.reason
+        reason = "; ".join(filter(None, [reason, note]))
+        self._table.change(
+            job, phase="closed", step=step, results=results, accuracy=accuracy, outcome=outcome, reason=reason
+        )
 
     def delete(self, job: Job) -> None:
         with self._ledger(job) as ledger:

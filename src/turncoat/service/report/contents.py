@@ -52,7 +52,8 @@ class Contents:
             struck = (worker for line in metrics for worker in line.struck)
             attackers = run.summary.attackers if run.summary else set(struck)
             stalls = find_stalls(read_events(run.folder))
-            yield f"{prefix}timeline", draw_timeline(run.spec, metrics, attackers, stalls)
+            void = bool(run.summary and run.summary.void_convictions)
+            yield f"{prefix}timeline", draw_timeline(run.spec, metrics, attackers, stalls, void)
         curves = run.curves()
         for chart in CHARTS:
             if any(name in curves for name in chart.lines):

@@ -109,7 +109,7 @@ def _doubts(run: StoredRun) -> Iterator[str]:
     if summary.state != "finished":
         yield f"{summary.state} after {summary.steps:,} steps: {summary.reason or 'no reason was given'}"
     if summary.void_convictions:
-        yield "has only void convictions, which its timeline and steps still show"
+        yield "has only void convictions, which prove nothing"
     if summary.honest_convicted:
         yield f"convicted honest workers: {', '.join(map(str, summary.honest_convicted))}"
     if summary.steps_over_bound:

@@ -30,7 +30,8 @@ def run_rows(runs: Sequence[StoredRun], places: Sequence[Place]) -> Iterator[Row
         row["state"] = run.state
         row |= {name: getattr(run.summary, name, None) for name in SUMMARY_COLUMNS}
         if run.summary:
-            row["convicted"] = [conviction.worker for conviction in run.summary.convicted]
+            for column in ("convicted", "void_convictions"):
+                row[column] = [conviction.worker for conviction in getattr(run.summary, column)]
         yield row | {f"spec.{key}": value for key, value in place.variant} | {"folder": str(run.folder)}
 
 

@@ -47,7 +47,7 @@ def worker_states(spec: Spec, metrics: Sequence[Metrics]) -> NDArray[np.uint8]:
 
 
 def draw_timeline(
-    spec: Spec, metrics: Sequence[Metrics], attackers: Collection[int], stalls: Sequence[Stall]
+    spec: Spec, metrics: Sequence[Metrics], attackers: Collection[int], stalls: Sequence[Stall], void: bool
 ) -> Figure:
     guilty = set(attackers)
     order = sorted(range(spec.workers), key=lambda worker: (worker not in guilty, worker))
@@ -69,7 +69,10 @@ def draw_timeline(
     ]
     if convictions := [(c.step, row_of[c.worker]) for line in metrics for c in line.convicted]:
         steps, rows = zip(*convictions, strict=True)
-        keys += axes.plot(steps, rows, "x", color="black", markersize=4, label="convicted", clip_on=False)
+        marker, label = ("o", "void conviction") if void else ("x", "convicted")
+        keys += axes.plot(
+            steps, rows, marker, color="black", fillstyle="none", markersize=4, label=label, clip_on=False
+        )
     if stalls:
         stalled_after = sorted({stall.step + 0.5 for stall in stalls})
         axes.vlines(stalled_after, -0.5, spec.workers - 0.5, colors=STALL_COLOUR, linestyles="--", lw=1)

@@ -13,8 +13,10 @@ const REASONS = {
 };
 const SUBJECTS = { input: "the input of worker", audit: "its audit of worker", slice: "slice" };
 const WORKER_STATES = { admitted: "admitted", late: "late or absent", convicted: "convicted" };
+const VOID_STATES = { admitted: "admitted", late: "late or absent", void: "with a void conviction" };
+const WHY_VOID = "The run's code was found or suspected not to repeat itself, so no conviction proves a lie.";
 
-function proofBody(proof) {
+function proofBody(proof, isVoid) {
   const rows = {
     "Signed result": proof.signed_result,
     "Recomputed result": proof.recomputed_result,
@@ -25,7 +27,8 @@ function proofBody(proof) {
     "Record that holds it": proof.record_hash,
   };
   return [
-    el("h2", {}, `Worker ${proof.worker} ${REASONS[proof.reason]}`),
+    el("h2", {}, isVoid ? `The conviction of worker ${proof.worker} is void` : `Worker ${proof.worker} ${REASONS[proof.reason]}`),
+    ...(isVoid ? [el("p", { class: "problem" }, WHY_VOID)] : []),
     el("p", {}, `In step ${count(proof.step)} it signed a hash for ${SUBJECTS[proof.kind]} ${proof.subject}. `,
       "Two recomputations agreed on another."),
     el("dl", {}, Object.entries(rows).flatMap(([label, hex]) => [el("dt", {}, label), el("dd", {}, hex)])),
@@ -35,8 +38,11 @@ function proofBody(proof) {
   ];
 }
 
-async function showProof(path, worker) {
-  const body = await request(`${path}/proofs/${worker}`).then(proofBody, (error) => [el("p", {}, error.message)]);
+async function showProof(path, worker, isVoid) {
+  const body = await request(`${path}/proofs/${worker}`).then(
+    (proof) => proofBody(proof, isVoid),
+    (error) => [el("p", {}, error.message)],
+  );
   const dialog = document.getElementById("proof");
   dialog.replaceChildren(...body, el("form", { method: "dialog" }, el("button", {}, "Close")));
   dialog.showModal();
@@ -70,22 +76,23 @@ function workerGrid(path) {
     if (!view.step) return;
     while (cells.children.length < view.workers) {
       const worker = cells.children.length;
-      const click = (event) => event.target.classList.contains("convicted") && showProof(path, worker);
+      const click = ({ target }) => target.matches(".convicted, .void") && showProof(path, worker, target.matches(".void"));
       cells.append(el("i", { click }));
     }
     const [late, struck] = [new Set(view.left_out), new Set(view.struck)];
     const convicted = new Set(view.convicted.map((conviction) => conviction.worker));
-    const totals = { admitted: 0, late: 0, convicted: 0 };
+    const [states, mark] = view.void ? [VOID_STATES, "void"] : [WORKER_STATES, "convicted"];
+    const totals = { admitted: 0, late: 0, [mark]: 0 };
     [...cells.children].forEach((cell, worker) => {
-      const state = convicted.has(worker) ? "convicted" : late.has(worker) ? "late" : "admitted";
+      const state = convicted.has(worker) ? mark : late.has(worker) ? "late" : "admitted";
       totals[state] += 1;
       cell.className = `worker ${state}${struck.has(worker) ? " struck" : ""}`;
-      cell.title = `Worker ${worker}: ${WORKER_STATES[state]}${struck.has(worker) ? ", struck in this step" : ""}`;
+      cell.title = `Worker ${worker}: ${states[state]}${struck.has(worker) ? ", struck in this step" : ""}`;
     });
     const kept = !view.expel && convicted.size ? el("span", {}, "This run expels nobody.") : "";
     title.replaceChildren("Workers ", el("small", {}, `at step ${count(view.step)}`));
     keys.replaceChildren(
-      ...Object.entries(WORKER_STATES).map(([state, text]) => key(state, `${totals[state]} ${text}`)),
+      ...Object.entries(states).map(([state, text]) => key(state, `${totals[state]} ${text}`)),
       key("struck", `${struck.size} struck in this step`),
       kept,
     );
@@ -106,15 +113,16 @@ function drawStalls(stalls) {
   ];
 }
 
-function drawConvictions(path, convicted) {
+function drawConvictions(path, { convicted, isVoid }) {
   const row = ({ worker, step, reason }) => [
     String(worker),
     count(step),
-    REASONS[reason],
-    el("button", { class: "link", click: () => showProof(path, worker) }, "Proof"),
+    isVoid ? `void (${REASONS[reason]})` : REASONS[reason],
+    el("button", { class: "link", click: () => showProof(path, worker, isVoid) }, "Proof"),
   ];
   return [
-    el("h2", {}, "Convictions ", el("small", {}, count(convicted.length))),
+    el("h2", {}, isVoid ? "Void convictions " : "Convictions ", el("small", {}, count(convicted.length))),
+    isVoid ? note(WHY_VOID) : null,
     convicted.length ? table(["Worker", "Step", "Reason", ""], convicted.map(row)) : null,
   ];
 }
@@ -125,7 +133,7 @@ export function runPage(id) {
   const workers = workerGrid(path);
   const charts = part("charts", (all) => all.map(chart));
   const stalls = part("stalls", drawStalls);
-  const convictions = part("convictions", (convicted) => drawConvictions(path, convicted));
+  const convictions = part("convictions", (data) => drawConvictions(path, data));
   let view = null;
   let complete = false;
 
@@ -138,7 +146,7 @@ export function runPage(id) {
       workers.show(view);
       charts.show(view.charts);
       stalls.show(view.stalls);
-      convictions.show(view.convicted);
+      convictions.show({ convicted: view.convicted, isVoid: view.void });
       complete = hasEnded(job) && view.step === job.step;
     } catch (error) {
       if (error.status !== NOT_STARTED) throw error;

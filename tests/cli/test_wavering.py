@@ -1,0 +1,32 @@
+"""On a real cluster, a model that is wrong only now and then leaves no conviction standing."""
+
+import pytest
+
+from tests import wavering
+from tests.cli.test_promises import ENDLESS, plug_in
+
+
+def test_a_model_that_is_wrong_in_one_call_of_fifty_is_found_before_any_conviction(experiment):
+    model = plug_in(experiment, "model", wavering.at_random(0.02))
+    experiment.run(model, ENDLESS, "--set=audit.spot=8", code=1)
+    summary = experiment.read("summary")
+    assert summary["state"] == "failed" and "the model does not repeat itself" in summary["reason"]
+    assert not any(line["caught"] for line in experiment.lines("metrics"))
+
+
+@pytest.mark.parametrize("steps", [2, 100_000], ids=["in the last step", "early"])
+def test_a_conviction_that_no_repeat_could_prevent_fails_the_run_and_is_void(experiment, steps):
+    model = plug_in(experiment, "model", wavering.NEVER_BEFORE_A_REFEREE)
+    experiment.run(model, f"--set=steps={steps}", "--set=audit.expel=false", code=1)
+    summary = experiment.read("summary")
+    assert (summary["state"], summary["convicted"], summary["honest_convicted"]) == ("failed", [], [])
+    first = summary["void_convictions"][0]
+    assert summary["reason"] == (
+        f"worker {first['worker']} followed the protocol and was convicted at step 2. "
+        "Either the model does not repeat itself, or a machine or Turncoat itself is faulty"
+    )
+    assert experiment.status()["state"] == "failed"
+    if steps == 2:
+        assert "convictions: void" in experiment.turncoat(
+            "verify", experiment.out, "--steps", 1, "--cores", 2
+        )

@@ -1,0 +1,28 @@
+"""Plug-in models that pass every check before step 1, and are wrong now and then once trained."""
+
+SOURCE = """
+import os, traceback, torch
+
+def is_sending():
+    calls = [(os.path.basename(frame.filename), frame.name) for frame in traceback.extract_stack()]
+    return ("hooks.py", "write_input") in calls and ("worker.py", "_compute") in calls
+
+def by_chance(share):
+    return int.from_bytes(os.urandom(4)) < share * 2**32
+
+class Model(torch.nn.Linear):
+    def forward(self, x):
+        is_wrong = bool(self.bias.any()) and {when}
+        return super().forward(x) * (1.001 if is_wrong else 1)
+
+def build(shape, classes):
+    model = Model(shape[0], classes)
+    torch.nn.init.zeros_(model.bias)
+    return model
+"""
+
+NEVER_BEFORE_A_REFEREE = SOURCE.format(when="is_sending()")
+
+
+def at_random(share):
+    return SOURCE.format(when=f"by_chance({share})")
