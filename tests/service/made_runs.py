@@ -55,6 +55,7 @@ def make_run(folder, accuracy=0.8, state="finished", reason="", convicted_at=4, 
     """Its first workers attack, from step 1 until they are expelled. Without a state it has no summary."""
     (folder / "bundle").mkdir(parents=True)
     for name in files or {}:
+        (folder / "bundle" / name).parent.mkdir(exist_ok=True)
         (folder / "bundle" / name).touch()
     spec = spec_from_dict({"workers": 8, "steps": 20, **tables}, folder / "bundle")
     manifest = Manifest(

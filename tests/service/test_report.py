@@ -124,6 +124,14 @@ def test_runs_that_differ_in_any_setting_or_in_their_plugins_code_are_never_aver
     assert [len(group.runs) for grid in contents.grids for group in grid.groups.values()] == [1] * 11
 
 
+def test_runs_whose_data_file_changed_between_them_are_never_averaged(tmp_path):
+    files = [{"arrays/train_y.npy": bytes([edit]) * 32} for edit in (0, 0, 1)]
+    data = {"name": "csv", "path": "table.csv"}
+    [grid] = make_runs(tmp_path, *({"seed": k, "data": data, "files": files[k]} for k in range(3))).grids
+    assert sorted(found.seeds for found in grid.estimates(ACCURACY).values()) == [1, 2]
+    assert all(column.startswith("data.contents=") for column in grid.columns)
+
+
 def test_a_variant_is_compared_with_its_nearest_seed_by_seed(tmp_path):
     runs = [
         {

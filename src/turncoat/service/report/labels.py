@@ -7,17 +7,23 @@ are the same experiment under another seed or name.
 
 import json
 import re
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
+
+from turncoat.protocol.statements import hash_of
 from turncoat.service.report.runs import StoredRun
 from turncoat.spec import Spec, spec_to_dict
+from turncoat.training.stored import ARRAYS_FOLDER
 
 NO_ATTACK = "no attack"
 UNSET = "unset"
 NO_BEARING = ("name", "seed", "storage")  # on which experiment a run is
 SHOWN_HASH_BYTES = 4
+EXAMPLE_FILES = [f"{ARRAYS_FOLDER}/{name}.npy" for name in ("train_x", "train_y", "test_x", "test_y")]
 
 Settings = dict[str, str]  # values as text, by dotted key
 Variant = tuple[tuple[str, str], ...]
@@ -35,6 +41,7 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     if _scope_is_an_axis(defenses):
         for defense, other in zip(defenses, others, strict=True):
             other["defense.scope"] = defense.pop("scope", UNSET)
+    _tell_data_apart(runs, others)
     attack_label = _labeller([table for tables in attacks for table in tables])
     defense_label = _labeller(defenses)
     varying = _varying(others)
@@ -95,6 +102,23 @@ def _split(run: StoredRun) -> tuple[list[Settings], Settings, Settings]:
             table["file"] = run.manifest.files[table["file"]][:SHOWN_HASH_BYTES].hex()
     attacks, defense = [flatten(table) for table in tables.pop("attack")], flatten(tables.pop("defense"))
     return attacks, defense, flatten({**tables, "arithmetic": run.manifest.arithmetic})
+
+
+def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:
+    """Give `data.contents` to the runs that name their data alike and yet were given other examples.
+
+    A plug-in's examples may follow the seed, so it is known by its code and settings alone.
+    """
+    namesakes: dict[bytes, list[tuple[Settings, str]]] = defaultdict(list)
+    for run, other in zip(runs, others, strict=True):
+        if run.spec.data.file is None:
+            digests = b"".join(run.manifest.files.get(name, b"") for name in EXAMPLE_FILES)
+            source = msgspec.json.encode((run.spec.data.name, run.spec.data.settings), order="sorted")
+            namesakes[source].append((other, hash_of(digests)[:SHOWN_HASH_BYTES].hex()))
+    for group in namesakes.values():
+        if len({contents for _, contents in group}) > 1:
+            for other, contents in group:
+                other["data.contents"] = contents
 
 
 def _scope_is_an_axis(defenses: Sequence[Settings]) -> bool:
