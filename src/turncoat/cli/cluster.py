@@ -7,7 +7,8 @@ from typing import Annotated
 import typer
 
 from turncoat.cli.display import plain
-from turncoat.cli.remote import Cluster, Json, Token, connected, refusals
+from turncoat.cli.flags import AsJson
+from turncoat.cli.remote import Cluster, Token, connect
 from turncoat.service.queue.job import KEEP_DAYS
 from turncoat.spec import SpecError
 
@@ -37,8 +38,7 @@ def node(
     from turncoat.ledger.member import check_etcd
     from turncoat.service.node import machines_here, run_node
 
-    with refusals():
-        known = load_cluster(cluster / FILE_NAME if cluster.is_dir() else cluster)
+    known = load_cluster(cluster / FILE_NAME if cluster.is_dir() else cluster)
     here = machines_here(known)
     if machine is None and len(here) == 1:
         machine = here[0]
@@ -62,8 +62,7 @@ def up(
     from turncoat.service import lasting
     from turncoat.service.http.access import TOKEN_FILE
 
-    with refusals():
-        url = lasting.up(cluster, machines, keep_days)
+    url = lasting.up(cluster, machines, keep_days)
     print(f"The cluster is up. Its administrator's token is in {cluster / TOKEN_FILE}, and its dashboard at")
     print(url)
 
@@ -72,8 +71,7 @@ def down(cluster: Folder) -> None:
     """Stop a cluster that `up` started. Its jobs resume at the next `up`."""
     from turncoat.service import lasting
 
-    with refusals():
-        print("The cluster is down." if lasting.down(cluster) else "The cluster was not up.")
+    print("The cluster is down." if lasting.down(cluster) else "The cluster was not up.")
 
 
 def add(
@@ -83,20 +81,17 @@ def add(
     admin: Annotated[bool, typer.Option("--admin", help="Make an administrator's token.")] = False,
 ) -> None:
     """Print a new token for a researcher. It replaces any that they had."""
-    with connected(cluster, token) as client:
-        print(client.add_token(name, admin))
+    print(connect(cluster, token).add_token(name, admin))
 
 
 def revoke(name: Name, cluster: Cluster = None, token: Token = None) -> None:
     """Revoke a researcher's token. Their jobs stay."""
-    with connected(cluster, token) as client:
-        client.revoke_token(name)
+    connect(cluster, token).revoke_token(name)
 
 
-def list_tokens(cluster: Cluster = None, token: Token = None, as_json: Json = False) -> None:
+def list_tokens(cluster: Cluster = None, token: Token = None, as_json: AsJson = False) -> None:
     """List who has a token."""
-    with connected(cluster, token) as client:
-        researchers = client.tokens()
+    researchers = connect(cluster, token).tokens()
     if as_json:
         print(json.dumps([{"name": each.name, "admin": each.admin} for each in researchers]))
     else:

@@ -35,7 +35,7 @@ MachineCores = Annotated[
 Cores = Annotated[
     int | None, typer.Option(min=1, metavar="N", help="How many processors to use (default all).")
 ]
-AsJson = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 def parse_cores(text: str | None) -> list[int]:

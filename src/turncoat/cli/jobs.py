@@ -9,8 +9,8 @@ import msgspec
 import typer
 
 from turncoat.cli.display import plain
-from turncoat.cli.flags import Sets
-from turncoat.cli.remote import Cluster, Json, Token, connected
+from turncoat.cli.flags import AsJson, Sets
+from turncoat.cli.remote import Cluster, Token, connect
 from turncoat.service.errors import NotNow
 from turncoat.service.queue.job import JobView
 
@@ -34,13 +34,13 @@ def submit(
 ) -> None:
     """Queue a spec or a sweep. The last line is the job's id, or for a sweep its first job's."""
     key = key or secrets.token_hex(16)
-    with connected(cluster, token, SUBMIT_PATIENCE_S) as client:
-        try:
-            ids = client.submit(spec, sets or (), key)
-        except NotNow as error:
-            raise NotNow(
-                f"{error}\nIt may be queued. To try again and not run it twice, add --key {key}"
-            ) from error
+    client = connect(cluster, token, SUBMIT_PATIENCE_S)
+    try:
+        ids = client.submit(spec, sets or (), key)
+    except NotNow as error:
+        raise NotNow(
+            f"{error}\nIt may be queued. To try again and not run it twice, add --key {key}"
+        ) from error
     if len(ids) > 1:
         print(f"Queued {len(ids)} jobs, {ids[0]} to {ids[-1]}. With --all, the first id stands for all:")
     print(ids[0])
@@ -49,15 +49,15 @@ def submit(
 def queue(
     cluster: Cluster = None,
     token: Token = None,
-    as_json: Json = False,
+    as_json: AsJson = False,
     owner: Annotated[str | None, typer.Option(metavar="NAME", help="Only this researcher's jobs.")] = None,
     everything: Annotated[
         bool, typer.Option("--all", help=f"Not only the last {ENDED_SHOWN} ended jobs. JSON always has all.")
     ] = False,
 ) -> None:
     """List the jobs: who waits for what, and for about how long."""
-    with connected(cluster, token) as client:
-        jobs = client.queue(owner, ended=None if as_json or everything else ENDED_SHOWN)
+    client = connect(cluster, token)
+    jobs = client.queue(owner, ended=None if as_json or everything else ENDED_SHOWN)
     if as_json:
         print(msgspec.json.encode(jobs).decode())
         return
@@ -75,7 +75,7 @@ def follow(
     job_id: Id,
     cluster: Cluster = None,
     token: Token = None,
-    as_json: Json = False,
+    as_json: AsJson = False,
     after: Annotated[
         int, typer.Option(min=0, metavar="STEP", help="Leave out the steps up to this one.")
     ] = 0,
@@ -86,22 +86,22 @@ def follow(
     With --json a step is a line of steps.jsonl, and a change of state is a line with `state`.
     With --all it prints only how each job ends.
     """
-    with connected(cluster, token, FOLLOW_PATIENCE_S) as client:
-        if everything:
-            jobs = []
-            for job in client.siblings(job_id):
-                jobs.append(client.wait(job.id))
-                _print_state(jobs[-1], as_json)
-        else:
-            shown = None
-            for update in client.follow(job_id, after):
-                for line in update.steps:
-                    text = f"step {line.step}  inputs {line.inputs}  model {line.model_hash[:16]}"
-                    print(msgspec.json.encode(line).decode() if as_json else text)
-                if shown != (shown := (update.job.state, update.job.reason)):
-                    _print_state(update.job, as_json)
-                sys.stdout.flush()
-            jobs = [update.job]
+    client = connect(cluster, token, FOLLOW_PATIENCE_S)
+    if everything:
+        jobs = []
+        for job in client.siblings(job_id):
+            jobs.append(client.wait(job.id))
+            _print_state(jobs[-1], as_json)
+    else:
+        shown = None
+        for update in client.follow(job_id, after):
+            for line in update.steps:
+                text = f"step {line.step}  inputs {line.inputs}  model {line.model_hash[:16]}"
+                print(msgspec.json.encode(line).decode() if as_json else text)
+            if shown != (shown := (update.job.state, update.job.reason)):
+                _print_state(update.job, as_json)
+            sys.stdout.flush()
+        jobs = [update.job]
     raise typer.Exit(any(job.state != "finished" for job in jobs))
 
 
@@ -116,15 +116,15 @@ def fetch(
 
     With --all, each ended job that is not there yet goes to DIR/ID, and one report compares them.
     """
-    with connected(cluster, token) as client:
-        if not everything:
-            print(client.fetch(job_id, out))
-            return
-        for job in client.siblings(job_id):
-            if not (job.over and job.step):
-                print(f"job {job.id} is left out: it is {job.state} at step {job.step}", file=sys.stderr)
-            elif not (out / job.id).exists():
-                client.fetch(job.id, out / job.id)
+    client = connect(cluster, token)
+    if not everything:
+        print(client.fetch(job_id, out))
+        return
+    for job in client.siblings(job_id):
+        if not (job.over and job.step):
+            print(f"job {job.id} is left out: it is {job.state} at step {job.step}", file=sys.stderr)
+        elif not (out / job.id).exists():
+            client.fetch(job.id, out / job.id)
     from turncoat.cli.report import REPORT_FILE
     from turncoat.service.report import write_report
 
@@ -134,17 +134,17 @@ def fetch(
 
 def cancel(job_id: Id, cluster: Cluster = None, token: Token = None, everything: All = False) -> None:
     """Stop a job for good. Its committed steps can still be fetched."""
-    with connected(cluster, token) as client:
-        for job in client.cancel_all(job_id) if everything else [client.cancel(job_id)]:
-            print(f"job {job.id} is cancelled")
+    client = connect(cluster, token)
+    for job in client.cancel_all(job_id) if everything else [client.cancel(job_id)]:
+        print(f"job {job.id} is cancelled")
 
 
 def delete(job_id: Id, cluster: Cluster = None, token: Token = None, everything: All = False) -> None:
     """Delete an ended job and all that it stored."""
-    with connected(cluster, token) as client:
-        for each in [job.id for job in client.siblings(job_id)] if everything else [job_id]:
-            client.delete(each)
-            print(f"job {each} is deleted")
+    client = connect(cluster, token)
+    for each in [job.id for job in client.siblings(job_id)] if everything else [job_id]:
+        client.delete(each)
+        print(f"job {each} is deleted")
 
 
 def note_on(job: JobView) -> str:

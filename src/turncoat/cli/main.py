@@ -14,12 +14,27 @@ from typing import Annotated
 import typer
 
 import turncoat.cli
+from turncoat.cli.display import plain
 from turncoat.cli.flags import EXIT_FAILED, EXIT_REFUSED
 from turncoat.lab.apart import Crashed
 from turncoat.ledger.errors import ClusterError
 from turncoat.protocol.manifest import FormatError
+from turncoat.service.errors import BadRequest, RequestError, TooLarge
 from turncoat.spec import PluginError, SpecError
 from turncoat.system.files import FolderBusy
+
+# What is the user's or the world's doing, and so gets a message and no traceback.
+REFUSALS = (
+    SpecError,
+    PluginError,
+    Crashed,
+    ClusterError,
+    FolderBusy,
+    BadRequest,
+    TooLarge,
+    UnicodeEncodeError,
+)
+FAILURES = (OSError, FormatError, RequestError)
 
 
 def print_version(asked: bool) -> None:
@@ -53,9 +68,6 @@ def main() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         make_app()(prog_name="turncoat")
-    except (SpecError, PluginError, Crashed, ClusterError, FolderBusy) as error:
-        print(f"turncoat: {error}", file=sys.stderr)
-        sys.exit(EXIT_REFUSED)
-    except (OSError, FormatError) as error:
-        print(f"turncoat: {error}", file=sys.stderr)
-        sys.exit(EXIT_FAILED)
+    except (*REFUSALS, *FAILURES) as error:
+        print("turncoat:", plain(str(error)), file=sys.stderr)
+        sys.exit(EXIT_REFUSED if isinstance(error, REFUSALS) else EXIT_FAILED)
