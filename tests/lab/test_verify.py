@@ -103,6 +103,14 @@ def test_an_edited_line_names_its_step_and_field(run, name, step, field, value):
     assert_fails(run, step, field)
 
 
+def test_a_loss_may_differ_by_another_processor_s_rounding_and_no_more(run):
+    loss = json.loads((run / "metrics.jsonl").read_text().splitlines()[0])["loss"]
+    edit_line(run / "metrics.jsonl", 1, loss=loss * (1 + 2e-7))
+    assert verdict(run, [1])[0]
+    edit_line(run / "metrics.jsonl", 1, loss=loss * (1 + 1e-4))
+    assert_fails(run, 1, "loss")
+
+
 @pytest.mark.parametrize(
     "change",
     [{"accuracy": 0.5}, {"convicted": []}, {"steps_per_s": 1e6}, {"state": "stopped"}, {"steps": 11}],

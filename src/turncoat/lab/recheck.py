@@ -22,9 +22,12 @@ from turncoat.lab.summary import over_bound
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of
+from turncoat.training.stored import map_array
 
 MAX_WAITING_MODELS = 4
 PROGRESS_EVERY_S = 30.0
+LOSS_ROUNDING = 1e-5  # of the loss, or of 1 if that is more
+NEAR_TIES = 2.5  # test labels that rounding may tip, with room for a share's own rounding
 
 
 def recheck(inspection: Inspection, named: Sequence[int], cores: int) -> list[str]:
@@ -41,6 +44,7 @@ class _Recheck(Replayer):
         self._inspection, self._named = inspection, set(named)
         self._problems: list[str] = []
         self._evaluate = make_evaluator(inspection.bundle)
+        self._test_labels = max(1, map_array(inspection.bundle, "test_y").size)
         self._evaluator = ThreadPoolExecutor(1, "evaluate")
         self._evaluations: deque[tuple[int, Future[Evaluation]]] = deque()
         self._evaluated = 0
@@ -118,7 +122,21 @@ class _Recheck(Replayer):
             with watched(EVALUATION_PATIENCE):
                 evaluation = evaluating.result()
             logged = evaluation_of(self._inspection.metrics[step - 1])
-            self._problems += [
-                f"step {step}: {wrong}" for wrong in differences(METRICS_FILE, logged, evaluation)
-            ]
+            if not _agree(logged, evaluation, self._test_labels):
+                self._problems += [
+                    f"step {step}: {wrong}" for wrong in differences(METRICS_FILE, logged, evaluation)
+                ]
             self._evaluated += 1
+
+
+def _agree(logged: Evaluation, repeated: Evaluation, labels: int) -> bool:
+    """PyTorch evaluates every model, and rounds by the processor's maker even where the probe does not."""
+
+    def near(first: float | None, second: float | None, margin: float) -> bool:
+        return first == second if first is None or second is None else abs(first - second) <= margin
+
+    return (
+        near(logged.loss, repeated.loss, LOSS_ROUNDING * max(1.0, repeated.loss or 0.0))
+        and near(logged.accuracy, repeated.accuracy, NEAR_TIES / labels)
+        and near(logged.backdoor_rate, repeated.backdoor_rate, NEAR_TIES / labels)
+    )
