@@ -56,7 +56,7 @@ class Rig:
         self.outbox = np.frombuffer(mmap.mmap(self._outboxes.descriptor, layout.input_bytes), np.uint8)
         self.inputs = Inputs(self.arena, folder)
         self.heard = []  # each commitment that reached the protocol, or None for an absence
-        self.checks, self._bodies, self._sockets = [], [], []
+        self.checks, self.bodies, self._sockets = [], [], []
         self.crew = Crew(self, lambda worker: Start(worker, b"", b"", ""), lambda: None)
         inbox = Inbox(asyncio.get_running_loop())
         services = Services(self.manifest, Lab(), self.arena, self.inputs, self.crew, inbox, self, None)
@@ -65,7 +65,7 @@ class Rig:
 
     def close(self):
         self.crew.place([])  # kills the last body
-        for body in self._bodies:
+        for body in self.bodies:
             body.kill()
             body.wait()
         for sock in self._sockets:
@@ -76,8 +76,8 @@ class Rig:
     def fork(self):
         ours, self.socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self._sockets.append(self.socket)
-        self._bodies.append(subprocess.Popen(["sleep", str(PATIENCE_S)]))  # a pid that the host may kill
-        self.socket.send(str(self._bodies[-1].pid).encode())
+        self.bodies.append(subprocess.Popen(["sleep", str(PATIENCE_S)]))  # a pid that the host may kill
+        self.socket.send(str(self.bodies[-1].pid).encode())
         self._has_started = False
         return ours
 

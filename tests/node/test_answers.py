@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import signal
 
 import numpy as np
 import pytest
@@ -139,5 +140,17 @@ def test_a_restarted_worker_is_asked_again(play):
         await until(lambda: rig.socket is not first)
         assert await rig.request() == request
         await assert_only_the_next_is_heard(rig, request)
+
+    play(scene)
+
+
+def test_a_pid_that_a_dead_worker_left_to_another_process_is_not_killed(play):
+    async def scene(rig):
+        [stranger], dead = rig.bodies, rig.socket
+        dead.recv(MAX_ANSWER_BYTES)  # its Start
+        dead.close()  # before the host has read its pid
+        await until(lambda: rig.socket is not dead)
+        stranger.terminate()
+        assert stranger.wait() == -signal.SIGTERM
 
     play(scene)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import os
+import select
 import signal
 import socket
 from collections import deque
@@ -29,6 +30,23 @@ def _socket_pair() -> tuple[socket.socket, socket.socket]:
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     ours.setblocking(False)
     return ours, theirs
+
+
+def _open_process(pid: int, sock: socket.socket) -> int | None:
+    """A pidfd of the process at the other end of `sock`, unless it has died.
+
+    The kernel reaps the nursery's children, so a dead one's pid may already be another process's.
+    """
+    try:
+        pidfd = os.pidfd_open(pid)
+    except ProcessLookupError:
+        return None
+    hung_up = select.poll()
+    hung_up.register(sock, select.POLLHUP)
+    if hung_up.poll(0):
+        os.close(pidfd)
+        return None
+    return pidfd
 
 
 class Nursery:
@@ -161,17 +179,16 @@ class Child:
         if not frame:
             self.restart()
         elif self.pid is None:
-            self._on_started(int(frame))
+            self._on_started(sock, int(frame))
         elif not ((answer := decode_answer(frame)) and self._on_answer(answer)):
             self._on_junk(sock)
 
-    def _on_started(self, pid: int) -> None:
+    def _on_started(self, sock: socket.socket, pid: int) -> None:
         """The first frame is sent before any conduct runs, so it can be believed."""
-        try:
-            self._pidfd, self.pid = os.pidfd_open(pid), pid
-        except ProcessLookupError:
+        if (pidfd := _open_process(pid, sock)) is None:
             self.restart()
             return
+        self._pidfd, self.pid = pidfd, pid
         self._on_ready(True)
 
     def _on_junk(self, sock: socket.socket) -> None:
