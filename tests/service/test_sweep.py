@@ -74,6 +74,12 @@ def test_a_set_flag_beats_the_axis_that_would_overwrite_it(tmp_path):
     assert {c.spec.seed for c in load_sweep(path, ["sweep.seed=[4,5,6]"])} == {4, 5, 6}
 
 
+def test_a_set_flag_beats_an_axis_of_tables_too_and_leaves_them_as_they_were(tmp_path):
+    tables = {"workers": 8, "steps": 5, "sweep": {"seed": [1, 2]}}
+    assert [cell.spec.seed for cell in expand(tables, tmp_path, ["seed=7"])] == [7]
+    assert tables == {"workers": 8, "steps": 5, "sweep": {"seed": [1, 2]}}
+
+
 def test_long_names_stay_distinct_and_keys_are_safe_folder_names():
     cells = expand({**BASE, "name": "../<b>" * 33, "sweep": {"seed": [1, 2]}}, Path())
     assert len({cell.spec.name for cell in cells}) == 2

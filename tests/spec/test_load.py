@@ -122,6 +122,8 @@ def test_a_refusal_names_the_field_and_what_it_accepts(load, assignment, field, 
 def test_broken_toml_is_refused_with_its_line(load):
     with pytest.raises(SpecError, match="line 2"):
         load(text="workers = 8\nsteps = 1,000\n")
+    with pytest.raises(SpecError, match=r"The line is: steps =\\xa010$"):
+        load(text="workers = 8\r\nsteps =\N{NO-BREAK SPACE}10\r\n")
 
 
 def test_a_spec_survives_plain_tables_and_json(load, tmp_path):

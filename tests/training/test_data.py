@@ -140,6 +140,12 @@ def test_a_decimal_comma_is_never_guessed(tmp_path):
     assert seen(load_text(tmp_path, text, "csv", decimal=",")) == seen(load_text(tmp_path, TABLE, "csv"))
 
 
+@pytest.mark.parametrize(("text", "words"), [("\n", "is empty"), ("a,label\n", "no rows")])
+def test_a_table_without_examples_says_so(tmp_path, text, words):
+    with pytest.raises(SpecError, match=words):
+        load_text(tmp_path, text, "csv")
+
+
 @pytest.mark.parametrize("row", ["1,2", "1,2,3,cat", "1,,cat", "1,2,", "nan,2,cat"])
 def test_a_broken_row_is_named(tmp_path, row):
     with pytest.raises(SpecError, match="line 22"):

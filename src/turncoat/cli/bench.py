@@ -1,6 +1,5 @@
 """The `bench` command."""
 
-import copy
 import sys
 import tempfile
 from contextlib import ExitStack
@@ -12,7 +11,7 @@ import typer
 
 from turncoat.cli import flags
 from turncoat.cli.display import ProgressDisplay, percent, plain
-from turncoat.spec import parse_assignment, read_toml, set_key, spec_from_dict
+from turncoat.spec import read_toml, spec_from_dict
 
 if TYPE_CHECKING:
     from turncoat.service.bench import Figures
@@ -39,11 +38,8 @@ def bench(
     """Time a spec's steps on a local cluster, beside bare PyTorch gradients for the same workers."""
     from turncoat.service import bench
 
-    tables = read_toml(spec_file) if spec_file else copy.deepcopy(bench.HEADLINE)
-    for assignment in sets or ():
-        set_key(tables, *parse_assignment(assignment))
     base = spec_file.resolve().parent if spec_file else Path.cwd()
-    spec = spec_from_dict(tables, base)
+    spec = spec_from_dict(read_toml(spec_file) if spec_file else bench.HEADLINE, base, sets or ())
     with flags.stoppable("Stopped."), ExitStack() as stack:
         # Not in /tmp, which may be memory, where a sync costs nothing.
         out = out or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bench-", dir=".")))

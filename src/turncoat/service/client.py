@@ -1,10 +1,6 @@
-"""Using a cluster from Python.
+"""Using a lasting cluster from Python: one method for each request of docs/http.md.
 
-client = Client("gpu-room-1:7003", token)
-[job_id] = client.submit("spec.toml")
-for update in client.follow(job_id):
-    print(update.job.state, [line.step for line in update.steps])
-client.fetch(job_id, "result")
+`Connection` finds a node that answers and sends a request again, so every method here is safe to repeat.
 """
 
 import errno
@@ -16,7 +12,6 @@ import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from copy import deepcopy
 from pathlib import Path, PurePosixPath
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -31,7 +26,7 @@ from turncoat.service.http.connection import PATIENCE_S, Connection
 from turncoat.service.queue.job import JobView, MachineView
 from turncoat.service.queue.submission import pack
 from turncoat.service.sweep import expand, load_sweep
-from turncoat.spec import Spec, parse_assignment, set_key, spec_to_dict
+from turncoat.spec import Spec, spec_to_dict
 
 FOLLOW_WAIT_S = 1.0
 CHECK_S = 300.0  # for a node to check a submission
@@ -80,10 +75,7 @@ class Client:
         if isinstance(spec, str | Path):
             base, cells = Path(spec).parent, load_sweep(Path(spec), sets)
         else:
-            tables = spec_to_dict(spec) if isinstance(spec, Spec) else deepcopy(dict(spec))
-            for assignment in sets:
-                set_key(tables, *parse_assignment(assignment))
-            base, cells = Path(), expand(tables, Path())
+            base, cells = Path(), expand(spec_to_dict(spec) if isinstance(spec, Spec) else spec, Path(), sets)
         return self.submit_all([cell.spec for cell in cells], base, key)
 
     def submit_all(self, specs: Sequence[Spec], base: Path = Path(), key: str | None = None) -> list[str]:
@@ -155,9 +147,11 @@ class Client:
             self._connection.send(
                 "GET", path, lambda answer: _extract(answer, draft), None, ARCHIVE_SILENCE_S
             )
-            out.mkdir(exist_ok=True)
-            for entry in draft.iterdir():
-                shutil.move(entry, out)
+            if out.exists():  # it may be a mount point, or somebody's current folder
+                for entry in draft.iterdir():
+                    shutil.move(entry, out)
+            else:
+                draft.rename(out)
         return out
 
     def machines(self) -> list[MachineView]:

@@ -117,7 +117,7 @@ class Trace:
         for line in self._new_lines():
             try:
                 point = decode(line)
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise FormatError(f"line {self.steps + 1} of {self._path} is damaged: {error}") from error
             values = [getattr(point, name) for name in NAMES]
             self._values.extend([math.nan if value is None else value for value in values])

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import psutil
 
+from turncoat.lab.results import BUNDLE
 from turncoat.ledger.cluster import FILE_NAME, load_cluster, write_local_cluster
 from turncoat.ledger.member import check_etcd
 from turncoat.ledger.moving import refresh_local_cluster
@@ -44,7 +45,7 @@ def up(folder: Path, machines: int | None = None, keep_days: float = KEEP_DAYS) 
     make_folder(folder)
     started = None
     with suppress(FolderBusy), lock_folder(folder):
-        if (folder / "bundle").exists():
+        if (folder / BUNDLE).exists():
             raise BadRequest(f"{folder} is the folder of a run. Name another for a cluster.")
         if not file.exists():
             write_local_cluster(folder, machines or DEFAULT_MACHINES)

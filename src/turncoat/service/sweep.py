@@ -18,10 +18,9 @@ import msgspec
 from blake3 import blake3
 
 from turncoat.spec import Spec, SpecError, parse_assignment, read_toml, set_key, spec_from_dict
-from turncoat.spec.schema import OPEN_TABLES, REPEATED_TABLES
+from turncoat.spec.schema import MAX_NAME_CHARS, OPEN_TABLES, REPEATED_TABLES
 
 MAX_CELLS = 1000
-MAX_NAME_CHARS = 200
 KEY_BYTES = 8
 
 Choice = dict[str, Any]  # one value for each axis, by dotted key
@@ -39,11 +38,7 @@ class Cell:
 
 def load_sweep(path: Path | str, sets: Iterable[str] = ()) -> list[Cell]:
     """Read a sweep, or a plain spec as a sweep of one cell, after applying each KEY=VALUE of `sets`."""
-    path = Path(path)
-    tables = read_toml(path)
-    for assignment in sets:
-        override(tables, *parse_assignment(assignment))
-    return expand(tables, path.parent)
+    return expand(read_toml(Path(path)), Path(path).parent, sets)
 
 
 def is_sweep(tables: Mapping[str, Any]) -> bool:
@@ -71,9 +66,11 @@ def override(tables: dict[str, Any], key: str, value: Any) -> None:
         tables["sweep"] = grids
 
 
-def expand(tables: Mapping[str, Any], base: Path) -> list[Cell]:
+def expand(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> list[Cell]:
     """The cells of a sweep, all of one seed before the next, so that a whole table exists early."""
-    common = dict(tables)
+    common = copy.deepcopy(dict(tables))
+    for assignment in sets:
+        override(common, *parse_assignment(assignment))
     grids = _take_grids(common)
     if not grids:
         return [Cell(spec_from_dict(common, base))]

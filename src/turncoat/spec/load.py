@@ -4,7 +4,9 @@ Only the shape is checked here. Whether a name and its settings make sense is fo
 owns the name to say.
 """
 
+import copy
 import math
+import re
 import tomllib
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -14,35 +16,42 @@ import msgspec
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.schema import OPEN_TABLES, REPEATED_TABLES, Spec, Table
-from turncoat.spec.settings import build, common_keys, dotted
+from turncoat.spec.settings import build, common_keys, dotted, shortened
 
 MAX_FILE_BYTES = 1 << 20
 MAX_DEPTH = 16
+NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
 INTEGERS = range(-(2**63), 2**63)  # what TOML allows
 
 
 def load_spec(path: Path | str, sets: Iterable[str] = ()) -> Spec:
     """Read a spec file, then apply each KEY=VALUE of `sets`. Its files lie relative to its folder."""
-    path = Path(path)
-    tables = read_toml(path)
-    for assignment in sets:
-        set_key(tables, *parse_assignment(assignment))
-    return spec_from_dict(tables, path.parent)
+    return spec_from_dict(read_toml(Path(path)), Path(path).parent, sets)
 
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
         with path.open("rb") as file:
             data = file.read(MAX_FILE_BYTES + 1)
-        if len(data) > MAX_FILE_BYTES:
-            raise SpecError(str(path), f"is larger than the limit of {MAX_FILE_BYTES:,} bytes.")
-        return tomllib.loads(data.decode("utf-8-sig"))
     except OSError as error:
         raise SpecError(str(path), f"cannot be read: {error.strerror}.") from error
+    if len(data) > MAX_FILE_BYTES:
+        raise SpecError(str(path), f"is larger than the limit of {MAX_FILE_BYTES:,} bytes.")
+    try:
+        return tomllib.loads(text := data.decode("utf-8-sig"))
     except UnicodeDecodeError as error:
         raise SpecError(str(path), "is not UTF-8 text, which TOML requires. Save it as UTF-8.") from error
-    except (tomllib.TOMLDecodeError, RecursionError) as error:
-        raise SpecError(str(path), f"is not valid TOML: {error}.") from error
+    except NOT_TOML as error:
+        raise SpecError(str(path), f"is not valid TOML: {error}.{_quoted_line(text, error)}") from error
+
+
+def _quoted_line(text: str, error: Exception) -> str:
+    """The line that an error names, with escapes that show a look-alike of a space or a quote."""
+    named = re.search(r"at line (\d+)", str(error))
+    if not named:
+        return ""
+    line = text.split("\n")[int(named[1]) - 1].strip(" \r")
+    return f" The line is: {shortened(line.encode('ascii', 'backslashreplace').decode())}"
 
 
 def parse_assignment(assignment: str) -> tuple[str, Any]:
@@ -52,7 +61,7 @@ def parse_assignment(assignment: str) -> tuple[str, Any]:
         raise SpecError("--set", f'accepts KEY=VALUE, such as exchange.late=wait, not "{assignment}".')
     try:
         return key, tomllib.loads(f"value = {text}")["value"]
-    except tomllib.TOMLDecodeError:
+    except NOT_TOML:
         return key, text
 
 
@@ -79,8 +88,11 @@ def set_key(tables: dict[str, Any], key: str, value: Any) -> None:
         node, where = node[index], dotted(where, part)
 
 
-def spec_from_dict(tables: Mapping[str, Any], base: Path) -> Spec:
-    """Validate the tables of a spec whose files lie relative to `base`."""
+def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> Spec:
+    """Validate the tables of a spec whose files lie relative to `base`, after each KEY=VALUE of `sets`."""
+    tables = copy.deepcopy(dict(tables))
+    for assignment in sets:
+        set_key(tables, *parse_assignment(assignment))
     values = {}
     for key, value in _storable(tables, "").items():
         name = key.lower()

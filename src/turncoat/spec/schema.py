@@ -16,6 +16,7 @@ Encoding = Literal["int8", "float32"]
 
 MAX_WORKERS = 8192
 MAX_STEPS = 10_000_000
+MAX_NAME_CHARS = 200
 
 
 class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -93,7 +94,7 @@ class FaultSpec(Table, frozen=True, kw_only=True):
 class Spec(Table, frozen=True, kw_only=True):
     workers: Annotated[int, Meta(ge=4, le=MAX_WORKERS)]
     steps: Annotated[int, Meta(ge=1, le=MAX_STEPS)]
-    name: Annotated[str, Meta(max_length=200)] = "experiment"
+    name: Annotated[str, Meta(max_length=MAX_NAME_CHARS)] = "experiment"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     model: ModelSpec = field(default_factory=ModelSpec)
     data: DataSpec = field(default_factory=DataSpec)

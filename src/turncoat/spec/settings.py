@@ -49,6 +49,10 @@ def dotted(where: str, key: str | int) -> str:
     return f"{where}.{key}" if where else str(key)
 
 
+def shortened(text: str) -> str:
+    return text if len(text) <= MAX_SHOWN_CHARS else text[:MAX_SHOWN_CHARS] + "..."
+
+
 def common_keys(table: type[msgspec.Struct]) -> list[str]:
     """The keys that an open table has whatever it names."""
     return [name for name in table.__struct_fields__ if name != "settings"]
@@ -72,9 +76,7 @@ def _convert(value: Any, annotation: Any, where: str) -> Any:
             cause = error
     if _holds_tables(kind) and isinstance(value, list | Mapping):
         raise SpecError(where, f"{cause}.")
-    shown = json.dumps(value, default=str, ensure_ascii=False)
-    if len(shown) > MAX_SHOWN_CHARS:
-        shown = shown[:MAX_SHOWN_CHARS] + "..."
+    shown = shortened(json.dumps(value, default=str, ensure_ascii=False))
     hint = suggestion(value, _words(kind)) if isinstance(value, str) else ""
     raise SpecError(where, f"accepts {describe(kind)}, not {shown}.{hint}")
 

@@ -74,7 +74,7 @@ def salvage_lines(path: Path, cls: type[T]) -> list[T]:
     items = []
     with suppress(FileNotFoundError):
         for line in path.read_bytes().splitlines():
-            with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 items.append(msgspec.json.decode(line, type=cls))
     return items
 

@@ -162,9 +162,7 @@ class Connection:
         if fingerprint != pinned_fingerprint(self._token):
             raise NoToken(f"the token was not issued by the cluster at {address}")
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.check_hostname = (
-            False  # the authority signs only this cluster's nodes, under any of their names
-        )
+        context.check_hostname = False  # the authority signs only this cluster's nodes, under any name
         context.load_verify_locations(cadata=authority)
         return context
 

@@ -23,7 +23,7 @@ def answer(value: object, status: int = 200) -> web.Response:
 async def read_body(request: web.Request, kind: type[T]) -> T:
     try:
         return msgspec.json.decode(await request.read(), type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise BadRequest(f"the request's body cannot be read: {error}") from error
 
 

@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
+from tokenize import TokenError
 from typing import Annotated, Any, Literal
 
 import numpy as np
@@ -40,6 +41,11 @@ READ_ERRORS = (
     tarfile.TarError,
     zipfile.BadZipFile,
     SafetensorError,
+    RuntimeError,  # zipfile's, for an archive with a password or an unknown compression
+    TokenError,  # NumPy's, for a broken header
+    SyntaxError,
+    OverflowError,
+    MemoryError,
 )
 
 

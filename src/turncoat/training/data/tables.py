@@ -30,6 +30,8 @@ Row = tuple[int, list[str]]  # with its line number
 
 def read_table(path: Path, label: str, decimal: str, ignore: Sequence[str]) -> dict[str, Array]:
     header, rows = _header_and_rows(EXCEL_HINT.sub("", path.read_text(encoding="utf-8-sig")), label)
+    if not rows:
+        raise ValueError("it has no rows below its header")
     names = [_folded(name) for name in header]
     if names.count(_folded(label)) > 1:
         raise ValueError(f'two columns are named "{label}"')
@@ -72,6 +74,8 @@ def _refuse_lookalikes(labels: Sequence[str], lines: Sequence[int]) -> None:
 
 def _header_and_rows(text: str, label: str) -> tuple[list[str], list[Row]]:
     """The header is the first row that names the label. Titles above it and empty rows are skipped."""
+    if not text.strip():
+        raise ValueError("it is empty")
     first_names: list[str] = []
     for delimiter in DELIMITERS:
         reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
