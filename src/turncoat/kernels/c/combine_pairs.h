@@ -1,119 +1,139 @@
-/* Squared distances between all pairs of pieces, four rows by four at a time.
+/* Squared distances between all pairs of pieces, in the manner of a matrix product.
+ *
+ * Rows are packed as 32-bit words. A panel of rows is turned so that each has a lane, and every later
+ * row's words are multiplied into it. So no sum runs across lanes, and the panel stays in cache.
  *
  * 8-bit pieces go through their exact integer dot products. float32 pieces are subtracted first,
  * because dot products cancel for close points far from zero. A sum that leaves the range in which
  * float32 is accurate is done again in doubles.
  */
 
-#define TILE 4
-#define PACKED_BYTES 8192 /* of one row, as int16 or float32 */
-#define PACKED_STRIDE (PACKED_BYTES + LINE_BYTES) /* so that rows fall in different cache sets */
-#define BAND 64 /* packed rows that stay in the second-level cache */
+#define PACKED_WORDS 2048 /* of one row: floats, or pairs of 16-bit values */
+#define PACKED_STRIDE (PACKED_WORDS + LANES) /* so that rows fall in different cache sets */
+#define DEPTH (PACKED_WORDS / LANES) /* words of a panel's row */
+#define PANEL_VECTORS 2
+#define PANEL (PANEL_VECTORS * VECTOR_LANES)
+#define TILE (ISA == ISA_AVX512 ? 8 : 4) /* rows whose sums with a panel fit the registers */
+#define LARGEST_PANEL (PANEL_VECTORS * LANES)
+#define TREE_LEVELS 4 /* that join the 16 sums of a pair of float32 rows */
 #define SMALLEST_ACCURATE_SUM 1e-30f
 
 #if ISA == ISA_PLAIN
-/* One run of columns of every row: float32, or 8-bit values as the dot product here wants them. */
+enum form { AS_FLOATS, AS_SHORTS, AS_BYTES };
+
+/* One run of columns of every row. */
 struct packed {
-    char *rows;
+    const struct block *block;
+    int64_t slice, column;
+    int count; /* of columns */
+    int32_t (*rows)[PACKED_STRIDE];
+    void *sums; /* (levels, room, panel): of every row with those of one panel */
     double *norms; /* squared */
     int32_t *totals; /* of each row's 8-bit values */
-    int count;
-    int as_bytes; /* rather than as int16 */
+    int64_t room;
 };
+
+/* Sum k of a pair of float32 rows takes columns k, k + 16, ... Neighbours in this order are then added. */
+static const int ORDER_OF_SUMS[LANES] = {0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15};
+
+INLINE int is_accurate(float sum) { return !((sum < SMALLEST_ACCURATE_SUM) | (sum > FLT_MAX)); }
 #endif
 
-static void PER_ISA(dot_tile)(const char *left, const char *right, int count, int32_t out[TILE][TILE]) {
-    int32_t sums[TILE][TILE] = {{0}};
-    count = count / LINE_BYTES * LINE_BYTES;
-    for (int k = 0; k < count; k++)
-        for (int i = 0; i < TILE; i++)
-            for (int j = 0; j < TILE; j++)
-                sums[i][j] += ((const int16_t *)(left + i * PACKED_STRIDE))[k] *
-                              ((const int16_t *)(right + j * PACKED_STRIDE))[k];
-    memcpy(out, sums, sizeof sums);
-}
-
+INLINE PER_ISA(integers) PER_ISA(add_word_pair)(PER_ISA(integers) sum, PER_ISA(integers) panel,
+                                                PER_ISA(integers) row, const enum form form) {
+    if (form == AS_FLOATS)
+        return (PER_ISA(integers))PER_ISA(add_square)((PER_ISA(floats))sum,
+                                                      (PER_ISA(floats))row - (PER_ISA(floats))panel);
 #if ISA == ISA_AVX512
-/* The instruction multiplies unsigned by signed bytes, so the left side is raised by 128 and the
- * right side's totals take that back.
- */
-__attribute__((target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni"))) static void byte_dot_tile(
-    const char *left, const char *right, int count, const int32_t *totals, int32_t out[TILE][TILE]) {
-    __m512i sums[TILE][TILE] = {{{0}}};
-    for (int at = 0; at < count; at += sizeof(__m512i))
-        UNROLLED(i, TILE) {
-            __m512i raised = *(const __m512i *)(left + i * PACKED_STRIDE + at) ^ _mm512_set1_epi8(INT8_MIN);
-            UNROLLED(j, TILE)
-                sums[i][j] = _mm512_dpbusd_epi32(sums[i][j], raised,
-                                                 *(const __m512i *)(right + j * PACKED_STRIDE + at));
-        }
-    UNROLLED(i, TILE)
-        UNROLLED(j, TILE) out[i][j] = _mm512_reduce_add_epi32(sums[i][j]) + INT8_MIN * totals[j];
-}
+    if (form == AS_BYTES) { /* written out, because this instruction set does not promise it */
+        __asm__("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(panel), "v"(row));
+        return sum;
+    }
 #endif
+    return sum + PER_ISA(multiply_shorts)(panel, row);
+}
 
-/* Lane k sums columns k, k + 16, ... Then halves are added until one lane is left. */
-static void PER_ISA(difference_tile)(const char *left, const char *right, int count, float out[TILE][TILE]) {
-    enum { PARTS = LANES / VECTOR_LANES, HEIGHT = PARTS == 1 ? TILE : 1 }; /* what the registers hold */
-    for (int top = 0; top < TILE; top += HEIGHT) {
-        PER_ISA(floats) sums[HEIGHT][TILE][PARTS] = {{{{0}}}};
-        for (int at = 0; at < count / VECTOR_LANES; at += PARTS)
-            UNROLLED(i, HEIGHT)
-                UNROLLED(j, TILE)
-                    UNROLLED(part, PARTS) {
-                        PER_ISA(floats) one =
-                            ((const PER_ISA(floats) *)(left + (top + i) * PACKED_STRIDE))[at + part];
-                        PER_ISA(floats) other =
-                            ((const PER_ISA(floats) *)(right + j * PACKED_STRIDE))[at + part];
-                        sums[i][j][part] = PER_ISA(add_square)(sums[i][j][part], one - other);
-                    }
-        UNROLLED(i, HEIGHT)
-            UNROLLED(j, TILE) {
-                float __attribute__((vector_size(16))) quarters[4], four;
-                memcpy(quarters, sums[i][j], sizeof quarters);
-                four = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
-                out[top + i][j] = (four[0] + four[2]) + (four[1] + four[3]);
+/* Takes `depth` words from `from` on, of the panel at `side` and all rows from there. Pass number
+ * `pass` adds to the earlier ones: integers all in one sum, and floats as in a binary counter.
+ */
+INLINE void PER_ISA(multiply_panel)(const struct packed *packed, int64_t side, int from, int depth, int pass,
+                                    const enum form form) {
+    union {
+        int32_t lanes[PANEL];
+        PER_ISA(integers) vectors[PANEL_VECTORS];
+    } panel[DEPTH];
+    PER_ISA(integers) (*stored)[packed->room][PANEL_VECTORS] = packed->sums;
+    /* The byte instruction takes one side unsigned, so the panel is raised by 128. */
+    for (int lane = 0; lane < PANEL; lane++)
+        for (int k = 0; k < depth; k++)
+            panel[k].lanes[lane] = packed->rows[side + lane][from + k] ^ (form == AS_BYTES ? 0x80808080 : 0);
+    int joined = form == AS_FLOATS ? __builtin_ctz(~pass) : pass > 0, level = form == AS_FLOATS ? joined : 0;
+    for (int64_t top = side, rows = packed->block->rows; top < rows; top += TILE) {
+        PER_ISA(integers) sums[TILE][PANEL_VECTORS] = {{{0}}};
+        const int32_t *words = packed->rows[top] + from;
+        for (int k = 0; k < depth; k++)
+            UNROLLED(i, TILE) {
+                PER_ISA(integers) row = words[i * PACKED_STRIDE + k] + (PER_ISA(integers)){0};
+                UNROLLED(j, PANEL_VECTORS)
+                    sums[i][j] = PER_ISA(add_word_pair)(sums[i][j], panel[k].vectors[j], row, form);
+            }
+        UNROLLED(i, TILE)
+            UNROLLED(j, PANEL_VECTORS) {
+                PER_ISA(integers) sum = sums[i][j];
+                for (int earlier = 0; earlier < joined; earlier++)
+                    sum = form != AS_FLOATS ? sum + stored[earlier][top + i][j]
+                                            : (PER_ISA(integers))((PER_ISA(floats))sum +
+                                                                  (PER_ISA(floats))stored[earlier][top + i][j]);
+                stored[level][top + i][j] = sum;
             }
     }
 }
 
-static void PER_ISA(add_float_tile)(const struct packed *packed, int64_t rows, int64_t top, int64_t side,
-                                    double *pairs) {
-    float sums[TILE][TILE];
-    int count = packed->count;
-    PER_ISA(difference_tile)(packed->rows + top * PACKED_STRIDE, packed->rows + side * PACKED_STRIDE, count,
-                             sums);
-    for (int64_t i = top; i < LEAST(top + TILE, rows); i++)
-        for (int64_t j = side; j < LEAST(side + TILE, i); j++) {
-            const float *one = (const float *)(packed->rows + i * PACKED_STRIDE);
-            const float *other = (const float *)(packed->rows + j * PACKED_STRIDE);
-            double sum = sums[i - top][j - side];
-            if ((sum < SMALLEST_ACCURATE_SUM || sum > FLT_MAX) && memcmp(one, other, count * sizeof(float)))
-                sum = PER_ISA(float_distance)(one, 1, other, count, one);
-            pairs[pair_index(i, j)] += sum;
-        }
+static double PER_ISA(distance_in_doubles)(const struct packed *packed, int64_t i, int64_t j) {
+    _Alignas(LINE_BYTES) float one[PACKED_WORDS], other[PACKED_WORDS];
+    if (!memcmp(packed->rows[i], packed->rows[j], PACKED_WORDS * sizeof(float))) return 0;
+    decode_run(packed->block, packed->slice, i, packed->column, packed->count, one);
+    decode_run(packed->block, packed->slice, j, packed->column, packed->count, other);
+    return PER_ISA(float_distance)(one, 1, other, packed->count, one);
 }
 
-static void PER_ISA(add_integer_tile)(const struct packed *packed, int64_t rows, int64_t top, int64_t side,
-                                      const double *scales, double *pairs) {
-    int32_t dots[TILE][TILE];
-    const char *left = packed->rows + top * PACKED_STRIDE, *right = packed->rows + side * PACKED_STRIDE;
-    if (!packed->as_bytes) PER_ISA(dot_tile)(left, right, packed->count, dots);
-#if ISA == ISA_AVX512
-    else byte_dot_tile(left, right, packed->count, packed->totals + side, dots);
-#endif
-    for (int64_t i = top; i < LEAST(top + TILE, rows); i++)
-        for (int64_t j = side; j < LEAST(side + TILE, i); j++) {
-            double sum =
-                packed->norms[i] + packed->norms[j] - 2 * (scales[i] * scales[j] * dots[i - top][j - side]);
-            pairs[pair_index(i, j)] += sum < 0 ? 0 : sum;
+static void PER_ISA(add_float_pairs)(const struct packed *packed, double *pairs) {
+    int64_t rows = packed->block->rows;
+    int depth = packed->count / LANES;
+    const float (*sums)[PANEL] = (const float (*)[PANEL])packed->sums + TREE_LEVELS * packed->room;
+    for (int64_t row = 0; row < rows; row++) {
+        _Alignas(LINE_BYTES) int32_t values[DEPTH][LANES];
+        int32_t *restrict words = packed->rows[row];
+        prefetch_run(packed->block, packed->slice, LEAST(row + 1, rows - 1), packed->column, packed->count);
+        decode_run(packed->block, packed->slice, row, packed->column, packed->count, (float *)values);
+        memset(values + depth, 0, (DEPTH - depth) * sizeof *values);
+        for (int k = 0; k < DEPTH; k++)
+            UNROLLED(pass, LANES) words[pass * DEPTH + k] = values[k][ORDER_OF_SUMS[pass]];
+    }
+    for (int64_t side = 0; side < rows; side += PANEL) {
+        for (int pass = 0; pass < LANES; pass++)
+            PER_ISA(multiply_panel)(packed, side, pass * DEPTH, depth, pass, AS_FLOATS);
+        for (int64_t i = side; i < rows; i++) {
+            double *restrict row_pairs = pairs + pair_index(i, side);
+            int count = LEAST(PANEL, i - side), inaccurate = 0;
+            for (int k = 0; k < count; k++) inaccurate += !is_accurate(sums[i][k]);
+            if (!inaccurate)
+                for (int k = 0; k < count; k++) row_pairs[k] += sums[i][k];
+            else
+                for (int k = 0; k < count; k++)
+                    row_pairs[k] +=
+                        is_accurate(sums[i][k]) ? sums[i][k] : PER_ISA(distance_in_doubles)(packed, i, side + k);
         }
+    }
 }
 
-static void PER_ISA(pack_integers)(struct packed *packed, int64_t row, const int8_t *values, double scale) {
-    int16_t *restrict wide = (int16_t *)(packed->rows + row * PACKED_STRIDE);
+INLINE void PER_ISA(pack_integers)(const struct packed *packed, int64_t row, const enum form form) {
+    const int8_t *values = piece_at(packed->block, packed->slice, row, packed->column);
+    int16_t *restrict wide = (int16_t *)packed->rows[row];
     int32_t squares = 0, total = 0, count = packed->count;
-    if (packed->as_bytes) memcpy(wide, values, count);
+    double scale = scale_at(packed->block, packed->slice, row);
+    prefetch_run(packed->block, packed->slice, LEAST(row + 1, packed->block->rows - 1), packed->column, count);
+    if (form == AS_BYTES) memcpy(wide, values, count);
     else
         for (int k = 0; k < count; k++) wide[k] = values[k];
     for (int k = 0; k < count; k++) {
@@ -124,33 +144,45 @@ static void PER_ISA(pack_integers)(struct packed *packed, int64_t row, const int
     packed->totals[row] = total;
 }
 
-static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first, int64_t end, double *pairs) {
-    int64_t rows = block->rows, chunk = PACKED_BYTES / (block->is_float ? sizeof(float) : sizeof(int16_t));
-    int64_t room = rows + TILE; /* the last tile may reach past the rows */
-    struct packed packed = {allocate(room * (PACKED_STRIDE + sizeof(double) + sizeof(int32_t)))};
-    if (!packed.rows) return -1;
-    packed.norms = (double *)(packed.rows + room * PACKED_STRIDE);
-    packed.totals = (int32_t *)(packed.norms + room);
-#if ISA == ISA_AVX512
-    packed.as_bytes = __builtin_cpu_supports("avx512vnni");
-#endif
-    memset(packed.rows + rows * PACKED_STRIDE, 0, TILE * PACKED_STRIDE);
-    memset(packed.totals + rows, 0, TILE * sizeof(int32_t));
-    for (int64_t slice = first; slice < end; slice++)
-        for (int64_t column = 0; column < block->width; column += chunk) {
-            const double *scales = block->scales + slice * rows;
-            packed.count = LEAST(chunk, block->width - column);
-            for (int64_t row = 0; row < rows; row++) {
-                float *decoded = (float *)(packed.rows + row * PACKED_STRIDE);
-                if (block->is_float) decode_run(block, slice, row, column, packed.count, decoded);
-                else PER_ISA(pack_integers)(&packed, row, piece_at(block, slice, row, column), scales[row]);
+INLINE void PER_ISA(add_integer_pairs)(const struct packed *packed, double *restrict pairs,
+                                       const enum form form) {
+    int64_t rows = packed->block->rows;
+    int words = packed->count * (form == AS_BYTES ? sizeof(int8_t) : sizeof(int16_t)) / sizeof(int32_t);
+    const double *scales = packed->block->scales + packed->slice * rows, *norms = packed->norms;
+    const int32_t (*dots)[PANEL] = packed->sums;
+    for (int64_t row = 0; row < rows; row++) PER_ISA(pack_integers)(packed, row, form);
+    for (int64_t side = 0; side < rows; side += PANEL) {
+        for (int from = 0; from < words; from += DEPTH)
+            PER_ISA(multiply_panel)(packed, side, from, LEAST(DEPTH, words - from), from / DEPTH, form);
+        for (int64_t i = side; i < rows; i++) {
+            int32_t raised = form == AS_BYTES ? -INT8_MIN * packed->totals[i] : 0;
+            for (int64_t j = side; j < LEAST(side + PANEL, i); j++) {
+                double sum = norms[i] + norms[j] - 2 * (scales[i] * scales[j] * (dots[i][j - side] - raised));
+                pairs[pair_index(i, j)] += sum < 0 ? 0 : sum;
             }
-            for (int64_t band = 0; band < rows; band += BAND)
-                for (int64_t top = band; top < rows; top += TILE)
-                    for (int64_t side = band; side <= top && side < band + BAND; side += TILE) {
-                        if (block->is_float) PER_ISA(add_float_tile)(&packed, rows, top, side, pairs);
-                        else PER_ISA(add_integer_tile)(&packed, rows, top, side, scales, pairs);
-                    }
+        }
+    }
+}
+
+static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first, int64_t end, double *pairs) {
+    int64_t chunk = PACKED_WORDS * sizeof(int32_t) / (block->is_float ? sizeof(float) : sizeof(int16_t));
+    int64_t room = block->rows + LARGEST_PANEL; /* the last panel and tile may reach past the rows */
+    size_t sums_bytes = (TREE_LEVELS + 1) * PANEL * sizeof(int32_t);
+    struct packed packed = {block, .room = room};
+    packed.rows = allocate(room * (sizeof *packed.rows + sums_bytes + sizeof(double) + sizeof(int32_t)));
+    if (!packed.rows) return -1;
+    packed.sums = packed.rows + room;
+    packed.norms = (double *)((char *)packed.sums + room * sums_bytes);
+    packed.totals = (int32_t *)(packed.norms + room);
+    memset(packed.rows + block->rows, 0, LARGEST_PANEL * sizeof *packed.rows);
+    for (packed.slice = first; packed.slice < end; packed.slice++)
+        for (packed.column = 0; packed.column < block->width; packed.column += chunk) {
+            packed.count = LEAST(chunk, block->width - packed.column);
+            if (block->is_float) PER_ISA(add_float_pairs)(&packed, pairs);
+#if ISA == ISA_AVX512
+            else if (__builtin_cpu_supports("avx512vnni")) PER_ISA(add_integer_pairs)(&packed, pairs, AS_BYTES);
+#endif
+            else PER_ISA(add_integer_pairs)(&packed, pairs, AS_SHORTS);
         }
     free(packed.rows);
     return 0;

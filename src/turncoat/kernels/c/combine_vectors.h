@@ -42,3 +42,16 @@ INLINE PER_ISA(floats) PER_ISA(widen)(const int8_t *values) {
     return (PER_ISA(floats)){values[0], values[1], values[2], values[3]};
 #endif
 }
+
+/* In each lane, the products of its two 16-bit halves, added. */
+INLINE PER_ISA(integers) PER_ISA(multiply_shorts)(PER_ISA(integers) a, PER_ISA(integers) b) {
+#if ISA == ISA_AVX512
+    return (PER_ISA(integers))_mm512_madd_epi16((__m512i)a, (__m512i)b);
+#elif ISA == ISA_AVX2
+    return (PER_ISA(integers))_mm256_madd_epi16((__m256i)a, (__m256i)b);
+#else
+    PER_ISA(integers) sum;
+    for (int k = 0; k < VECTOR_LANES; k++) sum[k] = (int16_t)a[k] * (int16_t)b[k] + (a[k] >> 16) * (b[k] >> 16);
+    return sum;
+#endif
+}
