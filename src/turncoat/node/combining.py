@@ -157,6 +157,7 @@ class Combining:
         answers = (
             [arena.share(answer) for answer in pieces.answers] if isinstance(pieces, SpreadPieces) else []
         )
+        rows = arena.share(exchange.row_of[workers]) if isinstance(exchange, Stripes) else workers
         plans = [arena.share(plan) for plan in group.plans]
         work = Work(
             pieces.slices.start,
@@ -164,7 +165,8 @@ class Combining:
             arena.ref(workers),
             arena.ref(scales),
             None if matrix is None else arena.ref(matrix),
+            arena.ref(rows),
             [arena.ref(answer) for answer in answers],
             [arena.ref(plan) for plan in plans],
         )
-        return work, (start, workers, scales, matrix, answers, plans)
+        return work, (start, workers, scales, matrix, rows, answers, plans)

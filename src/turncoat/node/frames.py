@@ -47,7 +47,8 @@ class Work(Struct, array_like=True):
     start: Ref
     workers: Ref
     scales: Ref
-    matrix: Ref | None  # on the stripes exchange, the pieces: (worker, slice, width)
+    matrix: Ref | None  # on the stripes exchange, the pieces: (row, slice, width)
+    rows: Ref  # of the matrix, for each of the workers
     answers: list[Ref]  # on the sums exchange, what the other hosts contributed
     plans: list[Ref]  # what the hosts agreed on over the whole vector
 

@@ -69,9 +69,9 @@ def combine_slice(defense: Defense, layout: Layout, arena: ArenaView, work: Work
         answers = (arena.array(answer)[cut] for answer in work.answers)
         pieces = _AnsweredPieces(layout, slices, workers, scales, answers, link)
     else:
-        by_worker = np.empty((1, layout.slices), np.float32)
-        by_worker[:, workers] = scales
+        rows, by_row = arena.array(work.rows), np.empty((1, layout.slices), np.float32)
+        by_row[:, rows] = scales
         values = arena.array(work.matrix).swapaxes(0, 1)[cut]
-        pieces = LocalPieces(layout, slices, values, by_worker, workers, workers, link)
+        pieces = LocalPieces(layout, slices, values, by_row, rows, workers, link)
     aggregate: Floats = combine(defense, pieces, arena.array(work.start)[cut]).aggregate[0]
     return aggregate

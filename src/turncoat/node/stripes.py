@@ -2,77 +2,110 @@
 
 Pieces are read from the socket straight into a matrix that the owners can map. The matrix lasts for
 one step of one attempt, so what was sent for the lab's preview is not sent again for the seal.
+
+Every frame costs turns at the GIL, so a host's inputs get consecutive rows and travel together. Its
+inputs that are equal, as attackers' often are, travel once and share a row. All hosts work out the
+same rows from the same announcements.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from turncoat.defenses import LocalPieces
-from turncoat.defenses.pieces import Array
 from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
 from turncoat.node.group import Group
 from turncoat.spec.layout import Bytes, Layout
 
 FRAME_BYTES = 1 << 26
+SAMPLED_BYTES = 128
+KEPT = -1  # in place of a source: the input is the one that was gathered last time
+
+Ids = NDArray[np.int64]
 
 
 class Stripes:
     def __init__(self, layout: Layout, arena: Arena, slices: range) -> None:
         self._layout = layout
-        self.matrix = arena.take((layout.slices, len(slices), layout.width), layout.dtype)  # a row a worker
+        self.matrix = arena.take((layout.slices, len(slices), layout.width), layout.dtype)
+        self.row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
         self._scales = np.empty((len(slices), layout.slices), np.float32)
         self._sent: dict[int, Bytes] = {}
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:
         """Contribute this host's inputs, and return its slices of everyone's."""
         layout, mine = self._layout, sorted(inputs)
-        fresh = [worker for worker in mine if self._sent.get(worker) is not inputs[worker]]
-        self._sent.update(inputs)
-        flagged = np.array([mine, np.isin(mine, fresh)], np.int64).reshape(2, -1)
-        announced = group.all_gather(flagged)
-        runs = [list(self._runs(workers[is_fresh == 1].tolist())) for workers, is_fresh in announced]
+        sources = self._sources({w: inputs[w] for w in mine if self._sent.get(w) is not inputs[w]})
+        self._sent = dict(inputs)
+        announced = group.all_gather(np.array([mine, [sources.get(w, KEPT) for w in mine]], np.int64))
+        new_rows = self._assign_rows(announced)
+        frames = [list(self._frames(rows)) for rows in new_rows]
+        travelling = [inputs[worker] for worker, source in sources.items() if worker == source]
 
-        first_call = group.next_call(max(map(len, runs)))
+        first_call = group.next_call(max(map(len, frames)))
         for rank in group.others:
-            for call, run in enumerate(runs[rank], first_call):
-                group.expect(rank, call, self.matrix[run.start : run.stop])
+            for call, frame in enumerate(frames[rank], first_call):
+                rows = new_rows[rank][frame]
+                group.expect(rank, call, self.matrix[rows[0] : rows[-1] + 1])
         # This exchange also tells each sender that the receiver is ready for its pieces.
-        scales = np.array([layout.scales(inputs[worker]) for worker in mine], np.float32).reshape(
-            -1, layout.slices
-        )
-        for (workers, _), part in zip(
-            announced, group.all_to_all([scales[:, cut] for cut in group.cuts]), strict=True
+        scales = np.array([layout.scales(data) for data in travelling], np.float32).reshape(-1, layout.slices)
+        for rows, part in zip(
+            new_rows, group.all_to_all([scales[:, cut] for cut in group.cuts]), strict=True
         ):
-            self._scales[:, workers] = part.T
+            self._scales[:, rows] = part.T
 
-        pieces = {worker: layout.pieces(inputs[worker]) for worker in fresh}
+        pieces = [layout.pieces(data) for data in travelling]
         for rank in group.others:
-            for call, run in enumerate(runs[group.rank], first_call):
-                parts = [pieces[worker][group.cuts[rank]] for worker in run]
+            for call, frame in enumerate(frames[group.rank], first_call):
+                parts = [each[group.cuts[rank]] for each in pieces[frame]]
                 group.send(rank, call, parts, (len(parts), *parts[0].shape))
-        self._copy(fresh, pieces, group.cuts[group.rank])
+
+        def copy(first: int, end: int) -> None:
+            for row, each in zip(new_rows[group.rank][first:end], pieces[first:end], strict=True):
+                self.matrix[row] = each[group.cuts[group.rank]]
+
+        parallel(copy, len(pieces))
         for rank in group.others:
-            for call in range(first_call, first_call + len(runs[rank])):
+            for call in range(first_call, first_call + len(frames[rank])):
                 group.receive([rank], call)
 
         workers = np.sort(np.concatenate([each[0] for each in announced]))
-        values = self.matrix.swapaxes(0, 1)
-        return LocalPieces(layout, group.held[group.rank], values, self._scales, workers, workers, group)
+        values, rows = self.matrix.swapaxes(0, 1), self.row_of[workers]
+        return LocalPieces(layout, group.held[group.rank], values, self._scales, rows, workers, group)
 
-    def _copy(self, workers: Sequence[int], pieces: Mapping[int, Array], cut: slice) -> None:
-        def copy(first: int, end: int) -> None:
-            for worker in workers[first:end]:
-                self.matrix[worker] = pieces[worker][cut]
+    def _sources(self, inputs: Mapping[int, Bytes]) -> dict[int, int]:
+        """For each worker, the first with the same sample if its whole input is the same, or else itself."""
+        stride = self._layout.input_bytes // SAMPLED_BYTES | 1
+        first_with: dict[bytes, int] = {}
+        sources = {
+            worker: first_with.setdefault(data[::stride].tobytes(), worker) for worker, data in inputs.items()
+        }
+        alike = [worker for worker, source in sources.items() if worker != source]
 
-        parallel(copy, len(workers))
+        def compare(first: int, end: int) -> None:
+            for worker in alike[first:end]:
+                if not np.array_equal(inputs[worker].view(np.int64), inputs[sources[worker]].view(np.int64)):
+                    sources[worker] = worker
 
-    def _runs(self, workers: Sequence[int]) -> Iterator[range]:
-        """Consecutive workers, whose pieces lie together in the matrix and so travel as one frame."""
+        parallel(compare, len(alike), len(alike) * self._layout.input_bytes)
+        return sources
+
+    def _assign_rows(self, announced: Sequence[Ids]) -> list[Ids]:
+        """Give each host's travelling inputs the lowest rows that no kept input has, and return those."""
+        workers, sources = np.concatenate(announced, axis=1)
+        is_kept, travels = sources == KEPT, sources == workers
+        free = np.setdiff1d(np.arange(len(self.matrix)), self.row_of[workers[is_kept]])
+        self.row_of[workers[travels]] = free[: travels.sum()]
+        self.row_of[workers[~is_kept]] = self.row_of[sources[~is_kept]]
+        return [self.row_of[its[its == its_sources]] for its, its_sources in announced]
+
+    def _frames(self, rows: Ids) -> Iterator[slice]:
+        """Positions of consecutive rows, which lie together in the matrix and so travel as one frame."""
         longest = max(1, FRAME_BYTES // self._layout.input_bytes)
         first = 0
-        for end in range(1, len(workers) + 1):
-            if end == len(workers) or workers[end] != workers[end - 1] + 1 or end - first == longest:
-                yield range(workers[first], workers[end - 1] + 1)
+        for end in range(1, len(rows) + 1):
+            if end == len(rows) or rows[end] != rows[end - 1] + 1 or end - first == longest:
+                yield slice(first, end)
                 first = end
