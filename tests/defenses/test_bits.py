@@ -136,3 +136,16 @@ def test_a_slot_outside_the_values_is_refused():
     values, scales = np.zeros((1, 4, 64), np.int8), np.ones((1, 4), np.float32)
     with pytest.raises(ValueError, match="slots"):
         LocalPieces(Layout(1, 64), range(1), values, scales, [-1], [0])
+
+
+@pytest.mark.parametrize("name", ["mean", "centered_clip", "geometric_median", "bulyan"])
+def test_how_many_slices_are_mixed_at_once_changes_nothing(name, monkeypatch):
+    layout, inputs = encoded(gaussian_rows(WORKERS, 3000), "int8", slices=7)
+    pieces, start = LocalPieces.of_inputs(layout, inputs), padded(layout, 0.3)
+    defense = defense_of(WORKERS, name=name, before=["bucketing"], scope="slice")
+    together = combine(defense, pieces, start)
+    for count in (1, 3):
+        monkeypatch.setattr(
+            "turncoat.defenses.defense.STORED_AT_ONCE_BYTES", count * WORKERS * layout.width * 4
+        )
+        np.testing.assert_equal(vars(combine(defense, pieces, start)), vars(together))

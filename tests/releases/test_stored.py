@@ -13,10 +13,13 @@ from pathlib import Path
 import msgspec
 import pytest
 
+import turncoat
 from tests.command import Experiment
 from tests.releases.make import CASES, FIRST_JOB
 from turncoat import Client, Run, Runs
 from turncoat.lab.apart import CannotReproduce
+from turncoat.lab.bundle import open_bundle
+from turncoat.spec import spec_to_dict
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
@@ -103,3 +106,20 @@ def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(
         assert ann.submit(queue.spec) == ["5"]
     finally:
         queue.turncoat("down", "--cluster", queue.out)
+
+
+def test_the_geometric_median_stays_sliced_in_a_stored_run_and_is_whole_in_a_new_one(release):
+    index = CASES.index(("geometric_median", "min_sum", {}))
+    stored = Run(release.folder / "simulated" / str(index))
+    asked = turncoat.Experiment(**spec_to_dict(stored.spec)).set(
+        {"data.path": str(release.folder / "blobs.npz")}
+    )
+    assert open_bundle(stored.spec, release.folder, release.folder / "simulated" / str(index) / "bundle")
+
+    def model_hash(name, changes):
+        return asked.set(changes).simulate(release.folder / name, cores=2).summary.model_hash
+
+    new = model_hash("new", {})
+    assert model_hash("new", {}) == new  # the same command opens it again
+    assert new == model_hash("whole", {"defense.scope": "whole"})
+    assert new != model_hash("slice", {"defense.scope": "slice"}) == stored.summary.model_hash

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec import structs
 
 from turncoat.defenses.local import LocalPieces, local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
@@ -44,7 +45,9 @@ STAGES: dict[str, type[Stage]] = {
     "arc": AdaptiveClipping,
     "norm_clip": NormClipping,
 }
+STORED_AS_WHOLE = ("geometric_median",)  # by default. Runs that store no scope ran it slice by slice
 MAX_STAGES = 8
+STORED_AT_ONCE_BYTES = 1 << 25  # by one thread. With fewer, Python's share of the work sets the pace
 
 
 @dataclass(frozen=True)
@@ -86,6 +89,12 @@ class Defense:
 def make_defense(spec: Spec, folder: Path) -> Defense:
     """The spec's defense. A plug-in's file is looked up in `folder`."""
     return defense_for(spec.defense, spec.workers, folder)
+
+
+def with_scope_to_store(table: DefenseSpec) -> DefenseSpec:
+    """The table as a new run stores it. A stored one without a scope keeps the meaning it always had."""
+    is_open = table.scope is None and table.file is None
+    return structs.replace(table, scope="whole") if is_open and table.name in STORED_AS_WHOLE else table
 
 
 def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
@@ -140,8 +149,12 @@ def combine(defense: Defense, pieces: Pieces, start: Floats) -> Combined:
     here = local(pieces)
     if defense.scope == "whole" or not any(stage.copies for stage in defense.stages[: defense.stored_stages]):
         return _chain(defense, here, start, f)
-    # One slice at a time, so that what the stages make is never held for all slices at once.
-    parts = here.each_slice(lambda index: _chain(defense, here.part(index), start[index : index + 1], f))
+    # A few slices at a time, so that what the stages make is never held for all slices at once.
+    slice_bytes = len(here) * here.layout.width * np.dtype(np.float32).itemsize
+    count = max(1, STORED_AT_ONCE_BYTES // slice_bytes)
+    parts = here.each_slice(
+        lambda at: _chain(defense, here.part(at, count), start[at : at + count], f), count
+    )
     aggregate = np.concatenate([part.aggregate for part in parts])
     return Combined(
         aggregate, _join([part.weights for part in parts]), _join([part.radius for part in parts])

@@ -80,15 +80,15 @@ class LocalPieces(Pieces):
         pieces.workers = rows
         return pieces
 
-    def part(self, index: int) -> Self:
-        """The slice at this position, alone."""
-        pieces = self._with(self._block.part(index))
-        pieces.slices = self.slices[index : index + 1]
+    def part(self, index: int, count: int = 1) -> Self:
+        """The slice at this position, or up to `count` from there."""
+        pieces = self._with(self._block.part(index, count))
+        pieces.slices = self.slices[index : index + count]
         return pieces
 
-    def each_slice(self, work: Callable[[int], T]) -> list[T]:
-        """`work` of every position along the slice axis, on the thread pool."""
-        return _each(work, range(len(self.slices)))
+    def each_slice(self, work: Callable[[int], T], stride: int = 1) -> list[T]:
+        """`work` of every position along the slice axis, or of every `stride`-th, on the thread pool."""
+        return _each(work, range(0, len(self.slices), stride))
 
     def decode(self, index: int) -> Floats:
         """(m, width): a copy of the values of the slice at this position."""

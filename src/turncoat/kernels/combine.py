@@ -89,12 +89,11 @@ class Block:
         if self.rows > MAX_WORKERS or (self.rows and self.slots.view(np.uint64).max() >= values.shape[1]):
             raise ValueError(f"expected at most {MAX_WORKERS} slots, each below {values.shape[1]}")
 
-    def part(self, index: int) -> "Block":
-        """One of the slices."""
-        values, at = self.values, index
-        if self.tail is not None and index >= len(values):
-            values, at = self.tail, index - len(values)
-        return Block(values[at : at + 1], self.slots, self.scales[index : index + 1])
+    def part(self, index: int, count: int) -> "Block":
+        """Up to `count` of the slices."""
+        end, before = index + count, len(self.values)
+        tail = None if self.tail is None else self.tail[max(0, index - before) : max(0, end - before)]
+        return Block(self.values[index:end], self.slots, self.scales[index:end], tail)
 
     def _run(self, kernel: Callable[..., int | None], *arguments: Any) -> None:
         values = self.slices * self.rows * self.width

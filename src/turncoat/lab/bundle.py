@@ -13,6 +13,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from turncoat.defenses import make_defense
+from turncoat.defenses.defense import with_scope_to_store
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.apart import Apart, run_apart, watched
 from turncoat.lab.faults import check_faults
@@ -71,6 +72,8 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     if not folder.exists():
         return None
     manifest, _ = read_manifest(folder)
+    if manifest.spec.defense.scope is not None:
+        spec = replace(spec, defense=with_scope_to_store(spec.defense))
     advice = "To resume it, give the same spec. For a new experiment, name another folder."
     for field, stored, given in _differences(spec_to_dict(manifest.spec), spec_to_dict(_bundled(spec))):
         raise SpecError(field, f"is {given!r}, but the run in {folder.parent} has {stored!r}. {advice}")
@@ -113,7 +116,7 @@ def _fill(folder: Path, given: Spec, base: Path, run_id: str, secret: bytes) -> 
         copy = folder / _place(where, file)
         copy.parent.mkdir(parents=True)
         shutil.copyfile(base / file, copy)
-    spec = _bundled(given)
+    spec = _bundled(replace(given, defense=with_scope_to_store(given.defense)))
     roster = Roster(spec, folder)
     task = prepare_task(spec, folder, roster.poison, base)
     roster.backdoor(read_description(folder).form.classes)  # refuses a target that is no class

@@ -1,0 +1,84 @@
+"""The shortcuts of the defenses' kernels change no bit of the sums that stored runs were made with."""
+
+import numpy as np
+import pytest
+
+from turncoat.kernels import isa
+from turncoat.kernels.combine import Block, pack_buckets, pack_subsets, unfold
+
+SLICES = 2
+
+
+@pytest.fixture(params=isa.available(), autouse=True)
+def instruction_set(request):
+    with isa.forced(request.param):
+        yield
+
+
+def random_pieces(rows, width, dtype):
+    random = np.random.default_rng(rows)
+    values = random.uniform(-129, 128, (SLICES, rows, width)).astype(dtype)
+    return values, random.uniform(0.5, 2, (SLICES, rows)).astype(np.float32)
+
+
+def block_of(values, scales):
+    return Block(values, np.arange(values.shape[1]), scales)
+
+
+def add_neighbours(parts):
+    while len(parts) > 1:
+        parts = parts[0::2] + parts[1::2]
+    return parts[0]
+
+
+def mean_in_order(values, marks):
+    """Fours from left to right, then pairwise up to 32, then those from left to right."""
+    members = np.zeros((-(-len(values) // 32) * 32, values.shape[1]), np.float32)
+    members[: len(values)][marks] = values[marks]
+    fours = members.reshape(-1, 8, 4, values.shape[1]).cumsum(axis=2)[:, :, -1]
+    return add_neighbours(fours.swapaxes(0, 1)).cumsum(axis=0)[-1] / np.float32(marks.sum())
+
+
+@pytest.mark.parametrize("dtype", [np.int8, np.float32])
+@pytest.mark.parametrize(("rows", "count"), [(1, 1), (7, 3), (33, 70), (70, 700)])
+def test_means_of_subsets_are_added_in_one_order_whether_stored_or_not(rows, count, dtype):
+    block, random = block_of(*random_pieces(rows, 128, dtype)), np.random.default_rng(0)
+    marks = random.random((SLICES, count, rows)) < random.random((SLICES, count, 1))
+    marks[:, np.arange(count), random.integers(rows, size=count)] = True
+    marks[:, count // 2 :: 5] = marks[:, :1]
+    subsets = np.stack([pack_subsets(each) for each in marks])
+    means = block.subset_means(subsets)
+    for index in range(SLICES):
+        values = block.decode(index)
+        np.testing.assert_array_equal(means[index], [mean_in_order(values, each) for each in marks[index]])
+    stored = block_of(means, np.ones((SLICES, count)))
+    for by_value in (False, True):
+        keep = count - count // 3 * 2
+        assert (
+            block.middle_mean(keep, by_value, subsets).tobytes()
+            == stored.middle_mean(keep, by_value).tobytes()
+        )
+
+
+def test_buckets_are_packed_like_any_subsets():
+    buckets = np.random.default_rng(0).integers(9, size=(SLICES, 70))
+    expected = [pack_subsets(each == np.arange(9)[:, None]) for each in buckets]
+    np.testing.assert_array_equal(pack_buckets(buckets, 9), expected)
+
+
+@pytest.mark.parametrize("dtype", [np.int8, np.float32])
+def test_a_pair_is_as_far_apart_among_repeated_and_nearly_repeated_rows_as_alone(dtype):
+    values, scales = random_pieces(41, 4160, dtype)
+    for twin in (0, 5, 6, 20, 33, 40):
+        values[:, twin], scales[:, twin] = values[:, 3], scales[:, 3]
+    values[-1, 6, -1] = 1 + abs(values[-1, 6, -1] // 2) * -np.sign(values[-1, 6, -1])
+    scales[-1, 20] *= 2
+    block = block_of(values, scales)
+    matrix = unfold(block.pair_distances(range(SLICES)), 41)
+    decoded = np.concatenate([block.decode(index) for index in range(SLICES)], axis=1).astype(float)
+    assert np.flatnonzero(matrix[3] == 0).tolist() == [0, 3, 5, 33, 40]
+    for one in (0, 6, 17, 20, 40):
+        np.testing.assert_allclose(matrix[one], ((decoded - decoded[one]) ** 2).sum(axis=1), rtol=1e-5)
+        for other in set(range(41)) - {one}:
+            alone = Block(values, np.array([one, other]), scales[:, [one, other]])
+            assert alone.pair_distances(range(SLICES))[0] == matrix[one, other]
