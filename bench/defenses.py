@@ -6,6 +6,9 @@ Columns, as wall milliseconds and (processor seconds), each the median of the re
   slice, whole  8-bit inputs as a host holds them, in each scope
   float32       `turncoat.aggregate` on a tensor, with its check for values that are not finite
   ByzFL         the same tensor, in a process that can import `byzfl`; its result is compared with ours
+  ratios        ByzFL's time over each of ours
+
+The first row is the floor that memory sets: one read of all values, by PyTorch's `sum`.
 """
 
 import argparse
@@ -97,15 +100,16 @@ def make_inputs(layout: Layout) -> tuple[Floats, LocalPieces]:
     return rows, LocalPieces(layout, range(layout.slices), values, scales, everyone, everyone)
 
 
-def timed(work: Callable[[], Any], repeats: int) -> tuple[str, Any]:
-    """One cell of the table, and the work's result."""
+def timed(work: Callable[[], Any], repeats: int) -> tuple[str, float, Any]:
+    """One cell of the table, its wall seconds, and the work's result."""
     wall_s, processor_s = [], []
     for _ in range(repeats):
         began, used = time.perf_counter(), time.process_time()
         result = work()
         wall_s.append(time.perf_counter() - began)
         processor_s.append(time.process_time() - used)
-    return f"{1000 * statistics.median(wall_s):8.0f} ({statistics.median(processor_s):5.1f})", result
+    median_s = statistics.median(wall_s)
+    return f"{1000 * median_s:8.0f} ({statistics.median(processor_s):5.1f})", median_s, result
 
 
 def main() -> None:
@@ -121,22 +125,27 @@ def main() -> None:
     layout, f = Layout(options.workers, options.size), (options.workers - 3) // 4
     rows, pieces = make_inputs(layout)
     tensor, start = torch.from_numpy(rows), np.zeros((layout.slices, layout.width), np.float32)
-    print(f"{'':20}{'slice':>16}{'whole':>16}{'float32':>16}{'ByzFL':>16}  relative difference")
+    print(f"{'':20}{'slice':>16}{'whole':>16}{'float32':>16}{'ByzFL':>16}  ratios, relative difference")
+    as_many_bytes = tensor[: options.workers // tensor.element_size()]  # as the 8-bit inputs have
+    reads = [timed(values.sum, options.repeats)[0] for values in (as_many_bytes, as_many_bytes, tensor)]
+    print(f"{'one read':20}{''.join(reads)}")
     for label, (name, settings, make_peer) in cases(options.workers, f, options.size**0.5).items():
         if options.only and label not in options.only.split(","):
             continue
-        line = f"{label:20}"
+        works: list[Callable[[], Any]] = []
         for scope in ("slice", "whole"):
             table = DefenseSpec(name=name, scope=scope, f=f, settings=settings)
             defense = defense_for(table, options.workers, Path())
-            line += timed(partial(combine, defense, pieces, start), options.repeats)[0]
-        cell, ours = timed(partial(aggregate, tensor, name, f, **settings), options.repeats)
-        line += cell
+            works.append(partial(combine, defense, pieces, start))
+        works.append(partial(aggregate, tensor, name, f, **settings))
+        cells, ours_s, (*_, ours) = zip(*(timed(work, options.repeats) for work in works), strict=True)
+        line = f"{label:20}{''.join(cells)}"
         if options.byzfl and make_peer:
             import byzfl
 
-            cell, theirs = timed(partial(make_peer(byzfl), tensor.clone()), 1)  # it may overwrite them
-            line += f"{cell}  {(ours - theirs).norm() / theirs.norm():.1e}"
+            cell, theirs_s, theirs = timed(partial(make_peer(byzfl), tensor.clone()), 1)  # it may overwrite
+            ratios = "".join(f"{theirs_s / each:6.1f}" for each in ours_s)
+            line += f"{cell}{ratios}  {(ours - theirs).norm() / theirs.norm():.1e}"
         print(line, flush=True)
 
 
