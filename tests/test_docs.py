@@ -1,0 +1,84 @@
+"""The manual's commands, specs and links are ones that exist."""
+
+import re
+import shlex
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+from typer.main import get_command
+
+from turncoat.cli.main import make_app
+from turncoat.lab.bundle import check_settings
+from turncoat.service.sweep import expand, load_sweep
+
+ROOT = Path(__file__).parents[1]
+MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [*MANUAL, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/*.md")), *ROOT.glob("checks/*/*.md")]
+COMMANDS = get_command(make_app())
+
+
+def blocks(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", page.read_text(), re.DOTALL)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def commands_in(page):
+    """The words after `turncoat`, in blocks and in running text. A store's label starts like one."""
+    lines = "\n".join(blocks(page, "sh")).replace("\\\n", " ").splitlines()
+    for line in [*lines, *re.findall(r"`(turncoat (?!store 1)[a-z][^`]*)`", page.read_text())]:
+        if "turncoat" in (words := shlex.split(line, comments=True)):
+            yield words[words.index("turncoat") + 1 :]
+
+
+@pytest.mark.parametrize("page", MANUAL, ids=lambda page: page.name)
+def test_a_page_s_commands_have_these_flags_and_their_specs_take_these_keys(page):
+    for words in commands_in(page):
+        command = COMMANDS
+        while hasattr(command, "commands"):
+            command = command.commands[words.pop(0)]
+        flags = {flag for parameter in command.params for flag in parameter.opts}
+        assert {word.lstrip("[") for word in words if word.startswith(("--", "[--"))} <= flags, words
+        if words and words[0].startswith("examples/"):
+            sets = [words[at + 1] for at, word in enumerate(words) if word == "--set"]
+            check_settings(load_sweep(ROOT / words[0], sets)[0].spec, ROOT / "examples")
+
+
+@pytest.mark.parametrize("page", MANUAL, ids=lambda page: page.name)
+def test_a_page_s_specs_are_accepted(page, tmp_path):
+    base = shutil.copytree(ROOT / "examples", tmp_path / "examples")
+    for block in blocks(page, "toml"):
+        for cell in expand({"workers": 512, "steps": 200} | tomllib.loads(block), base):
+            check_settings(cell.spec, base)
+
+
+@pytest.mark.parametrize("spec", sorted(ROOT.glob("examples/*.toml")), ids=lambda spec: spec.name)
+def test_an_example_is_accepted(spec):
+    for cell in load_sweep(spec):
+        check_settings(cell.spec, spec.parent)
+
+
+def test_every_command_is_in_the_reference():
+    named = set(re.findall(r"`([a-z-]+)[ `]", (ROOT / "docs/commands.md").read_text()))
+    assert set(COMMANDS.commands) <= named
+
+
+def test_every_link_leads_somewhere():
+    broken = []
+    for page in PAGES:
+        for file, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
+            target = page.parent / file if file else page
+            if not target.exists() or (anchor and anchor not in anchors(target)):
+                broken.append(f"{page.name}: {file}#{anchor}")
+    assert not broken
+
+
+def test_the_indexes_name_every_page():
+    for index, folder in ((ROOT / "README.md", "docs"), (ROOT / "journal/README.md", "journal")):
+        pages = {page.name for page in ROOT.glob(f"{folder}/*.md")} - {"README.md"}
+        assert pages <= set(re.findall(r"([\w-]+\.md)[)#]", index.read_text()))
