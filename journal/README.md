@@ -35,6 +35,8 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [faults-from-outside](faults-from-outside.md) | What do pauses, kills and liars cost a real run, and what did they expose? |
 | [simulator](simulator.md) | What did seeded faults find in the state machines? |
 | [fault-checks](fault-checks.md) | Did the promises hold on real machines, as clients saw them? |
+| [assumptions](assumptions.md) | Do etcd, PyTorch and Linux do what the code takes on trust? |
+| [releases](releases.md) | How is a new version held to what a release stored, and to input that nobody tried? |
 | [simulate](simulate.md) | How does `simulate` get the bits of `run`? |
 | [verify](verify.md) | How little must be replayed to check a step? |
 | **The shared cluster** | |
