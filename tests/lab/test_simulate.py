@@ -213,3 +213,26 @@ def test_a_refused_spec_leaves_nothing(tmp_path, tables, field):
     with pytest.raises(SpecError) as refusal:
         simulated(tmp_path, **tables)
     assert refusal.value.field == field and not (tmp_path / "run").exists()
+
+
+WITH_A_GPU = """
+import os
+
+from torch import Tensor, nn
+from torch.utils import backend_registration
+
+# A device that autograd treats as it would a GPU.
+if os.environ.get("CUDA_VISIBLE_DEVICES") != "" and not hasattr(Tensor, "is_privateuseone"):
+    backend_registration._setup_privateuseone_for_python_backend()
+
+
+def build(shape, classes):
+    return nn.Sequential(nn.Linear(*shape, classes), nn.Tanh())
+"""
+
+
+def test_a_gpu_does_not_keep_forked_processes_from_using_autograd(tmp_path, monkeypatch):
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "0")
+    (tmp_path / "model.py").write_text(WITH_A_GPU)
+    _, summary = simulated(tmp_path, steps=2, model={"file": "model.py"})
+    assert (summary.state, summary.reason) == ("finished", "")

@@ -16,8 +16,10 @@ AVX2_KERNELS = {
     "ONEDNN_MAX_CPU_ISA": "AVX2",
     "MKL_CBWR": "AVX2",
 }
+# For each GPU that it sees, autograd starts a thread, and then refuses to work in any forked process.
+NO_GPU = {"CUDA_VISIBLE_DEVICES": "", "HIP_VISIBLE_DEVICES": ""}
 # PyTorch obeys without asking whether the processor can.
-PINNED = {**ONE_THREAD, **(AVX2_KERNELS if "avx2" in isa.available() else {})}
+PINNED = {**ONE_THREAD, **NO_GPU, **(AVX2_KERNELS if "avx2" in isa.available() else {})}
 
 # glibc would hand each step's large blocks back to the kernel and fault them in again at the next.
 KEPT_HEAP = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20)}
