@@ -1,3 +1,4 @@
+import fcntl
 import os
 import signal
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 
 from tests.support import alive, eventually
 from turncoat.system.files import (
+    LOCK_FILE,
     FolderBusy,
     append_line,
     is_locked,
@@ -38,6 +40,19 @@ def test_a_folder_has_one_holder(tmp_path):
         with pytest.raises(FolderBusy), lock_folder(tmp_path):
             pass
     assert not is_locked(tmp_path)
+
+
+def test_a_folder_is_busy_while_another_computer_holds_its_file(tmp_path):
+    """That lock is all that NFS shows of a holder elsewhere."""
+    with (tmp_path / LOCK_FILE).open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert is_locked(tmp_path)
+        with pytest.raises(FolderBusy), lock_folder(tmp_path):
+            pass
+    assert not is_locked(tmp_path)
+    with lock_folder(tmp_path), (tmp_path / LOCK_FILE).open() as file, pytest.raises(BlockingIOError):
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    assert not any(tmp_path.iterdir())
 
 
 def test_a_paused_child_dies_with_its_killed_parent():

@@ -41,20 +41,25 @@ def simulate(
 
     is_new = not out.exists()
     out.mkdir(parents=True, exist_ok=True)
-    with lock_folder(out):
-        if ended := _ended_already(spec, base, out):
-            return ended
-        try:
-            return run_apart(_simulate, spec, base, out, min(usable_cores(cores), spec.workers), hear=hear)
-        except Crashed as error:
-            if not any(out.glob("machines/0/store/*/*")):
-                raise
-            scorer = Scorer(out)
-            scorer.catch_up(FolderHistory(out))
-            return conclude(out, scorer, "failed", str(error))
-        finally:
-            if is_new and not any(out.iterdir()):
-                out.rmdir()
+    try:
+        with lock_folder(out):
+            return _simulate_apart(spec, base, out, min(usable_cores(cores), spec.workers), hear)
+    finally:
+        if is_new and not any(out.iterdir()):
+            out.rmdir()
+
+
+def _simulate_apart(spec: Spec, base: Path, out: Path, cores: int, hear: Callable[[Any], None]) -> Summary:
+    if ended := _ended_already(spec, base, out):
+        return ended
+    try:
+        return run_apart(_simulate, spec, base, out, cores, hear=hear)
+    except Crashed as error:
+        if not any(out.glob("machines/0/store/*/*")):
+            raise
+        scorer = Scorer(out)
+        scorer.catch_up(FolderHistory(out))
+        return conclude(out, scorer, "failed", str(error))
 
 
 def announce(out: Path, state: State, step: int, reason: str = "") -> None:

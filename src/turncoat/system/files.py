@@ -9,7 +9,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,6 +18,8 @@ import msgspec
 T = TypeVar("T")
 
 PARTIAL_SUFFIX = ".partial"  # of a file that a crash may leave behind
+LOCK_FILE = ".lock"
+FOLDER_FLAGS = os.O_RDONLY | os.O_DIRECTORY
 LOCK_TRIES = 20
 LOCK_PAUSE_S = 0.025
 
@@ -87,11 +89,12 @@ class FolderBusy(Exception):
 def lock_folder(folder: Path) -> Iterator[None]:
     """Hold `folder` against other processes. The kernel lets go when this one dies, however it dies.
 
-    A child made by fork without exec shares the lock.
+    It locks the folder, which holds whatever is deleted inside, and a file in it, because NFS tells
+    other computers only of locks on files. A child made by fork without exec shares both.
     """
-    for _ in range(LOCK_TRIES):  # `is_locked` holds it for a moment
-        with _try_lock(folder, fcntl.LOCK_EX) as held:
-            if held:
+    for _ in range(LOCK_TRIES):  # `is_locked` holds them for a moment
+        with ExitStack() as held:
+            if _take(held, folder, FOLDER_FLAGS, fcntl.LOCK_EX) and _take_file(held, folder / LOCK_FILE):
                 yield
                 return
         time.sleep(LOCK_PAUSE_S)
@@ -99,18 +102,34 @@ def lock_folder(folder: Path) -> Iterator[None]:
 
 
 def is_locked(folder: Path) -> bool:
-    with _try_lock(folder, fcntl.LOCK_SH) as held:
-        return not held
+    with ExitStack() as held:
+        if not _take(held, folder, FOLDER_FLAGS, fcntl.LOCK_SH):
+            return True
+        with suppress(OSError):
+            return not _take(held, folder / LOCK_FILE, os.O_RDONLY, fcntl.LOCK_SH)
+    return False
 
 
-@contextmanager
-def _try_lock(folder: Path, mode: int) -> Iterator[bool]:
-    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+def _take_file(held: ExitStack, file: Path) -> bool:
+    """A disk that is full or read-only, or has no locks on files, leaves only the folder's lock."""
+
+    def remove() -> None:
+        with suppress(OSError):
+            file.unlink()
+
+    with suppress(OSError):
+        if not _take(held, file, os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX):
+            return False
+        held.callback(remove)
+    return True
+
+
+def _take(held: ExitStack, path: Path, flags: int, mode: int) -> bool:
+    """False if another process has the lock, or has just removed the file as it let go."""
+    descriptor = os.open(path, flags, 0o666)
+    held.callback(os.close, descriptor)
     try:
-        held = False
-        with suppress(BlockingIOError):
-            fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
-            held = True
-        yield held
-    finally:
-        os.close(descriptor)
+        fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+        return os.path.samestat(os.fstat(descriptor), path.stat())
+    except (BlockingIOError, FileNotFoundError):
+        return False
