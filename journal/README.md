@@ -12,9 +12,6 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [step-protocol](step-protocol.md) | Where does the protocol differ from the starting design, and why? |
 | [exchanges](exchanges.md) | Should pieces travel, or only their sums? |
 | [step-speed](step-speed.md) | Where does a step's time go? |
-| **The protocol** | |
-| [step-protocol](step-protocol.md) | Where does the built protocol differ from the design, and why? |
-| [simulator](simulator.md) | How are rare coincidences of faults found and repeated? |
 | **Training** | |
 | [worker-input](worker-input.md) | How can a worker's input cost less than a plain gradient? |
 | [repeatable-gradients](repeatable-gradients.md) | What makes an honest gradient the same everywhere? |
@@ -33,7 +30,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [supervision](supervision.md) | Who restarts processes, and why does none outlive its run? |
 | [scripted-faults](scripted-faults.md) | How does a fault strike in its phase, and once? |
 | [faults-from-outside](faults-from-outside.md) | What do pauses, kills and liars cost a real run, and what did they expose? |
-| [simulator](simulator.md) | What did seeded faults find in the state machines? |
+| [simulator](simulator.md) | How are rare coincidences of faults found and repeated, and what did they show? |
 | [fault-checks](fault-checks.md) | Did the promises hold on real machines, as clients saw them? |
 | [assumptions](assumptions.md) | Do etcd, PyTorch and Linux do what the code takes on trust? |
 | [releases](releases.md) | How is a new version held to what a release stored, and to input that nobody tried? |

@@ -41,7 +41,7 @@ def release(request, tmp_path):
 
 @pytest.fixture
 def ports():
-    """A stored etcd keeps its ports, so only one test on this computer may start one at a time."""
+    """A stored cluster takes its own ports while they look free, so two at once would race for them."""
     with Path(tempfile.gettempdir(), "turncoat-stored-ports.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
