@@ -1,6 +1,6 @@
 """What a step that stores all inputs costs when the links, and not the disks, are the limit.
 
-    unshare -rn python bench/storing_inputs.py --folder DIR [--mbit 150] [--fault pause]
+    unshare -rn python bench/storing_inputs.py --folder DIR [--mbit 150] [--faults calm pause-machine]
 
 Each machine is a `turncoat node` in a network namespace of its own, whose link is capped both ways.
 It prints each such step's time and the bytes that each keeper's link took in, beside the ideal.
@@ -14,6 +14,7 @@ import statistics
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -22,6 +23,7 @@ import psutil
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Machine, generate_keys, load_cluster, write_machines
 from turncoat.ledger.errors import Unavailable
+from turncoat.system.family import family
 from turncoat.system.processes import read_processes, spawn
 
 KEEPERS = 3
@@ -34,6 +36,7 @@ defense.iterations = 1
 audit = {{ peers = 4, spot = 2 }}
 storage.inputs_every = {every}
 """
+FAULTS = ("calm", "pause-keeper", "kill-keeper", "pause-machine", "kill-machine")
 FAULT_AFTER_S = 1.5
 POLL_S = 0.02
 TURNCOAT = [sys.executable, "-m", "turncoat"]
@@ -76,15 +79,22 @@ def await_step(ledger: Ledger, step: int) -> float:
 
 def measure(ledger: Ledger, step: int, fault: str, folder: Path) -> None:
     began, before = await_step(ledger, step - 1), received_mb()
-    victim = psutil.Process(next(e.pid for e in read_processes(folder / "2") if e.role == "keeper"))
-    if fault:
-        time.sleep(FAULT_AFTER_S)
-        victim.send_signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    action, _, target = fault.partition("-")
+    keeper = next(entry.pid for entry in read_processes(folder / "2") if entry.role == "keeper")
+    targets = {
+        "": [],
+        "keeper": [psutil.Process(keeper)],
+        "machine": family(psutil.Process(keeper).ppid())[1:],
+    }
+    time.sleep(FAULT_AFTER_S)
+    for victim in targets[target]:
+        with suppress(psutil.NoSuchProcess):
+            victim.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGKILL)
     ended, after = await_step(ledger, step), received_mb()
-    if fault == "pause":
+    for victim in targets[target] if action == "pause" else ():
         victim.resume()
     taken = ", ".join(f"{new - old:.0f}" for old, new in zip(before, after, strict=True))
-    print(f"step {step} ({fault or 'calm'}): {ended - began:.1f} s; keepers took in {taken} MB", flush=True)
+    print(f"step {step} ({fault}): {ended - began:.1f} s; keepers took in {taken} MB", flush=True)
 
 
 def main() -> None:
@@ -94,9 +104,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=192)
     parser.add_argument("--mbit", type=float, default=150)
     parser.add_argument("--every", type=int, default=12)
-    parser.add_argument(
-        "--faults", nargs="+", default=["", "", "pause", "kill"], help="one for each such step"
-    )
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="one for each such step")
     flags = parser.parse_args()
     folder, steps = flags.folder.absolute(), (len(flags.faults) + 1) * flags.every
     folder.mkdir(parents=True)

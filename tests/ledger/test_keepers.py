@@ -17,10 +17,11 @@ from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
 from turncoat.ledger import etcd, wal
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
-from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.health import diagnose, survey
 from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.member import check_etcd
 from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.ledger.shelf import read_label
 from turncoat.ledger.wal import read_disk
@@ -340,6 +341,24 @@ def test_a_bad_cluster_file_is_refused_with_its_cause(tmp_path, text, complaint)
     assert result.returncode == 2
     assert complaint in result.stderr
     assert not (tmp_path / "keys").exists()
+
+
+@pytest.mark.parametrize(
+    ("version", "keepers", "needed"),
+    [
+        ("3.5.2", 3, "3.5.3"),
+        ("3.5.4", 1, "3.5.5"),
+        ("3.4.16", 1, "3.4.21"),
+        ("3.4.16", 3, ""),
+        ("3.4.23", 1, ""),
+    ],
+)
+def test_an_etcd_that_is_known_to_lose_writes_is_refused(tmp_path, monkeypatch, version, keepers, needed):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    with pytest.raises(ClusterError, match=f"Put etcd {needed}") if needed else contextlib.nullcontext():
+        check_etcd(keepers)
 
 
 def test_generating_keys_again_keeps_the_secret_private_and_the_same(tmp_path):

@@ -46,7 +46,7 @@ def node(
         accepted = ", ".join(map(str, here)) or "none"
         raise SpecError("--machine", f"accepts the machines whose address is this computer's: {accepted}.")
     if machine in known.keepers:
-        check_etcd()
+        check_etcd(len(known.keepers))
     run_node(known, machine, folder, keep_days)
 
 

@@ -26,6 +26,7 @@ SECRET_NAME, CA_NAME, CERT_NAME, KEY_NAME = "secret", "ca.pem", "node.pem", "nod
 SECRET_BYTES = 32
 LOOPBACK = "127.0.0.1"
 KEEPER_COUNTS = (1, 3, 5)
+LOCAL_KEEPERS = 3
 MAX_MACHINES = 256
 FIXED_PORTS = 4
 PORTS_PER_MACHINE = 36
@@ -188,15 +189,19 @@ def replace_machine(path: Path, index: int, address: str | None, port: int | Non
     generate_keys(path)
 
 
-def write_local_cluster(folder: Path, machines: int, cores: float | None = None, keepers: int = 3) -> Path:
-    """Write a cluster on this computer's loopback, whose machines share `cores` evenly.
+def local_keepers(machines: int, keepers: int = LOCAL_KEEPERS) -> int:
+    """With fewer machines than `keepers` there is one keeper, and so no second copy."""
+    return keepers if machines >= keepers else 1
 
-    With fewer machines than `keepers` there is one keeper, and so no second copy.
-    """
+
+def write_local_cluster(
+    folder: Path, machines: int, cores: float | None = None, keepers: int = LOCAL_KEEPERS
+) -> Path:
+    """Write a cluster on this computer's loopback, whose machines share `cores` evenly."""
     if not 1 <= machines <= MAX_MACHINES:
         raise ClusterError(f"a cluster has 1 to {MAX_MACHINES} machines, not {machines}")
     share = (cores or len(os.sched_getaffinity(0))) / machines
-    keepers = keepers if machines >= keepers else 1
+    keepers = local_keepers(machines, keepers)
     ports = reserve_ports(machines)
     listed = [Machine(port=port, keeper=index < keepers, cores=share) for index, port in enumerate(ports)]
     from turncoat.ledger.keys import write_keys

@@ -17,6 +17,8 @@ from turncoat.system.processes import ProcessEntry, spawn, write_processes
 from turncoat.training.debian import unpack_package
 
 OLDEST_VERSION = (3, 4)  # which brought learners and pre-vote
+LOSES_WRITES = ((3, 5, 0), (3, 5, 3))  # from and before: when killed (etcd's issue 13766)
+LOSES_WRITES_ALONE = [((3, 4, 0), (3, 4, 21)), ((3, 5, 0), (3, 5, 5))]  # answers before it syncs (14370)
 MAX_LOG_BYTES = 4 << 20
 SETTINGS = {
     "heartbeat-interval": 50,
@@ -42,14 +44,28 @@ def find_etcd() -> Path:
     return Path(shutil.which("etcd") or unpack_package("etcd-server") / "usr/bin/etcd")
 
 
-def check_etcd() -> None:
-    """Call before starting keepers, so that etcd is fetched once, and refused if it is too old."""
+def check_etcd(keepers: int) -> None:
+    """Call before starting keepers, so that etcd is fetched once, and refused if it is not safe."""
     program = find_etcd()
     said = subprocess.run([program, "--version"], env={}, capture_output=True, text=True, check=False).stdout
-    version = re.search(r"etcd Version: (\d+)\.(\d+)", said)
-    if version and (int(version[1]), int(version[2])) < OLDEST_VERSION:
-        found, needed = ".".join(version.groups()), ".".join(map(str, OLDEST_VERSION))
-        raise ClusterError(f"{program} is etcd {found}. Put etcd {needed} or later first on PATH")
+    if not (found := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)):
+        return
+    version = tuple(map(int, found.groups()))
+    if version < OLDEST_VERSION:
+        needed = _dotted(OLDEST_VERSION)
+        raise ClusterError(
+            f"{program} is etcd {_dotted(version[:2])}. Put etcd {needed} or later first on PATH"
+        )
+    for first, mended in LOSES_WRITES_ALONE if keepers == 1 else [LOSES_WRITES]:
+        if first <= version < mended:
+            raise ClusterError(
+                f"{program} is etcd {_dotted(version)}, which can lose a committed step in a crash"
+                f"{' of the only keeper' * (keepers == 1)}. Put etcd {_dotted(mended)} or later first on PATH"
+            )
+
+
+def _dotted(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))
 
 
 def member_name(keeper: int) -> str:

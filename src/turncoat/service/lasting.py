@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 
 from turncoat.lab.results import BUNDLE
-from turncoat.ledger.cluster import FILE_NAME, load_cluster, write_local_cluster
+from turncoat.ledger.cluster import FILE_NAME, load_cluster, local_keepers, write_local_cluster
 from turncoat.ledger.member import check_etcd
 from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.service.child import Child, module_command
@@ -41,7 +41,9 @@ POLL_S = 0.1
 def up(folder: Path, machines: int | None = None, keep_days: float = KEEP_DAYS) -> str:
     """Start the cluster in `folder` unless it is up, wait until it is ready, and return its address."""
     folder, file = folder.resolve(), folder.resolve() / FILE_NAME
-    check_etcd()
+    check_etcd(
+        len(load_cluster(file).keepers) if file.exists() else local_keepers(machines or DEFAULT_MACHINES)
+    )
     make_folder(folder)
     started = None
     with suppress(FolderBusy), lock_folder(folder):

@@ -32,6 +32,7 @@ from turncoat.lab.results import (
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import (
     KEYS_FOLDER,
+    local_keepers,
     read_machines,
     write_local_cluster,
     write_machines,
@@ -41,7 +42,7 @@ from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError
 from turncoat.service.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
-from turncoat.service.needs import KEEPERS, check_room
+from turncoat.service.needs import check_room
 from turncoat.spec import Spec, SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, write_atomically
 from turncoat.system.processes import PROCESSES_FILE
@@ -78,7 +79,7 @@ def _begin(spec: Spec, base: Path, out: Path, machines: int, cpus: Cpus, watch: 
     _check_new(spec, out, machines)
     with Apart() as preparer:
         check_room(spec, check_spec(spec, base, preparer), machines, out)
-        check_etcd()
+        check_etcd(local_keepers(machines))
         make_folder(out)
         with lock_folder(out):
             if (out / BUNDLE).exists():
@@ -110,7 +111,7 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
                 "--machines", f"the run in {out} has {had} machines, and resumes only with those."
             )
         check_room(spec, manifest.size, had, None)
-        check_etcd()
+        check_etcd(local_keepers(had))
         refresh_local_cluster(out / CLUSTER_FILE)
         with Launcher(out, cpus) as launcher:
             return launcher.run(watch)
@@ -133,7 +134,7 @@ def _check_new(spec: Spec, out: Path, machines: int) -> None:
         for name in (*OUR_NAMES, STEPS_FILE, METRICS_FILE, SUMMARY_FILE):
             if (out / name).exists():
                 raise SpecError("--out", f"{out} holds {name} and no run. Name a new or empty folder.")
-    check_faults(spec, machines, range(KEEPERS if machines >= KEEPERS else 1))
+    check_faults(spec, machines, range(local_keepers(machines)))
 
 
 def _final_summary(out: Path) -> Summary | None:

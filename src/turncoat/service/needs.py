@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from turncoat.lab.room import require_room, store_bytes
+from turncoat.ledger.cluster import local_keepers
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import Layout
 from turncoat.system.processes import raise_open_files_limit
 from turncoat.training.state import state_rows
 
 MIB = 1 << 20
-KEEPERS = 3
 
 INPUTS_PER_WORKER = 4  # the one being written, its checked copy, its parent, and a candidate parent
 WORKER_BYTES = 8 * MIB  # a forked process's own pages
@@ -42,7 +42,7 @@ def estimate(spec: Spec, size: int, machines: int) -> Needs:
     memory_bytes += machines * (MACHINE_BYTES + STATES_PER_MACHINE * state_bytes)
 
     keeper_bytes = ETCD_DISK_BYTES + store_bytes(spec, size)
-    disk_bytes = min(machines, KEEPERS) * keeper_bytes + (machines + 1) * vector_bytes
+    disk_bytes = local_keepers(machines) * keeper_bytes + (machines + 1) * vector_bytes
 
     return Needs(memory_bytes, disk_bytes, FILES_PER_WORKER * -(-spec.workers // machines) + FILES_PER_HOST)
 
