@@ -1,0 +1,96 @@
+# What does a step that stores all inputs cost, and what bounds a replay?
+
+A *mark*, one step in `inputs_every`, stores every worker's parent. [On real machines](fault-checks.md) it stalled the run
+for 4 to 11 s where its bytes needed under 4, and a machine that was away at a mark voided the bound on a replay.
+
+## Reproducing it
+
+`bench/storing_inputs.py` runs six `turncoat node`s in network namespaces, each link capped both ways with `tc`. With 192
+workers and 407,050 parameters, 65 MB must cross each keeper's link. All six shared 8 busy cores, so times are rough; the
+bytes are the kernel's counters. Faults struck keeper 2, or its machine's keeper and host, 1.5 s into the step. Each figure
+is one step.
+
+| Link | Fault | 0.1.0: time, MB into keeper 0 | Now |
+| --- | --- | --- | --- |
+| 150 Mbit/s: 3.5 s for the bytes, 0.8 s for a usual step | none | 7.8 s, 115; 7.5 s, 117 | 4.7 s, 72; 4.7 s, 73 |
+| | keeper paused | 6.2 s, 99 | 4.8 s, 72 |
+| | keeper killed | 6.9 s, 113 | 4.8 s, 73 |
+| | machine paused | 8.2 s, 136 | 4.8 s, 65 |
+| | machine killed | 8.1 s, 125 | 4.7 s, 67 |
+| 45 Mbit/s: 11.6 s, and 2 s | none | 33.5 s, 177 | 16.3 s, 74 |
+| | keeper paused | 45.5 s, 247 | 15.5 s, 74 |
+
+The diagnosis held: the bytes came nearly twice, and up to four times once the step outlasted the leader's 10 s. Now:
+
+- A host asks a keeper what it lacks and sends that, 4 MB at a time. A new seal or a broken link repeats one batch at most.
+- The host that brings the step waits until the keeper lacks nothing, and sends the aggregate and snapshot once.
+- A keeper fetches inputs only when no host has sent any for 2 s, looks again before each file, and keeps what it got when
+  a fetch fails. The same holds for the keeper that the commit did not wait for.
+- Each batch is reported to the leader and restarts its clock.
+
+It has not been measured again on real machines. At 2.2 Gbit/s the headline's 0.8 to 1 GB should take 3 to 4 s.
+
+## Why the bytes stay on the commit's path
+
+Two ways to take them off were thought through, and neither was built.
+
+- **Spread the workers over a window of steps**, each storing its current input. The window's aggregates must then be kept.
+  Worse, an ALIE input depends on every honest input of its step. An attacker who is stored early in the window needs, one
+  step later, the parents of workers who are stored late, and so the whole period before. The protocol may not know who
+  attacks, so it cannot put them last.
+- **Hold the mark's parents back and trickle them**, with later records naming what has arrived. A machine that dies
+  meanwhile takes parents with it on which committed steps already depend, so the bound would hold only usually. It also
+  keeps one more copy of every input in memory.
+
+A stall of a few seconds in 4,000 steps costs about 0.3% of a run, and buys a bound that survives the loss of a machine.
+
+## A machine that is away at a mark
+
+Its workers send nothing meanwhile, so their parents are still those of the mark, and it stores them with the first step
+that it takes part in again. Storing their first new inputs instead would not do: the proof against a worker who lies on
+its return needs the old parent. The planner now finds a stored input by its digest, whichever later record lists it,
+which also covers what 0.1.0 stored.
+
+In a real run of 32 workers under ALIE, with a mark every 200 steps and one machine paused across steps 200 and 400,
+`verify --steps 590` replayed 591 steps on 0.1.0 and 209 now, convictions included. The step of the return pays for that
+machine's share: 4.0 s at 150 Mbit/s above, while its keeper was catching up over the same link, against 2.9 s on 0.1.0.
+
+The simulator now checks the bound on every seed. Seed 1706 caught the first version, which forgot a host that returns
+exactly at the next mark. One case remains: attackers are shown a returning machine's inputs, and it fails again before
+that step commits. The answer is right, and the replay starts a mark earlier.
+
+## Disk and time for 20,000 headline steps
+
+These are projections. No replay starts from the last step, so it no longer stores inputs, and nor do expelled workers.
+
+| GB | 0.1.0 | Now |
+| --- | --- | --- |
+| Inputs, three copies of 0.77 a mark (ALIE's 128 are one file) | 11.6 | 9.3 |
+| Records (58.6 kB, measured) and lab files | 4.0 | 4.0 |
+| Aggregates, within their budget | 3.1 | 3.1 |
+| Kept snapshots | 1.0 | 1.0 |
+| Bundles on 16 machines, etcd, logs | 1.9 | 1.9 |
+| Sum | 21.6 | 19.3 |
+
+The same sum falls 1.2 GB short of the 8.7 GiB measured at step 4,963, for a reason not found, and the cruder projection
+from that run was 24.7 GB. So expect 20.5 to 22.4 GB. With 512 distinct inputs add 3 GB. The defaults stay, since a run
+resumes only with the spec that it began with. The longest replay is 4,000 steps and the first convictions: about
+17 minutes at the 244 ms a step measured on 32 cores.
+
+## Steps after a start
+
+Three keepers on one disk took steps of 8 MB in a median of 60 to 105 ms, on a busy machine. The first step took 107 ms
+after a fresh start, 270 ms after a clean stop and 232 ms after a kill, both with the page cache dropped and a checkpoint of
+49 steps to hash. From the fourth step on there was no difference. Nothing was changed.
+
+## Found on the way
+
+- **`running` before the first commit.** A new leader repeats the last status in etcd, and the launcher believed it. A node
+  that had been unable to read took an old commit for a new one. Both are fixed. Neither explains the four answers on real
+  machines that came under 0.1 s early, and clocks that disagree remain the likeliest cause. A node now says `running` only
+  0.5 s after it has seen the first new commit.
+- **"Restoring" of a healthy keeper** counted runs in the queue of background work, which every live run enters four times
+  a second. It now counts runs that lack a step committed over 3 s ago.
+- **Taken peer ports.** The member with the highest log restarts with `--force-new-cluster`. That discards entries past the
+  commit index on disk, which etcd does not sync: without marking the whole log committed first, the test lost an
+  acknowledged step with three keepers and with five.
