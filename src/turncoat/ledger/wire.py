@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
+from turncoat.ledger.files import as_bytes
 from turncoat.spec.seeds import derive
 
 MAX_HEADER_BYTES = 1 << 28
@@ -34,11 +35,6 @@ class WireError(OSError):
 
 def _new_buffer(header: bytes, size: int) -> Any:
     return np.empty(size, np.uint8)
-
-
-def _as_bytes(buffer: Any) -> memoryview:
-    view = memoryview(buffer)
-    return view.cast("B") if view.nbytes else memoryview(b"")
 
 
 class Channel:
@@ -82,7 +78,7 @@ class Channel:
 
     def frame(self, header: bytes, parts: Sequence[Any]) -> Iterator[list[memoryview]]:
         """The next frame's bytes, which must all be written, in batches that are still in cache."""
-        views = [view for view in map(_as_bytes, parts) if view]
+        views = [view for view in map(as_bytes, parts) if view]
         size = sum(map(len, views))
         _check_sizes(len(header), size)
         start = _SIZES.pack(len(header), size) + header
@@ -126,7 +122,7 @@ class Channel:
         if not size:
             return header, b""
         payload = allocate(header, size)
-        view = _as_bytes(payload)
+        view = as_bytes(payload)
         for offset in range(0, size, CHUNK_BYTES):
             chunk = view[offset : offset + CHUNK_BYTES]
             self._read_into(chunk)
