@@ -30,3 +30,17 @@ def test_a_conviction_that_no_repeat_could_prevent_fails_the_run_and_is_void(exp
         assert "convictions: void" in experiment.turncoat(
             "verify", experiment.out, "--steps", 1, "--cores", 2
         )
+
+
+def test_liars_are_convicted_although_referees_and_the_leader_fail_during_the_repeats(experiment):
+    experiment.add('[[attack]]\nname = "sign_flip"\nids = [1, 6]\nfrom_step = 3\n')
+    for action, target in (("kill", "referee"), ("pause", "referee"), ("kill", "leader")):
+        experiment.add(f'[[fault]]\naction = "{action}"\ntarget = "{target}"\nstep = 3\nphase = "audit"\n')
+        experiment.add("seconds = 1\n" * (action == "pause"))
+    model = plug_in(experiment, "model", wavering.at_random(0))
+    flags = model, "--set=steps=6", "--set=audit.spot=8", "--set=exchange.late=wait"
+    experiment.run(*flags)
+    summary = experiment.read("summary")
+    assert [(each["worker"], each["step"]) for each in summary["convicted"]] == [(1, 3), (6, 3)]
+    assert summary["model_hash"] == experiment.simulated_hash(*flags)
+    assert sum(event["kind"] == "fault" for event in experiment.lines("events")) >= 2
