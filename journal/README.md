@@ -15,6 +15,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | **Training** | |
 | [worker-input](worker-input.md) | How can a worker's input cost less than a plain gradient? |
 | [repeatable-gradients](repeatable-gradients.md) | What makes an honest gradient the same everywhere? |
+| [rarely-wrong-plugins](rarely-wrong-plugins.md) | How does a model that is wrong once in a thousand calls convict nobody? |
 | [rounding](rounding.md) | How are inputs rounded to 8 bits, cheaply and without bias? |
 | **Defenses and attacks** | |
 | [defense-kernels](defense-kernels.md) | How is each rule fast, with the same bits on every processor? |
