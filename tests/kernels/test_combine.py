@@ -47,7 +47,8 @@ def test_means_of_subsets_are_added_in_one_order_whether_stored_or_not(rows, cou
     marks[:, np.arange(count), random.integers(rows, size=count)] = True
     marks[:, count // 2 :: 5] = marks[:, :1]
     subsets = np.stack([pack_subsets(each) for each in marks])
-    means = block.subset_means(subsets)
+    means = np.empty((SLICES, count, 128), np.float32)
+    block.subset_means(subsets, means)
     for index in range(SLICES):
         values = block.decode(index)
         np.testing.assert_array_equal(means[index], [mean_in_order(values, each) for each in marks[index]])

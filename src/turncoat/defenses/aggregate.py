@@ -52,7 +52,7 @@ def aggregate(rows: Any, name: str, f: int = 0, **settings: Any) -> Any:
         set_threads(len(os.sched_getaffinity(0)))
     with np.errstate(over="ignore", invalid="ignore"):
         result = _aggregate(defense, given, start)
-    result = result.astype(given.dtype if given.dtype.kind == "f" else np.float64)
+    result = result.astype(given.dtype if given.dtype.kind == "f" else np.float64, copy=False)
     if not _is_tensor(rows):
         return result
     tensor = sys.modules["torch"].from_numpy(result)
@@ -111,7 +111,7 @@ def _take_start(settings: dict[str, Any], name: str, size: int) -> Array:
     start = _as_array(settings.pop("start"), "start") if has_start else np.zeros(size, np.float32)
     if settings.get("start", "") is None:
         del settings["start"]
-    if start.shape != (size,) or not (np.abs(start) <= LARGEST).all():
+    if start.shape != (size,) or (has_start and not (np.abs(start) <= LARGEST).all()):
         raise SpecError("start", f"accepts {size} values that are finite in float32, one for each column.")
     if name == "geometric_median":
         settings.setdefault("iterations", ITERATIONS_TO_SETTLE)

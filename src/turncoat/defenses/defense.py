@@ -1,7 +1,7 @@
 """A defense as a spec asks for it: first stages, a rule, a scope and a number of attackers to assume."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +23,7 @@ from turncoat.defenses.rules.plugin import Plugin
 from turncoat.defenses.rules.trimmed_mean import TrimmedMean
 from turncoat.defenses.stages.clipping import AdaptiveClipping, NormClipping
 from turncoat.defenses.stages.mixing import Bucketing, NearestNeighbourMixing
+from turncoat.defenses.store import Store
 from turncoat.spec import Spec, SpecError, build, choose
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import DefenseSpec
@@ -56,6 +57,7 @@ class Defense:
     stages: tuple[Stage, ...]
     scope: Scope
     f: int
+    store: Store = field(default_factory=Store, compare=False)
 
     @property
     def weighted_mean(self) -> bool:
@@ -164,7 +166,8 @@ def combine(defense: Defense, pieces: Pieces, start: Floats) -> Combined:
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int) -> Combined:
     pulls = []
     for index, stage in enumerate(defense.stages):
-        staged = stage.apply(pieces, f, defense.scope, index < defense.stored_stages)
+        store = defense.store if index < defense.stored_stages else None
+        staged = stage.apply(pieces, f, defense.scope, store)
         pieces = staged.pieces
         pulls.append(staged.pull)
     combined = defense.rule.apply(pieces, start, f, defense.scope)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope, add_in_order
+from turncoat.defenses.store import Store
 from turncoat.kernels.combine import Block, unfold
 from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import Bytes, Floats, Layout
@@ -67,16 +68,21 @@ class LocalPieces(Pieces):
         block = self._block
         return self._with(Block(block.values, block.slots, block.scales * factors, block.tail))
 
-    def mixed(self, subsets: NDArray[np.uint32], stored: bool = True) -> "LocalPieces":
+    def mixed(self, subsets: NDArray[np.uint32], store: Store | None) -> "LocalPieces":
         """New float32 inputs, each the mean of one of the (S or 1, words, count) packed subsets.
 
-        Unless `stored`, they take no memory, and can give nothing but order statistics.
+        Without a `store` they take no memory, and can give nothing but order statistics.
         """
-        if not stored:
+        if store is None:
             return _Unstored(self, subsets)
-        values = self._block.subset_means(subsets)
-        rows = np.arange(values.shape[1])
-        pieces = self._with(Block(values, rows, np.ones(values.shape[:2])))
+        rows = slots = np.arange(subsets.shape[2])
+        if len(subsets) == 1:  # equal subsets share a slot
+            seen: dict[bytes, int] = {}
+            slots = np.array([seen.setdefault(each.tobytes(), len(seen)) for each in subsets[0].T])
+            subsets = subsets[:, :, np.unique(slots, return_index=True)[1]]
+        values = store.take((len(self.slices), subsets.shape[2], self.layout.width))
+        self._block.subset_means(subsets, values)
+        pieces = self._with(Block(values, slots, np.ones((len(values), len(rows)))))
         pieces.workers = rows
         return pieces
 

@@ -5,6 +5,7 @@ every host runs the same code on its own slices and a call may be an exchange wi
 so the sequence of calls must not depend on the values of one host's slices.
 """
 
+import operator
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
 from functools import reduce
@@ -28,7 +29,8 @@ def total(values: Doubles) -> Doubles:
 
 def add_in_order(parts: Iterable[Doubles]) -> Doubles:
     """Add arrays from first to last."""
-    return reduce(np.add, parts)
+    first, *others = parts
+    return reduce(operator.iadd, others, first.copy())
 
 
 class Link(Protocol):

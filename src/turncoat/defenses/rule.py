@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
+from turncoat.defenses.store import Store
 from turncoat.spec.layout import Floats
 
 LARGEST_LENGTH = 1e38
@@ -101,8 +102,8 @@ class Stage(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def outputs(self, inputs: int) -> int:
         return inputs
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
-        """Unless `stored`, the outputs need give nothing but order statistics."""
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, store: Store | None) -> Staged:
+        """Without a `store`, the outputs need give nothing but order statistics."""
         raise NotImplementedError
 
     def bound(self, honest: Honest, f: int) -> tuple[Doubles, Doubles]:

@@ -172,23 +172,16 @@ class Block:
 
     def pair_distances(self, indexes: range) -> Doubles:
         """The lower triangle of squared distances between rows, summed over these slices in order."""
-        run, twins = range(self.slices)[indexes.start : indexes.stop], np.empty(self.rows, np.int64)
-        lib.find_twins(self._struct, run.start, run.stop, _pointer(twins))
-        rows, among = np.unique(twins, return_inverse=True)
-        distinct = Block(self.values, self.slots[rows], self.scales[:, rows], self.tail)
-        measured = np.zeros(len(rows) * (len(rows) - 1) // 2)
-        _call(lib.add_pair_distances, distinct._struct, run.start, run.stop, _pointer(measured))
-        if len(rows) == self.rows:
-            return measured
+        run = range(self.slices)[indexes.start : indexes.stop]
         pairs = np.empty(self.rows * (self.rows - 1) // 2)
-        lib.spread_pairs(_pointer(measured), _pointer(among), self.rows, _pointer(pairs))
+        _call(lib.pair_distances, self._struct, run.start, run.stop, _pointer(pairs))
         return pairs
 
-    def subset_means(self, subsets: NDArray[np.uint32]) -> Floats:
+    def subset_means(self, subsets: NDArray[np.uint32], out: Floats) -> None:
         """(slices, count, width) means of the subsets that `pack_subsets` made, per slice or for all."""
-        out = np.empty((self.slices, subsets.shape[2], self.width), np.float32)
+        if out.shape != (self.slices, subsets.shape[2], self.width):
+            raise ValueError(f"these means do not fill an array of shape {out.shape}")
         self._run(lib.subset_means, *self._subsets(subsets), _pointer(out))
-        return out
 
     def _subsets(self, subsets: NDArray[np.uint32] | None) -> tuple[Any, int, int]:
         """The words, their stride from slice to slice, and the number of subsets."""

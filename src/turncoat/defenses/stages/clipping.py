@@ -12,6 +12,7 @@ import numpy as np
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
 from turncoat.defenses.rule import Honest, Length, Stage, Staged, radius_for, shortening
+from turncoat.defenses.store import Store
 
 
 class Clipping(Stage, frozen=True):
@@ -32,7 +33,7 @@ class Clipping(Stage, frozen=True):
         decision = pieces.decide(scope, pieces.distances(None), choose)
         return decision[:, :-1], decision[:, -1]
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, store: Store | None) -> Staged:
         factors, _ = self.factors(pieces, f, scope)
         return Staged(pieces.scaled(factors), lambda weights: weights * factors)
 

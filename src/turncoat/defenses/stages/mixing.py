@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Doubles, Scope
 from turncoat.defenses.rule import Honest, Stage, Staged
+from turncoat.defenses.store import Store
 from turncoat.kernels.combine import nearest, pack_buckets, pack_subsets, unpack_subsets
 from turncoat.spec.schema import Positive
 
@@ -29,14 +30,14 @@ class Bucketing(Stage, frozen=True):
     def outputs(self, inputs: int) -> int:
         return -(-inputs // self.size)
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, store: Store | None) -> Staged:
         buckets = pieces.decide_on_distances(scope, lambda: None, self._buckets)
         sizes = np.bincount(buckets[0])
 
         def pull(weights: Doubles) -> Doubles:
             return np.take_along_axis(weights / sizes, buckets, axis=1)
 
-        return Staged(pieces.mixed(pack_buckets(buckets, len(sizes)), stored), pull)
+        return Staged(pieces.mixed(pack_buckets(buckets, len(sizes)), store), pull)
 
     def _buckets(self, norms: Doubles) -> NDArray[np.int64]:
         """Each input's bucket, for each row of norms."""
@@ -61,7 +62,7 @@ class NearestNeighbourMixing(Stage, frozen=True):
     prefers_whole: ClassVar[bool] = True
     copies: ClassVar[bool] = True
 
-    def apply(self, pieces: LocalPieces, f: int, scope: Scope, stored: bool) -> Staged:
+    def apply(self, pieces: LocalPieces, f: int, scope: Scope, store: Store | None) -> Staged:
         count = len(pieces) - f
         subsets = pieces.decide_on_pairs(scope, lambda pairs: pack_subsets(nearest(pairs, count)[0]))
 
@@ -72,7 +73,7 @@ class NearestNeighbourMixing(Stage, frozen=True):
             slices = range(max(len(weights), len(subsets)))
             return np.stack([pull_one(weights[k % len(weights)], subsets[k % len(subsets)]) for k in slices])
 
-        return Staged(pieces.mixed(subsets, stored), pull)
+        return Staged(pieces.mixed(subsets, store), pull)
 
     def bound(self, honest: Honest, f: int) -> tuple[Doubles, Doubles]:
         """A bad input gets into an honest one's mean only by being nearer than the one it displaces."""

@@ -79,6 +79,7 @@ INLINE int64_t pair_index(int64_t i, int64_t j) { return i * (i - 1) / 2 + j; }
 #define KERNELS "combine_nearest.h"
 #include "each_isa.h"
 #include "combine_choices.h"
+#include "combine_twins.h"
 
 void decode(const struct block *block, int64_t slice, float *out) { DISPATCH(decode)(block, slice, out); }
 
@@ -133,8 +134,14 @@ int middle_mean(const struct block *block, int64_t first, int64_t end, const uin
     return DISPATCH(middle_mean)(block, first, end, subsets ? &given : NULL, keep, by_value, out);
 }
 
-int add_pair_distances(const struct block *block, int64_t first, int64_t end, double *pairs) {
-    return DISPATCH(add_pair_distances)(block, first, end, pairs);
+int pair_distances(const struct block *block, int64_t first, int64_t end, double *pairs) {
+    struct distinct distinct = find_distinct(block, first, end);
+    if (!distinct.among) return -1;
+    memset(pairs, 0, pair_index(distinct.block.rows, 0) * sizeof *pairs);
+    int failed = DISPATCH(add_pair_distances)(&distinct.block, first, end, pairs);
+    if (distinct.block.rows < block->rows) spread_pairs(distinct.among, block->rows, pairs);
+    free(distinct.among);
+    return failed;
 }
 
 void mark_nearest(const double *matrix, int64_t rows, int64_t count, uint8_t *marks, double *sums) {

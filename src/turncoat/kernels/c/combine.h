@@ -41,9 +41,7 @@ int subset_means(const struct block *block, int64_t first, int64_t end, const ui
 int middle_mean(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets,
                 int64_t stride, int64_t count, int64_t keep, int by_value, float *out);
 
-int add_pair_distances(const struct block *block, int64_t first, int64_t end, double *pairs);
-void find_twins(const struct block *block, int64_t first, int64_t end, int64_t *twins);
-void spread_pairs(const double *distinct, const int64_t *among, int64_t rows, double *pairs);
+int pair_distances(const struct block *block, int64_t first, int64_t end, double *pairs);
 void unfold(const double *pairs, int64_t rows, double *matrix);
 void mark_nearest(const double *matrix, int64_t rows, int64_t count, uint8_t *marks, double *sums);
 int select_in_turn(const double *matrix, const int64_t *order, int64_t rows, int64_t neighbours,

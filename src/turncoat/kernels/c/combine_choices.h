@@ -30,46 +30,6 @@ void unfold(const double *pairs, int64_t rows, double *matrix) {
     }
 }
 
-#define SAMPLES 4 /* of a piece, in a fingerprint */
-#define SCRAMBLE 0x9e3779b97f4a7c15
-
-static uint64_t fingerprint(const struct block *block, int64_t first, int64_t end, int64_t row) {
-    uint64_t print = 0, sample;
-    for (int64_t slice = first; slice < end; slice++)
-        for (int k = 0; k < SAMPLES; k++) {
-            memcpy(&sample, piece_at(block, slice, row, k * block->width / SAMPLES), sizeof sample);
-            print = (print ^ print >> 32 ^ sample) * SCRAMBLE;
-        }
-    return print;
-}
-
-/* For each row, an earlier one with the same pieces in these slices, or else itself. Attackers often
- * all send one input. A row is compared only with the first of its fingerprint, so no input can make
- * this slow, and a twin that is missed only costs time.
- */
-void find_twins(const struct block *block, int64_t first, int64_t end, int64_t *twins) {
-    size_t bytes = block->width * (block->is_float ? sizeof(float) : sizeof(int8_t));
-    uint64_t prints[block->rows + 1];
-    for (int64_t row = 0; row < block->rows; row++) {
-        int64_t other = 0, slice = first;
-        prints[row] = fingerprint(block, first, end, row);
-        while (prints[other] != prints[row]) other++;
-        while (other < row && slice < end && scale_at(block, slice, other) == scale_at(block, slice, row) &&
-               !memcmp(piece_at(block, slice, other, 0), piece_at(block, slice, row, 0), bytes))
-            slice++;
-        twins[row] = slice == end ? other : row;
-    }
-}
-
-/* The pairs of all rows from those of the distinct ones, among which each row has the position `among`. */
-void spread_pairs(const double *distinct, const int64_t *among, int64_t rows, double *pairs) {
-    for (int64_t i = 0; i < rows; i++)
-        for (int64_t j = 0; j < i; j++) {
-            int64_t low = LEAST(among[i], among[j]), high = among[i] + among[j] - low;
-            *pairs++ = low == high ? 0 : distinct[pair_index(high, low)];
-        }
-}
-
 /* A row's window is the start of its distances in order, less the rows already chosen. Its score is
  * the window's sum, kept by subtracting, and added afresh before subtracting could cancel.
  */
