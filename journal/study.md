@@ -39,6 +39,29 @@ slices even when its whole vector would not. The wider slices came with a wider 
 are not separated.
 
 Krum, Multi-Krum, Bulyan and nearest-neighbour mixing now default to whole vectors; only Multi-Krum was
-measured. Centered clipping and the geometric median still default to slices, where each owner needs nothing
-from the others. That leaves a known bias against them. For centered clipping with wide slices it is 0.1 to
-0.7 points under attack, and over the spread in one cell of five. Nothing here was measured at 512 workers.
+measured. Nothing here was measured at 512 workers.
+
+## Twelve seeds for the two that were left
+
+Five seeds had left centered clipping undecided, and the geometric median had only three. Both then ran on twelve, under
+four attacks, in both scopes and with both widths: 384 runs, in 26 minutes on three shared cores. The table is in
+docs/study.md. All 16 mean differences favour whole vectors. They exceed the spread of both scopes in:
+
+| | Slices of 640 | Slices of 3,840 |
+| --- | --- | --- |
+| Centered clipping | 3 of 4 attacks | 1 of 4: poisoned labels, 0.23 against 0.20 |
+| Geometric median | 2 of 4 | 1 of 4: IPM, 0.58 against 0.31 |
+
+The geometric median now defaults to whole vectors. That is also faster, 818 against 1,001 ms a step at commit bde4c8a,
+since an owner who is told the weights computes one sum rather than the median and sixteen passes.
+
+Centered clipping meets the same test for a change, and keeps slices all the same. `slice` is its documented default in
+the interface that users rely on, and a fixed `radius` would silently come to mean √n times less. The manual states the
+bias beside the setting. That is a known distortion by a default, not a solved one.
+
+A stored run without a scope must stay sliced. Two ways were weighed:
+
+- Fill in `slice` when an old manifest is read. Then the command that started the run no longer resumes it, because its
+  spec now means `whole`.
+- **Write `whole` into new manifests**, and let a missing scope mean what it always did. A resumed run is compared with
+  the spec in the form that it stored. No format changes.
