@@ -1,11 +1,12 @@
 """Puts a seal's audits and slices before peers, owners and referees, and brings back what they sign."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from turncoat.node.crew import Live
 from turncoat.node.frames import Answer, AuditRequest, SliceRequest, Work
@@ -35,6 +36,7 @@ class Checking:
         self._borrowers: dict[Lent, Callable[[Bytes], None]] = {}
         self._borrowed: dict[int, Bytes] = {}  # by worker, for a referee who checks the peer
         self._work: tuple[Work, Any] | None = None  # with the blocks that it refers to
+        self._truths: Mapping[int, bytes] = {}  # the hash of each slice of that work
         self._answered: list[tuple[Live, Answer, Callable[[Signed | None], None]]] = []
 
     def asked(self, kind: str) -> list[int]:
@@ -49,8 +51,8 @@ class Checking:
     def on_ticket(self, ticket: Ticket) -> None:
         self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
 
-    def on_work(self, work: Work, holds: Any) -> None:
-        self._work = work, holds
+    def on_work(self, work: Work, holds: Any, truths: Mapping[int, bytes]) -> None:
+        self._work, self._truths = (work, holds), truths
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         header = msgspec.msgpack.encode(Lent(ticket, worker))
@@ -86,7 +88,7 @@ class Checking:
 
     def ask_owner(self, claim: Statement, then: Callable[[Signed | None], None]) -> None:
         self._claims.append(claim)
-        self._services.crew.ask(self._slice(claim, partial(self._on_answer, then)))
+        self._services.crew.ask(self._slice(claim, partial(self._on_owner, then)))
 
     def recheck_slice(self, step: int, index: int, then: Callable[[bytes], None]) -> None:
         claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
@@ -129,6 +131,14 @@ class Checking:
             Live(SliceRequest(next(self._services.crew.numbers), claim, work), holds, on_answer)
         )
         return self._live[-1]
+
+    def _on_owner(self, then: Callable[[Signed | None], None], live: Live, answer: Answer) -> None:
+        """A right result on the owner's own socket is never evidence, so its signature needs no check."""
+        claim = live.request.claim
+        if answer.result == self._truths[claim.subject]:
+            then(Signed(replace(claim, result=answer.result), answer.signature))
+        else:
+            self._on_answer(then, live, answer)
 
     def _on_answer(self, then: Callable[[Signed | None], None], live: Live, answer: Answer) -> None:
         """Signatures are checked on the pool, one job for all answers of one turn of the loop."""

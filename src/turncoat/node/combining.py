@@ -79,8 +79,9 @@ class Combining:
         version: Version,
         inputs: Mapping[int, Bytes],
         resets: Collection[int],
-    ) -> tuple[list[Examined], Seen]:
-        """Return the lab's vectors as whole encoded inputs, and what it saw."""
+        on_crafted: Callable[[list[Examined], Seen], None],
+    ) -> None:
+        """Report the lab's vectors as whole encoded inputs, and what it saw."""
         layout, step = self._layout, version.standing.step + 1
         pieces, start = self._gather(group, exchange, version, inputs, sealed=False)
         vectors = self._lab.craft(step, pieces, start)
@@ -97,7 +98,9 @@ class Combining:
                 target.reshape(-1).view(np.uint8)[:], rest = rest[: target.nbytes], rest[target.nbytes :]
             seen_resets += np.frombuffer(rest, np.int64).tolist()
         seen = Seen(tuple(pieces.workers.tolist()), tuple(sorted(seen_resets)))
-        return [examine(layout, data) for data in crafted], seen
+        on_crafted([examine(layout, data) for data in crafted], seen)
+        if isinstance(exchange, Sums):
+            exchange.expect(crafted)
 
     def combine(
         self,

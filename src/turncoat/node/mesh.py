@@ -1,7 +1,7 @@
 """The connections between the hosts of a run.
 
-Each ordered pair has two one-way lanes, so that a message never queues behind bulk data. A lane
-that breaks drops what it holds and reconnects, and its sender is told. An idle lane sends empty
+Each ordered pair has two one-way lanes, so that no message or small array queues behind large
+data. A lane that breaks drops what it holds and reconnects, and its sender is told. An idle lane sends empty
 frames, because TCP reports a lost write only to a later one.
 """
 
@@ -18,7 +18,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.wire import Channel
 from turncoat.node.threads import start_thread
 
-AT_ONCE_BYTES = 1 << 17  # a frame this small costs less to write than to hand to a thread
+SMALL_BYTES = 3 << 17  # a frame this small costs less to write than to hand to a thread
 IDLE_S = 0.25
 CONNECT_S = 0.5
 RECONNECT_S = 0.2
@@ -52,7 +52,7 @@ class _Lane:
     def send(self, header: bytes, parts: Sequence[Any], size: int) -> None:
         channel = self._channel
         with self._lock:
-            if self._backlog or size > AT_ONCE_BYTES:
+            if self._backlog or size > SMALL_BYTES:
                 self._writes.put(partial(channel.send, header, *parts))
             else:
                 views = [view for batch in channel.frame(header, parts) for view in batch]
@@ -99,11 +99,11 @@ class Mesh:
                 start_thread(f"send-{peer}-{kind}", self._keep_sending, peer, kind)
 
     def send(self, machine: int, kind: int, header: bytes, parts: Sequence[Any] = ()) -> None:
-        """Queue a frame. The parts must not change afterwards."""
-        if lane := self._lanes[machine][kind]:
-            size = len(header) + sum(part.nbytes for part in parts)
+        """Queue a frame. The parts must not change afterwards. Only CONTROL frames keep their order."""
+        size = len(header) + sum(part.nbytes for part in parts)
+        if lane := self._lanes[machine][kind if size > SMALL_BYTES else CONTROL]:
             self.bytes_sent += size
-            lane.send(header, parts, size)
+            lane.send(bytes([kind]) + header, parts, size)
 
     def _listen(self) -> tuple[socket.socket, int]:
         machine = self._cluster.machines[self._machine]
@@ -172,15 +172,17 @@ class Mesh:
                     earlier[0].socket.shutdown(socket.SHUT_RDWR)
                 earlier[1].wait()
             while True:
-                self._receive_next(channel, peer, kind)
+                self._receive_next(channel, peer)
         except OSError:
             channel.close()  # the sender learns of it with its next frame
         finally:
             ended.set()
 
-    def _receive_next(self, channel: Channel, peer: int, kind: int) -> None:
-        header, payload = channel.receive(lambda header, size: self._receiver.allocate(peer, header, size))
-        if header and kind == CONTROL:
-            self._receiver.on_control(peer, header)
+    def _receive_next(self, channel: Channel, peer: int) -> None:
+        header, payload = channel.receive(
+            lambda header, size: self._receiver.allocate(peer, header[1:], size)
+        )
+        if header and header[0] == CONTROL:
+            self._receiver.on_control(peer, header[1:])
         elif header:
-            self._receiver.on_bulk(peer, header, payload)
+            self._receiver.on_bulk(peer, header[1:], payload)

@@ -38,10 +38,13 @@ class Sums:
     def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> "SpreadPieces":
         """Contribute this host's inputs, and return its slices of everyone's."""
         workers = sorted(inputs)
-        slots = [self._arena.slot(inputs[worker]) for worker in workers]
-        self._kept.update(zip(slots, map(inputs.__getitem__, workers), strict=True))
-        here = np.array(workers, np.int64), np.array(slots, np.int64)
+        here = np.array(workers, np.int64), self._keep([inputs[worker] for worker in workers])
         return SpreadPieces(self, group, *here, with_distances=sealed and self._wants_distances)
+
+    def expect(self, inputs: Sequence[Bytes]) -> None:
+        """Use a wait to measure inputs that are likely to be sealed. It may overlap the seal's own calls."""
+        if self._wants_distances:
+            self.distances(self._keep(inputs), self.start)
 
     def scales(self, slots: Slots) -> Floats:
         return self.layout.scales(self._arena.slots)[slots].T
@@ -64,6 +67,11 @@ class Sums:
             self._measured = slots, distances
             return sums
         return block.integer_sum(*weights) if len(weights) == 1 else block.integer_moments(*weights)
+
+    def _keep(self, inputs: Sequence[Bytes]) -> Slots:
+        slots = [self._arena.slot(data) for data in inputs]
+        self._kept.update(zip(slots, inputs, strict=True))
+        return np.array(slots, np.int64)
 
     def _block(self, slots: Slots) -> Block:
         return Block(self.layout.pieces(self._arena.slots).swapaxes(0, 1), slots, self.scales(slots))

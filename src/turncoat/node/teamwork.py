@@ -70,7 +70,7 @@ class Teamwork:
             }
             resets, report = set(intake.resets), self._jobs.reporter(on_crafted)
             self._jobs.start(
-                lambda: report(*self._combining.preview(group, exchange, version, inputs, resets))
+                partial(self._combining.preview, group, exchange, version, inputs, resets, report)
             )
 
         if spec.exchange.late == "drop":
@@ -92,7 +92,7 @@ class Teamwork:
             slices: range, hashes: list[bytes], assumed: int, took_s: float, work: Work, holds: Any
         ) -> None:
             self._phases.end(step, "combine")
-            self._checking.on_work(work, holds)
+            self._checking.on_work(work, holds, dict(zip(slices, hashes, strict=True)))
             tell_duty(Duty.on_combined, slices, hashes, assumed, took_s)
             self._at(step, "combine")
 

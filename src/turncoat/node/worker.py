@@ -46,8 +46,6 @@ from turncoat.spec.layout import Bytes
 if TYPE_CHECKING:
     from turncoat.training.task import Task
 
-REFEREE_NICENESS = 5
-
 
 @dataclass
 class Kit:
@@ -78,10 +76,8 @@ class Worker:
             ask_for_huge_pages(memory)
             self._outbox = np.frombuffer(memory, np.uint8, self._layout.input_bytes)
         os.close(kit.outboxes)
-        if self._is_referee:
-            os.nice(REFEREE_NICENESS)
-        else:  # unlike a low priority, this class gives way at once when a host's thread wakes
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        # Unlike a low priority, this class gives way at once when a host's thread wakes.
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         sock.send(str(os.getpid()).encode())
 
     @cached_property

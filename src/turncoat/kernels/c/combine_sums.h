@@ -2,58 +2,75 @@
 
 #define ROWS_AT_ONCE 8
 
-/* Adds one slice's weighted values to `sums`, and their weighted squares to `squares` if it is given. */
-INLINE void PER_ISA(add_integers)(const struct block *block, int64_t slice, const int16_t *weights,
-                                  const int16_t *square_weights, int32_t *restrict sums,
-                                  int32_t *restrict squares) {
-    int64_t rows = block->rows;
+typedef int16_t PER_ISA(shorts) __attribute__((vector_size(4 * VECTOR_LANES)));
+typedef uint32_t PER_ISA(words) __attribute__((vector_size(4 * VECTOR_LANES)));
+
+/* Lane j of paired[k] gets column 4j + k of both rows, as two 16-bit halves. It takes no shuffle. */
+INLINE void PER_ISA(pair_rows)(const int8_t *one, const int8_t *other, PER_ISA(shorts) paired[4]) {
+    PER_ISA(words) a, b;
+    memcpy(&a, one, sizeof a);
+    memcpy(&b, other, sizeof b);
+    PER_ISA(words) halves[2] = {(a & 0xffff) | b << 16, a >> 16 | (b & 0xffff0000)};
+    UNROLLED(k, 2) {
+        paired[2 * k] = (PER_ISA(shorts))(halves[k] << 8) >> 8;
+        paired[2 * k + 1] = (PER_ISA(shorts))halves[k] >> 8;
+    }
+}
+
+/* Adds the rows from `row` on to a tile in the order of `pair_rows`. A second set weighs the squares. */
+INLINE void PER_ISA(add_rows)(const struct block *block, int64_t slice, int64_t row, int64_t column, int count,
+                              int sets, const int16_t *weights[2], int32_t tile[2][CHUNK]) {
+    const int8_t *values[ROWS_AT_ONCE], *next[ROWS_AT_ONCE];
+    int16_t weight[2][ROWS_AT_ONCE] = {{0}}, any = 0;
+    for (int r = 0; r < ROWS_AT_ONCE; r++) {
+        values[r] = piece_at(block, slice, LEAST(row + r, block->rows - 1), column);
+        next[r] = piece_at(block, slice, LEAST(row + r + ROWS_AT_ONCE, block->rows - 1), column);
+        for (int set = 0; set < sets && row + r < block->rows; set++) any |= weight[set][r] = weights[set][row + r];
+    }
+    int32_t both[2][ROWS_AT_ONCE / 2];
+    memcpy(both, weight, sizeof both);
+    for (int at = 0; any && at < count; at += 4 * VECTOR_LANES) {
+        PER_ISA(integers) sums[2][4], none = {0};
+        UNROLLED(set, sets) UNROLLED(k, 4) sums[set][k] = ((PER_ISA(integers) *)(tile[set] + at))[k];
+        UNROLLED(pair, ROWS_AT_ONCE / 2) {
+            PER_ISA(shorts) paired[4];
+            if (at % LINE_BYTES == 0) UNROLLED(r, 2) prefetch(next[2 * pair + r] + at, LINE_BYTES);
+            PER_ISA(pair_rows)(values[2 * pair] + at, values[2 * pair + 1] + at, paired);
+            UNROLLED(set, sets) UNROLLED(k, 4) {
+                PER_ISA(integers) terms = (PER_ISA(integers))(set ? paired[k] * paired[k] : paired[k]);
+                sums[set][k] += PER_ISA(multiply_shorts)(terms, none + both[set][pair]);
+            }
+        }
+        UNROLLED(set, sets) UNROLLED(k, 4) ((PER_ISA(integers) *)(tile[set] + at))[k] = sums[set][k];
+    }
+}
+
+/* Fills (slices, sets, width) sums. */
+INLINE void PER_ISA(sum_integers)(const struct block *block, int64_t slice, int sets, const int16_t *weights[2],
+                                  int32_t *restrict out) {
+    _Alignas(LINE_BYTES) int32_t tile[2][CHUNK];
     for (int64_t column = 0; column < block->width; column += CHUNK) {
-        int64_t count = LEAST(CHUNK, block->width - column);
-        for (int64_t row = 0; row < rows; row += ROWS_AT_ONCE) {
-            const int8_t *values[ROWS_AT_ONCE], *next[ROWS_AT_ONCE];
-            int32_t weight[ROWS_AT_ONCE], square_weight[ROWS_AT_ONCE], any = 0;
-            for (int r = 0; r < ROWS_AT_ONCE; r++) {
-                values[r] = piece_at(block, slice, LEAST(row + r, rows - 1), column);
-                next[r] = piece_at(block, slice, LEAST(row + r + ROWS_AT_ONCE, rows - 1), column);
-                weight[r] = row + r < rows ? weights[row + r] : 0;
-                square_weight[r] = squares && row + r < rows ? square_weights[row + r] : 0;
-                any |= weight[r] | square_weight[r];
-            }
-            for (int64_t line = 0; any && line < count; line += LINE_BYTES) {
-                for (int r = 0; r < ROWS_AT_ONCE; r++) prefetch(next[r] + line, LINE_BYTES);
-#pragma GCC ivdep
-                for (int64_t k = line; k < line + LINE_BYTES; k++) {
-                    int32_t sum = 0, square = 0;
-                    for (int r = 0; r < ROWS_AT_ONCE; r++) {
-                        int16_t value = values[r][k];
-                        sum += (int16_t)weight[r] * value;
-                        square += (int16_t)square_weight[r] * (int16_t)(value * value);
-                    }
-                    sums[column + k] += sum;
-                    if (squares) squares[column + k] += square;
-                }
-            }
+        int count = LEAST(CHUNK, block->width - column);
+        UNROLLED(set, sets) memset(tile[set], 0, count * sizeof(int32_t));
+        for (int64_t row = 0; row < block->rows; row += ROWS_AT_ONCE)
+            PER_ISA(add_rows)(block, slice, row, column, count, sets, weights, tile);
+        UNROLLED(set, sets) for (int64_t at = 0; at < count; at += 4 * VECTOR_LANES) {
+            int32_t *sums = out + (slice * sets + set) * block->width + column + at;
+            EACH_LANE(lane, VECTOR_LANES) UNROLLED(k, 4) sums[4 * lane + k] = tile[set][at + k * VECTOR_LANES + lane];
         }
     }
 }
 
 static void PER_ISA(integer_sum)(const struct block *block, int64_t first, int64_t end,
                                  const int16_t *weights, int32_t *out) {
-    for (int64_t slice = first; slice < end; slice++) {
-        int32_t *sums = out + slice * block->width;
-        memset(sums, 0, block->width * sizeof *sums);
-        PER_ISA(add_integers)(block, slice, weights + slice * block->rows, NULL, sums, NULL);
-    }
+    for (int64_t slice = first; slice < end; slice++)
+        PER_ISA(sum_integers)(block, slice, 1, (const int16_t *[2]){weights + slice * block->rows}, out);
 }
 
 static void PER_ISA(integer_moments)(const struct block *block, int64_t first, int64_t end,
                                      const int16_t *weights, const int16_t *square_weights, int32_t *out) {
-    for (int64_t slice = first; slice < end; slice++) {
-        int32_t *sums = out + 2 * slice * block->width;
-        int64_t at = slice * block->rows;
-        memset(sums, 0, 2 * block->width * sizeof *sums);
-        PER_ISA(add_integers)(block, slice, weights + at, square_weights + at, sums, sums + block->width);
-    }
+    for (int64_t slice = first, at = first * block->rows; slice < end; slice++, at += block->rows)
+        PER_ISA(sum_integers)(block, slice, 2, (const int16_t *[2]){weights + at, square_weights + at}, out);
 }
 
 static void PER_ISA(finish_sum)(int64_t first, int64_t end, int64_t width, const int32_t *sums,
