@@ -7,6 +7,7 @@ from tests.defenses.made import TABLES, defense_of, encoded, gaussian_rows, hold
 from turncoat.defenses import LocalPieces, Pieces, combine
 from turncoat.defenses.pieces import add_in_order
 from turncoat.kernels import isa
+from turncoat.kernels.combine import Block
 from turncoat.kernels.parallel import set_threads
 from turncoat.spec.layout import Layout
 
@@ -115,6 +116,23 @@ def test_moments_match_numpy_with_the_same_bits_everywhere(encoding):
     for name in isa.available():
         with isa.forced(name):
             assert np.array(pieces.moments()).tobytes() == np.array((mean, deviation)).tobytes()
+
+
+@pytest.mark.parametrize(("rows", "width"), [(0, 64), (1, 64), (7, 192), (9, 4160)])
+def test_integer_sums_are_exact_and_the_fused_pass_changes_no_bit(rows, width):
+    random = np.random.default_rng(rows)
+    values = random.integers(-128, 128, (3, 9, width), np.int8)
+    slots = random.integers(0, 9, rows)  # some twice
+    first, second = random.integers(-9000, 9000, (2, 3, rows), np.int16)
+    point = random.normal(size=(3, width)).astype(np.float32)
+    block, wide = Block(values, slots, random.random((3, rows))), values[:, slots].astype(np.int64)
+    expected = np.stack([np.einsum("sr,srw->sw", first, wide), np.einsum("sr,srw->sw", second, wide**2)], 1)
+    distances = block.distances(point)
+    for name in isa.available():
+        with isa.forced(name):
+            for weights, sums in (((first,), expected[:, 0]), ((first, second), expected)):
+                fused = block.sums_and_distances(point, *weights)
+                assert np.array_equal(fused[0], sums) and fused[1].tobytes() == distances.tobytes()
 
 
 @pytest.mark.parametrize("count", [1, 511, 512, 513, 8192])

@@ -60,6 +60,7 @@ class Rig:
         self.crew = Crew(self, lambda worker: Start(worker, b"", b"", ""), lambda: None)
         inbox = Inbox(asyncio.get_running_loop())
         services = Services(self.manifest, Lab(), self.arena, self.inputs, self.crew, inbox, self, None)
+        self.lab = services.lab
         self.intake = Intake(services, self._outboxes, lambda worker, signed, norm: self.heard.append(signed))
         self.crew.place([WORKER])
 
@@ -92,10 +93,13 @@ class Rig:
 
     async def ask(self, fill=0.0):
         """Ask for an input on a model that nothing else refers to, and return the worker's request."""
+        self.begin_asking(fill)
+        return await self.request()
+
+    def begin_asking(self, fill=0.0):
         state = self.arena.share(np.full((2, self.layout.padded), fill, np.float32))
         version = Version(Standing.initial(self.manifest, NOTHING), state)
         self.intake.ask(version, {WORKER: NOTHING}, 1.0)
-        return await self.request()
 
     async def request(self):
         if not self._has_started:

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from tests.node.rig import WORKER, Rig, until
 from turncoat.node.frames import MAX_ANSWER_BYTES
+from turncoat.node.hooks import Seen
+from turncoat.node.intake import examine
 from turncoat.protocol.statements import hash_of
 
 
@@ -152,5 +154,41 @@ def test_a_pid_that_a_dead_worker_left_to_another_process_is_not_killed(play):
         await until(lambda: rig.socket is not dead)
         stranger.terminate()
         assert stranger.wait() == -signal.SIGTERM
+
+    play(scene)
+
+
+@pytest.mark.parametrize(
+    ("value", "signer", "heard"), [(5, WORKER, True), (5, 1, False), (np.nan, WORKER, False)]
+)
+def test_a_commitment_to_a_crafted_vector_needs_no_copy_but_a_signature_and_sound_bytes(
+    play, value, signer, heard
+):
+    async def scene(rig):
+        rig.lab.held = lambda step: [WORKER]
+        rig.begin_asking()
+        rig.write(value)
+        crafted = examine(rig.layout, rig.outbox, rig.arena.take_input("crafted"))
+        rig.intake.release([crafted], Seen((), ()))
+        frame = rig.answer(await rig.request(), signer)
+        rig.write(7)
+        await rig.say(frame)
+        await until(lambda: rig.heard)
+        assert bool(rig.heard[0]) == heard and rig.checks == []
+        assert rig.inputs.find(WORKER, crafted.digest) is (crafted.data if heard else None)
+
+    play(scene)
+
+
+def test_a_paced_request_waits_for_its_turn_and_a_withdrawn_one_is_never_sent(play):
+    async def scene(rig):
+        rig.intake.pace(0)
+        rig.begin_asking(fill=1)
+        rig.intake.cancel([WORKER])
+        rig.begin_asking(fill=2)
+        rig.intake.pace(1)
+        request = await rig.request()
+        assert rig.view.array(request.model)[0] == 2
+        await assert_only_the_next_is_heard(rig, request)
 
     play(scene)

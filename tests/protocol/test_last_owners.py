@@ -43,4 +43,5 @@ def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, repor
                 reports[now] = message.slices_by_owners
         ports.send.reset_mock()
     assert reports == ({} if reported_at is None else {reported_at: WORKERS - silent})
+    assert [call.args for call in ports.pace_inputs.call_args_list] == [(True,), (False,)]
     assert sum(not attendance.awaited(worker, 2) for worker in range(WORKERS)) == missed

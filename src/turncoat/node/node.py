@@ -1,6 +1,7 @@
 """The real world behind the state machines' ports: sockets, processes, threads and the ledger."""
 
 import asyncio
+import math
 import os
 import shutil
 import subprocess
@@ -46,6 +47,8 @@ from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import Statement, key_seed
 from turncoat.protocol.timing import Timing
 from turncoat.system.processes import spawn
+
+PACED_PER_CORE = 1.5  # workers: enough to keep every core busy, and few enough for short queues
 
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _headers: msgspec.msgpack.Decoder[Part | Lent] = msgspec.msgpack.Decoder(Part | Lent)
@@ -282,6 +285,9 @@ class Node:
         self.phases.open(step)
         self._intake.ask(version, parents, patience_s)
         self._at(step, "send")
+
+    def pace_inputs(self, paced: bool) -> None:
+        self._intake.pace(PACED_PER_CORE * self._config.cores if paced else math.inf)
 
     def cancel_inputs(self, workers: Collection[int]) -> None:
         self._intake.cancel(workers)

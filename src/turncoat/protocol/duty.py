@@ -19,7 +19,7 @@ from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
 
 # Owners who have to queue behind the next step's gradients would hold up the commit until those end.
-OWNERS_FIRST_SHARE = 0.15  # of the patience, for which the next step waits for them
+OWNERS_FIRST_SHARE = 0.15  # of the patience, for which the next step is paced for their sake
 LAST_FEW_SHARE = 0.035  # of a host's slices: with 64, what one worker owes as owner and as peer
 LAST_FEW_WAIT_SHARE = 0.25  # of the patience, for which they are awaited once all others have answered
 
@@ -42,13 +42,13 @@ class Duty:
         assignment: Assignment,
         go_ahead: Callable[[], None],
     ) -> None:
-        """`go_ahead` is called once, before the report, when the next step may start on the candidate."""
+        """`go_ahead` is called once, when the next step may start on the candidate."""
         self._setting, self._spec, self._ports, self._attendance = setting, setting.spec, ports, attendance
         self._machine, self._leader, self._begin, self._version, self._seal = _, _, begin, version, seal = (
             assignment
         )
-        self._go_ahead: Callable[[], None] | None = go_ahead
-        self._go_ahead_at = math.inf
+        self._go_ahead = go_ahead
+        self._paced_until = math.inf  # while the next step is paced
         self.ticket = seal.ticket
         self.step = version.standing.step + 1
         self.candidate: Version | None = None
@@ -79,7 +79,7 @@ class Duty:
 
     def on_tick(self) -> None:
         now = self._ports.now()
-        if now >= self._go_ahead_at:
+        if now >= self._paced_until:
             self._advance()
         if now >= self._deadline:
             self._deadline = math.inf
@@ -109,7 +109,6 @@ class Duty:
             self._owners.add((worker, index))
             claim = Statement("slice", worker, self.step, standing.basis, index, contents, NOTHING)
             self._ports.ask_owner(self.ticket, claim)
-        self._go_ahead_at = self._ports.now() + OWNERS_FIRST_SHARE * self._seal.patience_s
         if self._spec.exchange.late == "drop":  # owners repeat what took this host `took_s`
             self._deadline = self._ports.now() + self._seal.patience_s + Timing.deadline_factor * took_s
             self._last_few = LAST_FEW_SHARE * len(slices)
@@ -146,6 +145,9 @@ class Duty:
         self.candidate, self._outcome = Version(standing, state), outcome
         here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
         self.inputs = self._storing.due(self._version.standing, standing, here)
+        self._paced_until = self._ports.now() + OWNERS_FIRST_SHARE * self._seal.patience_s
+        self._ports.pace_inputs(True)
+        self._go_ahead()
         self._advance()
 
     def on_noted(self, note: bytes) -> None:
@@ -216,13 +218,11 @@ class Duty:
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
-        if (
-            self._go_ahead
-            and self.candidate
-            and (self._ports.now() >= self._go_ahead_at or not self._awaits_owners())
+        if self._paced_until < math.inf and (
+            self._ports.now() >= self._paced_until or not self._awaits_owners()
         ):
-            go_ahead, self._go_ahead, self._go_ahead_at = self._go_ahead, None, math.inf
-            go_ahead()
+            self._paced_until = math.inf
+            self._ports.pace_inputs(False)
         if self._reported or self._outcome is None or self._note is None:
             return
         if self._peers or self._owners:
