@@ -15,7 +15,7 @@ from turncoat.node.adoptions import Adoption, read_adoptions
 
 T = TypeVar("T")
 
-CLIENTS, WORKERS = "clients", "workers"
+CLIENTS, WORKERS, SAMPLES = "clients", "workers", "samples.jsonl"
 FAULTS, RECEIPTS, RECALL, METRICS = "faults.jsonl", "receipts.jsonl", "recall.json", "metrics.jsonl"
 
 
@@ -78,6 +78,16 @@ class Measured(Struct, frozen=True):
     bound: float | None
 
 
+class Sample(Struct, frozen=True):
+    """What all machines held at one moment. Memory is the proportional set size, by role."""
+
+    time: float
+    step: int
+    memory_bytes: dict[str, int]
+    files: int
+    disk_bytes: int
+
+
 @dataclass
 class Evidence:
     workers: int
@@ -88,6 +98,7 @@ class Evidence:
     receipts: list[Receipt] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     metrics: list[Measured] = field(default_factory=list)
+    samples: list[Sample] = field(default_factory=list)
 
     def gaps(self) -> Iterator[tuple[Step, float]]:
         """Each step, with the time at which the next committed or, if one was due, the record ended."""
@@ -118,4 +129,5 @@ def read_evidence(folder: Path, workers: int, attackers: set[int]) -> Evidence:
         read_lines(folder / RECEIPTS, Receipt),
         read_lines(folder / FAULTS, Fault),
         read_lines(folder / METRICS, Measured),
+        read_lines(folder / SAMPLES, Sample),
     )

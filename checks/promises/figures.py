@@ -23,6 +23,20 @@ def steps_to_verify(evidence: Evidence) -> list[int]:
     return sorted(before | {step + 1 for step in before if step < len(evidence.recall.steps)})
 
 
+def drift(evidence: Evidence) -> Iterator[str]:
+    """Medians of the second and the last tenth. The last step's sample is left out: workers have gone."""
+    count = len(evidence.recall.steps)
+    for name, tenth in (("Second", 1), ("Last", 9)):
+        steps = range(count * tenth // 10, count * (tenth + 1) // 10)
+        if samples := [sample for sample in evidence.samples if sample.step in steps]:
+            step_s = statistics.median(end - step.time for step, end in evidence.gaps() if step.step in steps)
+            memory_bytes = statistics.median(sum(sample.memory_bytes.values()) for sample in samples)
+            files = statistics.median(sample.files for sample in samples)
+            yield f"{name} tenth: step {step_s:.3f} s, {memory_bytes / 1e9:.2f} GB, {files:.0f} open files"
+    if disk_gb := [sample.disk_bytes / 1e9 for sample in evidence.samples]:
+        yield f"Disk: {max(disk_gb):.2f} GB at most, {disk_gb[-1]:.2f} GB at the end"
+
+
 def describe(evidence: Evidence) -> Iterator[str]:
     answers = [answer for answers in evidence.answers.values() for answer in answers]
     yield (
@@ -34,6 +48,7 @@ def describe(evidence: Evidence) -> Iterator[str]:
     if gaps_s := sorted(end - step.time for step, end in evidence.gaps()):
         p99_s = gaps_s[len(gaps_s) * 99 // 100]
         yield f"Gaps: median {statistics.median(gaps_s):.2f} s, p99 {p99_s:.2f} s, longest {gaps_s[-1]:.1f} s"
+    yield from drift(evidence)
     for fault in evidence.faults:
         if not (gaps := gaps_around(evidence, fault)):
             continue

@@ -3,8 +3,18 @@
 import pytest
 from msgspec.structs import replace
 
-from checks.promises.evidence import Answer, Convicted, Evidence, Fault, Measured, Recall, Receipt, Step
-from checks.promises.figures import steps_to_verify
+from checks.promises.evidence import (
+    Answer,
+    Convicted,
+    Evidence,
+    Fault,
+    Measured,
+    Recall,
+    Receipt,
+    Sample,
+    Step,
+)
+from checks.promises.figures import drift, steps_to_verify
 from checks.promises.rules import RULES
 from turncoat.node.adoptions import Adoption
 
@@ -123,3 +133,19 @@ def test_a_doctored_record_fails(evidence, promise, name):
 def test_a_history_with_a_hole_fails(evidence):
     del evidence.recall.steps[2]
     assert {"Durable", "Ordered"} <= broken(evidence)
+
+
+def test_drift_compares_the_second_tenth_with_the_last(evidence):
+    steps = [Step(k, "", "", 5, k if k <= 90 else 2 * k - 90) for k in range(1, 101)]
+    evidence.recall = replace(evidence.recall, steps=steps, outcome="finished: ")
+    evidence.samples = [
+        Sample(0, 5, {"host": 9e9}, 9, 1e9),
+        Sample(0, 15, {"host": 1e9, "worker": 2e9}, 30, 5e9),
+        Sample(0, 95, {"host": 2e9, "worker": 2e9}, 40, 4e9),
+        Sample(0, 100, {}, 0, 3e9),
+    ]
+    assert list(drift(evidence)) == [
+        "Second tenth: step 1.000 s, 3.00 GB, 30 open files",
+        "Last tenth: step 2.000 s, 4.00 GB, 40 open files",
+        "Disk: 5.00 GB at most, 3.00 GB at the end",
+    ]
