@@ -71,7 +71,7 @@ every committed one. A promotion that races with the learner's removal would thu
 | Huge pages can be asked for whatever the system's setting, where one page of each is present | madvise(2), `MADV_COLLAPSE`, since Linux 6.1. An older kernel declines |
 | The signal at a parent's death follows the thread that forked, and a fork clears it | prctl(2) |
 | Ignoring SIGCHLD leaves no zombies | wait(2) |
-| A waking host takes the processor from a worker of the idle class | `check_preempt_wakeup` in the kernel, but only within one scheduling group (sched(7)). Other programs do so too, so a run on a busy computer crawls |
+| Hosts and keepers come before workers at nice 19 | sched(7): each step of niceness is a factor of 1.25, but only within one scheduling group. Other programs come first too, so a run on a busy computer crawls |
 | `SOCK_SEQPACKET` keeps frames apart, and one of 128 KiB fits | unix(7); the default buffer is 208 KiB. An empty frame reads as the end (recv(2)), which restarts only its sender |
 | One `recvmmsg` of 512 headers of 64 bytes empties a worker's socket | `sizeof(struct mmsghdr)`; a socket held 278 one-byte frames |
 | glibc accepts 32 MiB as its threshold for mapping | mallopt(3): exactly the upper limit on 64 bits |

@@ -46,6 +46,8 @@ from turncoat.spec.layout import Bytes
 if TYPE_CHECKING:
     from turncoat.training.task import Task
 
+NICENESS = 19  # hosts and keepers come first. In the idle class single workers would starve for too long
+
 
 @dataclass
 class Kit:
@@ -76,8 +78,7 @@ class Worker:
             ask_for_huge_pages(memory)
             self._outbox = np.frombuffer(memory, np.uint8, self._layout.input_bytes)
         os.close(kit.outboxes)
-        # Unlike a low priority, this class gives way at once when a host's thread wakes.
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        os.nice(NICENESS)
         sock.send(str(os.getpid()).encode())
 
     @cached_property
