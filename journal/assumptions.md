@@ -39,8 +39,9 @@ Answering "cannot reproduce here" would give up checks that do repeat, bit for b
 | The log's frames, kinds of record, fields and 64,000,000-byte segments are as `wal.py` reads them | `wal/encoder.go`, `wal/wal.go`, `raft.proto` |
 | Entries, term and vote are synced before a member answers; the commit index is not | `raft.MustSync`. So disks are ranked by their last entry |
 
-One gap is left. etcd may reject a change of membership as it applies it (`applyConfChange`), while `wal.py` counts
-every committed one. A promotion that races with the learner's removal would thus count as a voter until the next snapshot.
+etcd may reject a change of membership as it applies it (`applyConfChange`), and `wal.py` used to count every committed
+one. It now knows that a removed id never returns. It would still miscount if a snapshot fell between a learner's removal
+and a promotion that raced with it, and all keepers then stopped before the next snapshot.
 
 ## PyTorch
 

@@ -273,6 +273,13 @@ def test_the_log_of_a_stopped_member_is_read_up_to_a_torn_write(rig):
     assert len(ranks) > 5
 
 
+def test_a_promotion_after_its_members_removal_makes_no_voter():
+    promote, remove, add_learner = 0, 1, 3
+    changes = [(remove, 3), (add_learner, 4), (remove, 4), (promote, 4), (add_learner, 5), (promote, 5)]
+    assert wal._voters_after({1, 2, 3}, changes[:-1]) == {1, 2}
+    assert wal._voters_after({1, 2, 3}, changes) == {1, 2, 5}
+
+
 def test_members_come_back_after_etcd_has_cut_its_log_to_a_snapshot(rig):
     writer, client = Writer(rig.cluster), Etcd(rig.cluster)
     rig.kill(2)

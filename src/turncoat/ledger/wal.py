@@ -157,16 +157,20 @@ def _read_disk(member_folder: Path, most: int) -> Disk | None:
         return None
     if last[1] + len(tail) < commit:
         return None
+    changes = []
     for entry in tail:
         last = entry.number(2), entry.number(3)
         if entry.number(1) == _CONFIGURATION and entry.number(3) <= commit:
             change = _Message(entry.data(4))
-            if change.number(2) == _ADD_VOTER:
-                voters.add(change.number(3))
-            elif change.number(2) == _REMOVE:
-                voters.discard(change.number(3))
-    ids = frozenset(map(str, voters))
+            changes.append((change.number(2), change.number(3)))
+    ids = frozenset(map(str, _voters_after(voters, changes)))
     return Disk(member=str(member), term=last[0], index=last[1], commit=commit, voters=ids)
+
+
+def _voters_after(voters: set[int], changes: list[tuple[int, int]]) -> set[int]:
+    """A promotion that lost a race with its member's removal is in the log too, but etcd rejects it."""
+    added = {member for kind, member in changes if kind == _ADD_VOTER}
+    return (voters | added) - {member for kind, member in changes if kind == _REMOVE}
 
 
 def _entries_after(index: int, written: list[bytes]) -> list[_Message]:
