@@ -23,6 +23,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [bounds](bounds.md) | Which bound can a defense state for a step? |
 | [attacks](attacks.md) | How can an attack be replayed without storing it? |
 | [attack-tuning](attack-tuning.md) | How does an attack find its strength against a defense? |
+| [headline-divergence](headline-divergence.md) | Is the headline's divergence a bug, and which rate lasts 20,000 steps? |
 | [study](study.md) | Do 8 bits and slices distort a study's results? |
 | **The ledger** | |
 | [keeper-files](keeper-files.md) | How do keepers store a step? |
