@@ -38,7 +38,7 @@ ready. The fault runs had `steps=5000` and `storage.inputs_every=1000`, to fit 8
 
 ## Faults
 
-| | First | Repeated | After the last fix |
+| | First | Repeated | Third |
 | --- | --- | --- | --- |
 | Commit, machines | 17ba523, 8 | e6f69ab, 16 | 5203872, 16 |
 | Minutes of faults, steps | 29, 4,904 | 10, 1,693 | 3, 542 |
@@ -65,7 +65,51 @@ and the first of them an old disk. The last had `inputs_every=250`, to reach two
 the 128 attackers. No recomputed step lay further from the honest-only aggregate than 29% of its bound. Distances from
 `metrics.jsonl` were checked in the first two runs only.
 
-## A long run
+## After the fixes, on one computer
+
+Failures 2, 4 and 5 below were [then fixed](storing-inputs.md), and the step was reworked for speed. No real machines could
+be had, so the check was repeated with `checks.promises.local`: 4fbb0a1 on 8 nodes, each with 4 of one computer's 32 cores,
+a network namespace, and a link capped at 2.2 Gbit/s like the real ones. The cap matters, since the earlier failure was
+one of bytes over a keeper's link. The median step was 0.33 s, as on the real machines.
+
+The job had `optimizer.rate=0.001`, `steps=5000` and `inputs_every=250`. Faults came every 15 to 25 s from seed 1 and lasted
+3 to 12 s. It was run once, and the rules were not touched.
+
+| | |
+| --- | --- |
+| Minutes of faults, steps | 8, 1,266 |
+| Partitions; of which one-way, without a quorum | 6; 2, 2 |
+| Pauses of a machine | 4 |
+| Kills of one machine, of all, of the leading host | 8, 2, 3 |
+| Empty disks after those: keepers', others' | 1, 2 |
+| Announcements, adoptions and submissions checked | 17,883, 621,852, 42 |
+| All seven rules | **hold** |
+| Convicted | exactly the 128 attackers |
+| Median and p99 gap between commits | 0.33 s, 1.10 s |
+| Longest gap around a minority's fault: median, worst | 1.01 s, 3.7 s |
+| Such faults within 1.5 s | 13 of 19 |
+| First commit after a partition without a quorum heals | 1.1 s, 1.1 s |
+| First commit after all machines start again | 6.0 s, 5.8 s |
+| Steps around faults that `verify` recomputed | 18, all match, at most 25% of their bound |
+
+| Step that stores inputs | Fault | Time |
+| --- | --- | --- |
+| 250 | A machine had been killed 10 steps earlier | 2.8 s |
+| 500 | The leading machine had been paused 6 steps earlier | 2.9 s |
+| 750 | The leader, a keeper, was paused during it | 3.2 s |
+| 1,000 | The leading host was killed during it | 3.3 s |
+| 1,250 | None | 3.2 s |
+
+Four of the six faults over 1.5 s lay at those steps. The other two share one gap of 1.65 s, when a machine that led stopped
+hearing the rest. The worst gap, 3.7 s at step 784, came when the keeper that had missed step 750 returned: the leader
+readmitted its machine, and then the run was "waiting for machine 2 to catch up". Its link was presumably carrying that
+step's inputs as well.
+
+This is weaker than real machines in three ways. A kill loses no unsynced writes. All nodes read one clock, so the last
+breach of the 5 s rule, if clocks caused it, could not have shown. And the three keepers share one disk. Also, the schedule
+ended before it reached an old disk; that was dealt only in a trial of the driver with 32 workers, where the rules held.
+
+## A first long run
 
 On 17ba523 and 16 machines, with default storage. One worker was killed, or paused for 5 s, each minute (29 in all), and
 a machine every ten. Time allowed 4,963 of the 20,000 steps, so the target is not shown.
@@ -101,8 +145,8 @@ a machine every ten. Time allowed 4,963 of the 20,000 steps, so the target is no
    After 5203872, keepers held 280 to 375 MiB after two such steps. The long run was not repeated.
 4. **`inputs_every` does not bound a replay if a worker is absent at that step.** Only admitted inputs are stored. An
    absent worker's parent needs every earlier model, and those need thinned aggregates. A machine was away at steps 1,000
-   and 2,000, so verifying step 1,030 replayed everything from step 1. The answer is right, but slow. Not fixed.
-5. **A step that stores its inputs stalls the run, and twice broke the 10 s limit.** Not fixed. It took 3.8 to 6.2 s on 8
+   and 2,000, so verifying step 1,030 replayed everything from step 1. The answer is right, but slow. Fixed later.
+5. **A step that stores its inputs stalls the run, and twice broke the 10 s limit.** Fixed later. It took 3.8 to 6.2 s on 8
    machines, and 4.5, 5.4, 10.1 and 11.1 s on 16. The 11.1 s had run 7.8 s before any fault; then a keeper was paused and
    the step was sealed again. About 0.7 GB goes to each keeper before the commit, but that may not be all: in both long
    cases two keepers reported the same number of missing inputs for over 5 s, and 10.1 s is just past the time after
@@ -115,6 +159,16 @@ a machine every ten. Time allowed 4,963 of the 20,000 steps, so the target is no
    `BrokenPipeError` tracebacks in host logs. `fetch` copied a whole store on a keeper's disk without checking for room,
    which bc4894d fixed.
 
+## Two tests that were replaced
+
+Each was compared with its predecessor by someone who wrote neither.
+
+- `test_a_stopped_run_leaves_nothing_and_resumes_elsewhere_on_other_ports` (221cfa4) expected a refusal when etcd's peer port
+  was taken. It now takes that port with the other four, and demands the same steps and model hash as before. Stricter.
+- `test_a_resumed_run_is_starting_until_it_commits` (b57c2c1) accepted `running` after a heartbeat. It now demands `starting`
+  after a new leader's heartbeat and `running` after a commit, and keeps its other assertions. Stricter. The old input, a
+  heartbeat in the same epoch, is no longer asserted on; by hand it gives `starting`.
+
 ## The checker's own mistakes
 
 - It passed Live for the diverged job, since an ended job owes no step. Five minutes of faults hit an idle cluster before
@@ -122,7 +176,9 @@ a machine every ten. Time allowed 4,963 of the 20,000 steps, so the target is no
 - It reported that workers started from different states. After a power loss 18 entries were all zeros: the files had
   kept their length and lost their bytes. Such entries are now skipped, and the next must still follow or join.
 
-## Why storing inputs is slow: a reading of the code, not yet tested
+## Why storing inputs was slow: a reading of the code
+
+This was written before it was [tested](storing-inputs.md).
 
 A keeper takes in 1 GB at such a step, which is 3.7 s at these machines' rate. Its own host finishes first and puts the
 step. The keeper then lists the inputs that it lacks, and fetches all of them from the other keepers, one by one, although
