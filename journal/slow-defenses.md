@@ -56,12 +56,19 @@ twins, denormals and 1e25, were hashed under 0.1.0 and under the new code. Aggre
 
 ## What is left
 
-Mixing still misses on the Zen 3. A step there takes about 45 ms of processor time for each input, or 720 ms of all
-32 cores: 45% is the rest of the step with the pair distances, and 55% is the mixing, once by the host and once by the
-owner. Neither can be spared, since the host's pass is what keeps a lying owner from deciding a value. Other bits would
-not help the order statistics: as a product of 8-bit matrices, the mixing has 12M instructions for each slice, against
-6M loads now.
+Mixing still misses on the Zen 3, at 1,058 ms, and by more when attackers differ (1,406) or centered clipping follows it
+(1,575 with three iterations; with one it went from 1,410 to 1,215 when its memory was reused). A step there takes about
+45 ms of processor time for each input, or 720 ms of all 32 cores: 45% is the rest of the step with the pair distances,
+and 55% is the mixing, once by the host and once by the owner. Neither can be spared, since the host's pass is what
+keeps a lying owner from deciding a value. Other bits would not help the order statistics: as a product of 8-bit
+matrices, the mixing has 12M instructions for each slice, against 6M loads now.
 
 The phases were: combine 505 ms, the owners beside the next gradients 320, and the preview 156. The preview mostly waits
 for the network, and cannot begin until the owners have answered. Letting them overlap should save up to 100 ms, and
 was not tried.
+
+## Beside ByzFL
+
+docs/figures.md has the table. An earlier one, in [defense-kernels](defense-kernels.md), was taken on a busy machine and
+flattered us: it had ByzFL's norm clipping at 13 s, against 0.4 s on a quiet one. To give both sides the same CPU build
+of PyTorch, torchvision was replaced by a stand-in. ByzFL imports it only for its own benchmark's data sets.
