@@ -67,8 +67,8 @@ the 128 attackers. No recomputed step lay further from the honest-only aggregate
 
 ## After the fixes, on one computer
 
-Failures 2, 4 and 5 below were [then fixed](storing-inputs.md), and the step was reworked for speed. No real machines could
-be had, so the check was repeated with `checks.promises.local`: 4fbb0a1 on 8 nodes, each with 4 of one computer's 32 cores,
+Failures 2, 4 and 5 below were [then fixed](storing-inputs.md), and the step was reworked for speed. Real machines came
+[later](fault-checks-repeated.md). First the check was repeated with `checks.promises.local`: 4fbb0a1 on 8 nodes, each with 4 of one computer's 32 cores,
 a network namespace, and a link capped at 2.2 Gbit/s like the real ones. The cap matters, since the earlier failure was
 one of bytes over a keeper's link. The median step was 0.33 s, as on the real machines.
 
@@ -111,7 +111,7 @@ ended before it reached an old disk; that was dealt only in a trial of the drive
 
 ## A first long run
 
-On 17ba523 and 16 machines, with default storage. One worker was killed, or paused for 5 s, each minute (29 in all), and
+[The full length](long-run.md) came later. This one was on 17ba523 and 16 machines, with default storage. One worker was killed, or paused for 5 s, each minute (29 in all), and
 a machine every ten. Time allowed 4,963 of the 20,000 steps, so the target is not shown.
 
 | Figure | Value |

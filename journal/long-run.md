@@ -1,0 +1,77 @@
+# Does a whole experiment stay flat, fit its disk and verify?
+
+The targets, for 20,000 headline steps under occasional faults: memory, open files and step time in the last tenth within
+10% of the second tenth; at most 25 GB of disk over all machines; and `verify` on the chain and on an early, a middle and
+the last step, each within 20 minutes. [The first try](fault-checks.md#a-first-long-run) reached a quarter of the length.
+
+## Method
+
+```sh
+python -m checks.promises.local examples/headline.toml --folder trial --set steps=20000 --set optimizer.rate=0.001
+```
+
+One run, on a4ce8ca, with 4 local machines sharing 32 Zen 4 virtual cores and one disk, and default storage. The rate is
+0.001 because the spec's 0.3 diverges near step 500. The work in a step is the same.
+
+Seed 1 paused a worker 30 times and killed one 34 times, about one a minute. It killed a machine three times and paused
+one three times, about every ten minutes. Each pause or absence lasted 3 to 12 s. The
+[promise checker](../checks/promises/README.md) polled every node twice a second and submitted no other jobs.
+
+Memory is the proportional set size of all the cluster's processes. It, the open files and the disk were sampled about once
+a minute, so a brief peak, as while inputs are stored, would be missed. A tenth's figure is the median of 5 to 7 samples.
+
+## Results
+
+| Figure | Value |
+| --- | --- |
+| Wall time, from starting the nodes to the last commit | 64.1 minutes, 5.21 steps/s |
+| Median and p99 step | 186 ms, 295 ms |
+| Longest gap | 2.67 s. The four steps that store inputs took 2.0 to 2.7 s, and no other over 0.85 s |
+| Longest gap at a machine's kill, and at its pause | 0.29 to 0.44 s, 0.59 to 0.85 s |
+| Disk over all machines: largest, final | 19.1 GB, 18.1 GB |
+| The checker's seven rules | All hold, over 116,450 announcements and 10,199,300 adoptions |
+| Convicted | Exactly the 128 attackers |
+| Honest inputs admitted | 99.45% |
+| Distance from the honest-only aggregate | At most 31% of its bound |
+| Steps marked "attack not delivered" | 627, in nine stretches. Each began when a machine was lost or an attacker paused |
+| Final test accuracy | 80.7%. It wanders: 80.2% at step 12,000, 77.5% at 18,000, and 82.2% at 19,900, the best |
+
+| | Second tenth | Last tenth | Change |
+| --- | --- | --- | --- |
+| Memory | 11.36 GB | 12.49 GB | **+9.98%** |
+| Open files | 10,820 | 10,869 | +0.5% |
+| Median step | 213 ms | 171 ms | **−20%** |
+
+**Memory meets the target with no margin**, and another run could as well miss it. It had not levelled off: from the
+third tenth to the last it rose from 11.94 to 12.49 GB.
+
+| MB | Second tenth | Fifth | Last |
+| --- | --- | --- | --- |
+| Workers and referees | 8,013 | 8,403 | 8,448 |
+| Keepers | 298 | 627 | 834 |
+| Hosts | 2,147 | 2,054 | 2,201 |
+| Nodes, etcd and the rest | 896 | 931 | 1,016 |
+
+Keepers are half of the growth. They grew in jumps and were nearly flat in between: by 25 to 55 MB at each step that stores
+inputs, and by 80 to 210 MB each time that a keeper's machine was paused and caught up. A keeper's restart gave some back.
+That looks like buffers or a heap kept at their largest size, and not a leak per step, but it was not traced. Most of the
+workers' growth came at once, between steps 4,243 and 4,548, which include the first pause of a machine.
+
+**Step time is outside 10%, on the fast side.** The tenths' medians were 211, 213, 204, 217, 170, 165, 177, 181, 178 and
+171 ms. The drop came within about 500 steps after step 8,000 and stayed. The cause is unknown; the hardware has other
+tenants. So the run shows no slowing, but a drift of a few percent would be hidden.
+
+## Verifying
+
+One `turncoat verify --steps 100,9000,20000` on all 32 cores, on the fetched copy of 5.8 GB. Everything matched.
+
+| Part | Steps replayed | Time |
+| --- | --- | --- |
+| The chain of 20,000 records, their signatures and every stored file | | 45 s |
+| Planning, the convictions and step 100 | about 100 | 18 s |
+| Step 9,000 | 1,000, from step 8,000 | 100 s |
+| Step 20,000 | 4,000, from step 16,000 | 450 s |
+| All, with the evaluations | 5,102 | 10.3 minutes |
+
+The last step is also the worst, since no replay is longer than `inputs_every`. Alone it would take about 8.5 minutes
+with the chain.
