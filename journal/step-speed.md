@@ -1,6 +1,6 @@
 # Where a step's time goes
 
-The job is `examples/headline.toml` on one computer with 32 Zen 4 virtual cores and four local machines. "Quiet" means
+The job is `examples/headline.toml` on one computer with 32 virtual cores and four local machines. "Quiet" means
 a computer that ran nothing else; "busy" is one with a load average near 100, where only ratios mean anything.
 [docs/figures.md](../docs/figures.md) has the current figures.
 
@@ -43,25 +43,69 @@ Median step in ms, quiet, three rounds. The second round was disturbed by other 
 Eight local machines instead of four halve each host's Python, and gained nothing (380 against 352 ms, busy). So one
 host's GIL is no longer the limit, and checking inputs in separate processes, which was the next plan, was not built.
 
+## After 0.1.0: memory and hand-overs
+
+0.1.0 took 1.74 to 1.83 times its bare gradients. This part was measured on 32 Zen 5 virtual cores, mostly on 24 of them
+while the other 8 were busy, so single figures are good to about 10%. Every variant gave the same model hash.
+
+A timeline of one host, and samples of all cores folded over the step, showed three limits:
+
+- **Memory.** Reading 768 MB takes 7 to 9 ms however it is done, about 100 GB/s. By a count of its passes a step moves
+  some 12 GB, of which 4.6 GB are the model. So a pass can only be avoided, not tuned.
+- **Hand-overs of the GIL**, at 0.2 to 0.5 ms each. NumPy lets go of it for any array of over 500 values, the next
+  thread wakes on a halted virtual core, and the cores lie on several chiplets (163 ns apart, against 30 ns within one).
+  One `np.array` of 128 rows took 11 ms this way.
+- **Idle cores**: 28% of the time, in the barriers and at both ends of the gradients.
+
+| Change | Effect |
+| --- | --- |
+| An attacker who sends the crafted vector unchanged signs its digest, and the host keeps one copy | Extension 27 to 9 ms, and a quarter less to read in each pass. Attackers who differ gain nothing |
+| Distances from the start are measured inside the lab's pass, and travel with the scales | Combine 52 to 42 ms, craft 30 to 33 |
+| Huge pages for inputs, outboxes and states | A worker's input 3.1 to 2.8 ms. Asked for lazily they cost one step of 1.1 s, so a host now prepares them at its start |
+| Rows are added in pairs with `pmaddwd`, after a pairing that needs no shuffle | With AVX2, moments 12.9 to 7.7 ms and sums 9.8 to 6.4. With AVX-512 memory was the limit already |
+| The next gradients start at once, 1.5 for each core, until the owners have answered | About 20 ms of half-idle cores less |
+| Workers and referees at nice 19 | See below |
+| Small arrays take the control lane, not the one behind lent parents. An owner's signature is checked only if it is evidence | Not separable from noise. Most owners are heard 10 ms sooner |
+
+Together, on all 32 cores and nearly quiet: 197 ms against 236 ms.
+
+### What lost
+
+- **Measuring each input's distances as it arrives** (commit 72b0676). The guess was that it would be nearly free, with
+  the input still in cache. But the rounded start is twice an input's size and is not in cache, so a check went from 1.05
+  to 1.8 ms. The send phase grew by 14 ms and the combine shrank by 11.
+- **Each local machine on its own cores**, so that a chiplet's cache holds one model instead of four: 265 against 249 ms.
+  Virtual cores with neighbouring numbers are not neighbours.
+- **No wait for owners at all.** The scheduler does not serve in order. The last owner answered 120 ms after it was
+  asked, and the commit held up the next seal.
+- **Pacing all of the gradients**, to shorten their tail: 204 to 232 ms against 206 to 243. It would also let silent
+  workers hold the places of honest ones.
+- **The idle class**, which the first round chose. With pacing, single owners starved in it for 50 to 100 ms. Four pairs
+  of runs gave a mean step of 234, 206, 243 and 206 ms in the idle class, and 199, 200, 215 and 202 at nice 19.
+- On a quiet Zen 3, three runs each, none of these left the noise: starting the audits 6 ms late (331, 287 and 322 ms,
+  against 354, 292 and 329), going on when half of the owners had answered, 1 MB chunks with a short switch interval,
+  and evaluation in the idle class (tried on Zen 5).
+
 ## What is left
 
-One host's timeline, busy, in ms from the seal:
+One host's timeline in ms from the seal, on a step of about 200 ms:
 
-| From | To | What | Estimate at full use of the cores |
+| From | To | What | What it needs at least |
 | --- | --- | --- | --- |
-| 0 | 66 | Two passes over 1 GB (25 ms), three exchanges (16 ms), NumPy and Python between them (25 ms) | 20 |
-| 66 | 101 | Owners sign, while the aggregate is shared and applied | 16 |
-| 101 | 227 | 384 gradients, each hashed twice and copied once | 80 |
-| 227 | 263 | The attack's statistics: one pass and three exchanges | 12 |
-| 263 | 288 | 128 attackers copy, hash and sign, and are checked | 10 |
+| 0 | 23 | Two small exchanges and the weights, while the audits take the GIL | 5 |
+| 23 | 42 | The weighted sum and its exchange | 11 |
+| 42 | 56 | The aggregate is shared, applied and hashed, while owners sign | 9 |
+| 56 | 154 | 384 gradients, each hashed twice and copied once; the last step's commit | 70 |
+| 154 | 187 | The attack's statistics: one pass and four exchanges | 16 |
+| 187 | 197 | 128 attackers sign | 4 |
 
-The step's processor time is about that of the bare gradients. To reach their wall time, the cores would have to be busy
-throughout, but everything outside the gradients is a chain of nine barriers, each as slow as the slowest of 32 threads.
-No single item is over 5%. Untried, in the order of their promise: native threads and framing, so that an exchange never
-takes the GIL; measuring the honest inputs' distances while the attackers send; and a cheaper owner, which now spends
-an estimated 0.9 ms in cold Python.
+The last column is an estimate from processor time and memory, and adds up to about the bare gradients. Getting there
+needs the exchanges in native threads that never take the GIL, which would be a second implementation of the framing in C.
+The next lever after that is to let the preview start on the built state instead of the record. It would help most where
+owners are slow, as under nearest-neighbour mixing.
 
-Of a host's processor time, BLAKE3 is 22%, the system 22%, the combining kernels 19%, Python 13% and copying 12%.
+Each further clipping iteration costs two passes and four exchanges. Its point depends on every host's sums, so its
+distances cannot join an earlier pass. The cheaper the rest of the step, the further three iterations are from 1.3 times one.
 
 ## Two runs that ended with another hash
 
