@@ -20,6 +20,28 @@ The headline job on 16 real machines of 8 cores, joined by tunnels that use thos
 Both gave the model hash of a run on one computer, after 40 and after 60 steps. So `auto` takes the sums wherever they
 serve.
 
+For 0.2.0, on other machines of the same kind, stripes travel in large frames and identical inputs once:
+
+| Exchange | Sent by a machine | Raw exchange | Step |
+| --- | --- | --- | --- |
+| Stripes | 60 MB | 242 ms | 435 ms |
+| Sums | 36 MB | 140 ms | 311 ms, and 300 ms in a second run |
+
+All that made the step faster on one computer did little here, and one host's timeline says why. In ms:
+
+| Part | Time |
+| --- | --- |
+| Moments for the attack, 15 MB | 64 |
+| The crafted vector, 2 MB, while a keeper's machine also commits | 28 |
+| Partial sums, 7.5 MB | 40 |
+| The aggregate, 7.5 MB | 52 |
+| Four small exchanges; two of them share the links with 4 MB of lent parents | 42 |
+| Waiting for the slowest machine's inputs, and the leader's two round trips | 30 |
+| This host's own work: 24 gradients, two passes, the new state | 35 |
+
+Each exchange ends with its slowest of 240 connections, so eight in a row take 1.6 times one exchange of all their bytes.
+Five steps a second would need them to overlap, and each depends on the one before.
+
 ## What was wrong in the guess
 
 The sums were expected to send "about d numbers instead of d for each worker", a thirtieth. But those numbers are four
@@ -28,13 +50,12 @@ bytes wide where an input's are one, and they travel several times: 7.5 MB of pa
 iteration adds 15 MB, so with three iterations and under about 20 workers a machine the stripes should send less. That
 crossing has not been measured, and `auto` does not know of it.
 
-Five steps a second would leave 74 ms beside the raw exchange, for the gradients and nine barriers over 16 machines of
-uneven speed. The send phase alone takes 45 ms.
-
 ## Fewer bits
 
-Not built. The sums must be exact for the bits not to depend on the placement, and 24-bit sums would leave each of 512
-weights 7 bits, to save a sixth of the bytes. Inputs of 4 bits lost 0.4 points of accuracy in the first measurements, and
+Tried on real inputs, and not built. One machine's partial sums over 32 inputs, after 12 steps of momentum, need 27 of
+their 32 bits if each slice picks its own width. That would save a sixth of 22 MB, about 14 ms of 300. zlib at its
+fastest saves 21% of the sums or of an input, and takes 150 ms of a core for the 8 MB that travel in 40. Anything lossy
+would make the bits depend on the placement. Inputs of 4 bits lost 0.4 points of accuracy in the first measurements, and
 save nothing on the sums exchange.
 
 ## Larger runs
@@ -44,3 +65,5 @@ save nothing on the sums exchange.
 - 2,048 workers were placed on 32 machines, of which 30 started, so 1,920 inputs were admitted: 1.4 s a step, with the
   leader at about a tenth of a core. That is slow for its 43 MB. Every barrier waits for the slowest of 30 machines, and
   the craft and the combine took 390 and 400 ms. It was run once and not profiled.
+- For 0.2.0 all 32 machines started and all 2,048 inputs were admitted: 911 ms a step, of which send 190, craft 275,
+  combine 262 and build 90. The leader took 152 ms of processor time a step.
