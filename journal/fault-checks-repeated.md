@@ -107,3 +107,13 @@ hosts, `replace-keeper`, five keepers, `late = "wait"`, expulsion, attacks other
 No step that stores inputs ran undisturbed, and none ran on 16 machines, where Live was broken before. The small jobs waited
 for cores until the faults were over, so they tested only the queue. While all machines are off nobody answers, so the 5 s
 rule is tested only from their restart.
+
+## Earlier failures whose cause is still open
+
+A later pass does not explain a failure, so these count as bugs.
+
+- **The 5 s rule, broken by under 0.1 s after a total restart.** Two real causes of a false `running` were fixed, and
+  neither explains it. Clocks that disagree are a guess. Nodes now say `running` only 0.5 s after the first new commit.
+  That is a margin and not a diagnosis, so the passes above may owe something to it.
+- **`test_a_machine_whose_arithmetic_differs_is_turned_away_with_the_reason` failed once**, at a load of 60 on 8 cores.
+  The machine had not finished starting when the run ended, so no refusal was logged. It was not reproduced or fixed.
