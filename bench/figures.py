@@ -128,7 +128,7 @@ CASES: dict[str, Callable[[Trial], str]] = {
     "control": control,
     "unchanged": run,
     "iterations_3": partial(run, changes=("defense.iterations=3",)),
-    "whole": partial(run, changes=("defense.iterations=3", "defense.scope=whole")),
+    "slice": partial(run, changes=("defense.scope=slice",)),
     "jitter": partial(run, changes=("attack.0.jitter=0.1",)),
     "odd": partial(run, changes=("workers=509", "model.hidden=[1021, 1031, 127]")),
     "uneven": partial(run, changes=("--cores=2,2,4,24",)),

@@ -55,9 +55,11 @@ docs/study.md. All 16 mean differences favour whole vectors. They exceed the spr
 The geometric median now defaults to whole vectors. That is also faster, 818 against 1,001 ms a step at commit bde4c8a,
 since an owner who is told the weights computes one sum rather than the median and sixteen passes.
 
-Centered clipping meets the same test for a change, and keeps slices all the same. `slice` is its documented default in
-the interface that users rely on, and a fixed `radius` would silently come to mean √n times less. The manual states the
-bias beside the setting. That is a known distortion by a default, not a solved one.
+Centered clipping meets the same test for a change, but 0.2.0 kept its slices: `slice` was its documented default, and
+a fixed `radius` means √n times less on the whole vector. That left a default known to distort results, with a warning
+in the manual for a fix. Now every defense that measures lengths works on whole vectors unless told. Norm clipping,
+`arc`, bucketing and plug-ins of distances were not measured. They are published on whole vectors, and one default is
+simpler than a table. The price is one more exchange for each decision, and an upgrade step for a fixed `radius`.
 
 A stored run without a scope must stay sliced. Two ways were weighed:
 
@@ -65,3 +67,6 @@ A stored run without a scope must stay sliced. Two ways were weighed:
   spec now means `whole`.
 - **Write `whole` into new manifests**, and let a missing scope mean what it always did. A resumed run is compared with
   the spec in the form that it stored. No format changes.
+
+A waiting job has no manifest yet, only the spec as it was sent. So a job now records that it was queued under the new
+default, and one without that mark is prepared as 0.2.0 would have.

@@ -143,7 +143,7 @@ def test_a_spec_outside_a_defenses_range_is_told_so(table, field, words):
     assert refusal.value.field == field
 
 
-def test_rules_that_choose_among_inputs_see_whole_vectors_unless_told():
+def test_a_stored_spec_without_a_scope_means_what_it_always_did():
     whole = {name for name in RULES if defense_of(20, name=name).scope == "whole"}
     assert whole == {"krum", "multi_krum", "bulyan"}
     assert defense_of(20, name="median", before=["nnm"]).scope == "whole"

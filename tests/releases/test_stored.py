@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 import turncoat
 from tests.command import Experiment
@@ -19,7 +20,7 @@ from tests.releases.make import CASES, FIRST_JOB
 from turncoat import Client, Run, Runs
 from turncoat.lab.apart import CannotReproduce
 from turncoat.lab.bundle import open_bundle
-from turncoat.spec import spec_to_dict
+from turncoat.spec import SpecError, spec_to_dict
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
@@ -104,17 +105,36 @@ def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(
         with chdir(release.folder):
             assert ann.submit(FIRST_JOB, key="first") == [finished["id"]]
         assert ann.submit(queue.spec) == ["5"]
+        ann.wait("5")
+        assert Run(ann.fetch("5", release.folder / "again" / "5")).spec.defense.scope == "whole"
     finally:
         queue.turncoat("down", "--cluster", queue.out)
 
 
-def test_the_geometric_median_stays_sliced_in_a_stored_run_and_is_whole_in_a_new_one(release):
-    index = CASES.index(("geometric_median", "min_sum", {}))
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("geometric_median", "min_sum"),
+        ("centered_clip", "backdoor"),
+        ("norm_clip", "center"),
+        ("mean_around_median", "delayed"),  # after bucketing
+    ],
+    ids="-".join,
+)
+def test_a_defense_stays_sliced_in_a_stored_run_and_is_whole_in_a_new_one(release, case):
+    index = [each[:2] for each in CASES].index(case)
     stored = Run(release.folder / "simulated" / str(index))
     asked = turncoat.Experiment(**spec_to_dict(stored.spec)).set(
         {"data.path": str(release.folder / "blobs.npz")}
     )
-    assert open_bundle(stored.spec, release.folder, release.folder / "simulated" / str(index) / "bundle")
+
+    def opened(scope):
+        spec = replace(stored.spec, defense=replace(stored.spec.defense, scope=scope))
+        return open_bundle(spec, release.folder, stored.folder / "bundle")
+
+    assert opened(None) and opened("slice")
+    with pytest.raises(SpecError, match="To resume it"):
+        opened("whole")
 
     def model_hash(name, changes):
         return asked.set(changes).simulate(release.folder / name, cores=2).summary.model_hash

@@ -46,7 +46,6 @@ STAGES: dict[str, type[Stage]] = {
     "arc": AdaptiveClipping,
     "norm_clip": NormClipping,
 }
-STORED_AS_WHOLE = ("geometric_median",)  # by default. Runs that store no scope ran it slice by slice
 MAX_STAGES = 8
 STORED_AT_ONCE_BYTES = 1 << 25  # by one thread. With fewer, Python's share of the work sets the pace
 
@@ -93,10 +92,15 @@ def make_defense(spec: Spec, folder: Path) -> Defense:
     return defense_for(spec.defense, spec.workers, folder)
 
 
-def with_scope_to_store(table: DefenseSpec) -> DefenseSpec:
-    """The table as a new run stores it. A stored one without a scope keeps the meaning it always had."""
-    is_open = table.scope is None and table.file is None
-    return structs.replace(table, scope="whole") if is_open and table.name in STORED_AS_WHOLE else table
+def with_scope_to_store(spec: Spec, folder: Path) -> DefenseSpec:
+    """The table as a new run stores it: on whole vectors, unless it says otherwise.
+
+    A stored table without a scope keeps the meaning it always had, which for most rules is "slice".
+    """
+    unwritten = make_defense(spec, folder)
+    if spec.defense.scope or unwritten.scope == "whole" or not _has_scopes(unwritten.rule, unwritten.stages):
+        return spec.defense
+    return structs.replace(spec.defense, scope="whole")
 
 
 def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
@@ -119,8 +123,12 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
     return defense
 
 
+def _has_scopes(rule: Rule, stages: tuple[Stage, ...]) -> bool:
+    return rule.by_distances if isinstance(rule, Plugin) else bool(stages) or not rule.per_coordinate
+
+
 def _scope(rule: Rule, stages: tuple[Stage, ...], asked: Scope | None) -> Scope:
-    if (rule.per_coordinate and not stages) or (isinstance(rule, Plugin) and not rule.by_distances):
+    if not _has_scopes(rule, stages):
         return "slice"
     prefers_whole = rule.prefers_whole or any(stage.prefers_whole for stage in stages)
     return asked or ("whole" if prefers_whole else "slice")

@@ -65,7 +65,7 @@ class Rule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     weighted_mean: ClassVar[bool] = False  # it asks only what the sums exchange can answer
     per_coordinate: ClassVar[bool] = False  # scope makes no difference to it
     by_order: ClassVar[bool] = False  # it asks only for order statistics, so mixed inputs are never stored
-    prefers_whole: ClassVar[bool] = False  # slice by slice it would be a different rule in effect
+    prefers_whole: ClassVar[bool] = False  # what a stored spec without a scope means
     follows_shift: ClassVar[bool] = True  # moving all inputs and the start moves the result alike
 
     @property

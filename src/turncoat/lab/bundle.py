@@ -72,8 +72,11 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     if not folder.exists():
         return None
     manifest, _ = read_manifest(folder)
-    if manifest.spec.defense.scope is not None:
-        spec = replace(spec, defense=with_scope_to_store(spec.defense))
+    stored_scope, scope = manifest.spec.defense.scope, spec.defense.scope
+    if stored_scope and not scope:
+        spec = replace(spec, defense=replace(spec.defense, scope="whole"))
+    elif scope and not stored_scope and scope == make_defense(manifest.spec, folder).scope:
+        spec = replace(spec, defense=replace(spec.defense, scope=None))
     advice = "To resume it, give the same spec. For a new experiment, name another folder."
     for field, stored, given in _differences(spec_to_dict(manifest.spec), spec_to_dict(_bundled(spec))):
         raise SpecError(field, f"is {given!r}, but the run in {folder.parent} has {stored!r}. {advice}")
@@ -83,13 +86,17 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     return manifest
 
 
-def build_bundle(spec: Spec, base: Path, folder: Path, run_id: str, secret: bytes) -> Manifest:
+def build_bundle(
+    spec: Spec, base: Path, folder: Path, run_id: str, secret: bytes, whole_by_default: bool = True
+) -> Manifest:
     """`prepare_bundle`, for a process that is clean already."""
     draft = folder.with_name(f".{folder.name}{PARTIAL_SUFFIX}")
     shutil.rmtree(draft, ignore_errors=True)
     make_folder(draft)
     try:
         with watched(PREPARE_PATIENCE):
+            if whole_by_default:
+                spec = replace(spec, defense=with_scope_to_store(spec, base))
             manifest = _fill(draft, spec, base, run_id, secret)
         for path in [*draft.rglob("*"), draft]:
             sync(path)
@@ -116,7 +123,7 @@ def _fill(folder: Path, given: Spec, base: Path, run_id: str, secret: bytes) -> 
         copy = folder / _place(where, file)
         copy.parent.mkdir(parents=True)
         shutil.copyfile(base / file, copy)
-    spec = _bundled(replace(given, defense=with_scope_to_store(given.defense)))
+    spec = _bundled(given)
     roster = Roster(spec, folder)
     task = prepare_task(spec, folder, roster.poison, base)
     roster.backdoor(read_description(folder).form.classes)  # refuses a target that is no class

@@ -50,7 +50,7 @@ class OptimizerSpec(Table, frozen=True, kw_only=True):
 class DefenseSpec(Table, frozen=True, kw_only=True):
     name: str = "centered_clip"
     file: str | None = None
-    scope: Literal["slice", "whole"] | None = None  # None: the defense's own default
+    scope: Literal["slice", "whole"] | None = None  # None: a new run works on whole vectors
     f: Count | None = None  # the number of attackers that the defense assumes
     settings: dict[str, Any] = {}
 

@@ -72,6 +72,7 @@ def _accept(desk: Desk, owner: str, key: str, package: Path) -> Receipt:
                     submission=str(first),
                     package=name,
                     plugins=each.plugins,
+                    whole_by_default=True,
                     workers=each.spec.workers,
                     steps=each.spec.steps,
                     need=need,

@@ -30,6 +30,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     submission: str  # the id of the submission's first job
     package: str  # the blob that holds the submission
     plugins: bool = False  # whether it runs code of its own
+    whole_by_default: bool = False  # its spec's `defense.scope`. Not so for jobs queued by 0.2.0 or before
     workers: int
     steps: int
     need: Room

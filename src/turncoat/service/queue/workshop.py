@@ -56,7 +56,8 @@ class Workshop:
         """Build a job's bundle somewhere in `scratch`."""
         base = scratch / "files"
         spec = _spec_within(unpack(package, base)[int(job.id) - int(job.submission)], base)
-        self._call(job.plugins, build_bundle, spec, base, scratch / BUNDLE, job.run, secret)
+        whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
+        self._call(job.plugins, build_bundle, spec, base, scratch / BUNDLE, job.run, secret, whole)
         return scratch / BUNDLE
 
     def close(self) -> None:

@@ -41,6 +41,9 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     if _scope_is_an_axis(defenses):
         for defense, other in zip(defenses, others, strict=True):
             other["defense.scope"] = defense.pop("scope", UNSET)
+    for defense in defenses:
+        if defense.get("scope") == "whole":  # the default, which a run stores
+            del defense["scope"]
     _tell_data_apart(runs, others)
     attack_label = _labeller([table for tables in attacks for table in tables])
     defense_label = _labeller(defenses)
