@@ -21,6 +21,7 @@ import tomli_w
 from turncoat import Client, Experiment, Run, Runs
 from turncoat.ledger import cluster
 from turncoat.service import lasting, local
+from turncoat.service.queue.scheduler import PREPARED_AHEAD
 
 # etcd's log names its ports for good, so they lie apart from those that other tests draw.
 PORTS = {"finished": 9000, "stopped": 9200, "queue": 9400}
@@ -48,6 +49,7 @@ RESUMABLE = SPEC | {
     "attack": [{"name": "ipm", "count": 1, "from_step": 2}],
 }
 FIRST_JOB = RESUMABLE | {"steps": 12, "defense": {"file": PLUGIN.name}}
+LAST_JOB = RESUMABLE | {"steps": 6}
 STOP_AT = 12
 NAPS = [
     {
@@ -116,7 +118,10 @@ def await_step(client, job, step):
 
 
 def store_queue():
-    """A finished job, a cancelled one, one under way and one that waits. Returns what a client saw."""
+    """A finished job, a cancelled one, one under way, and more that wait than get a bundle ahead.
+
+    Returns what a client saw.
+    """
     use_ports("queue")
     folder = Path("queue")
     cluster.write_local_cluster(folder, 3, cores=0.1)  # room for one job at a time
@@ -133,6 +138,7 @@ def store_queue():
         for job in (finished, cancelled):
             ann.fetch(job, f"fetched/{job}")
         [under_way], _ = ann.submit("stopped.toml"), ann.submit("stopped.toml")
+        ann.submit_all([Experiment(**LAST_JOB).spec] * (PREPARED_AHEAD + 1))
         await_step(ann, under_way, STOP_AT)
         steps = next(ann.follow(under_way)).steps
         return msgspec.to_builtins({"token": token, "jobs": ann.queue(), "steps": steps})
@@ -148,7 +154,10 @@ def main():
         store_simulations()
         store_runs()
         said = {"queue": store_queue()}
-        said["last_model"] = Experiment.load("stopped.toml").simulate("unstopped", cores=2).summary.model_hash
+        said["last_model"] = (
+            Experiment.load("stopped.toml").simulate("unstopped/whole", cores=2).summary.model_hash
+        )
+        said["last_job"] = Experiment(**LAST_JOB).simulate("unstopped/last", cores=2).summary.model_hash
         shutil.rmtree("unstopped")
         runs = [*Runs("simulated", "fetched"), Run("finished"), Run("stopped")]
         assert all(run.verify() for run in runs)

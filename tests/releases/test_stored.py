@@ -87,26 +87,31 @@ def test_a_stopped_run_resumes_to_the_model_that_the_release_would_reach(release
 
 def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(release, ports):
     said, queue = release.said["queue"], release.stored("queue")
-    finished, cancelled, under_way, waiting = said["jobs"]
+    finished, cancelled, under_way, waiting, *later = said["jobs"]
     queue.turncoat("up", "--cluster", queue.out)
     try:
         ann = Client(queue.out, said["token"], patience_s=120)
+        for job in later[:-1]:
+            ann.cancel(job["id"])
         for job in (finished, cancelled):
             assert job.items() <= msgspec.to_builtins(ann.job(job["id"])).items()
             fetched = ann.fetch(job["id"], release.folder / "again" / job["id"])
             assert_opens_whole(fetched, release.said["summaries"][f"fetched/{job['id']}"])
         steps = [line for update in ann.follow(under_way["id"]) for line in update.steps]
         assert msgspec.to_builtins(steps[: len(said["steps"])]) == said["steps"]
-        for job in (under_way, waiting):
+        ends = [(under_way, "last_model"), (waiting, "last_model")]
+        ends += [(job, "last_job") for job in later[-1:]]  # it has no bundle yet, and its spec names no scope
+        for job, model in ends:
             assert ann.wait(job["id"]).state == "finished"
             run = Run(ann.fetch(job["id"], release.folder / "again" / job["id"]))
-            assert run.summary.model_hash == release.said["last_model"]
+            assert run.summary.model_hash == release.said[model]
             assert run.verify()
         with chdir(release.folder):
             assert ann.submit(FIRST_JOB, key="first") == [finished["id"]]
-        assert ann.submit(queue.spec) == ["5"]
-        ann.wait("5")
-        assert Run(ann.fetch("5", release.folder / "again" / "5")).spec.defense.scope == "whole"
+        new = str(len(said["jobs"]) + 1)
+        assert ann.submit(queue.spec) == [new]
+        ann.wait(new)
+        assert Run(ann.fetch(new, release.folder / "again" / new)).spec.defense.scope == "whole"
     finally:
         queue.turncoat("down", "--cluster", queue.out)
 
@@ -114,15 +119,17 @@ def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(
 @pytest.mark.parametrize(
     "case",
     [
-        ("geometric_median", "min_sum"),
-        ("centered_clip", "backdoor"),
-        ("norm_clip", "center"),
-        ("mean_around_median", "delayed"),  # after bucketing
+        ("0.1.0", "geometric_median", "min_sum"),
+        ("0.1.0", "centered_clip", "backdoor"),
+        ("0.2.0", "centered_clip", "backdoor"),
+        ("0.2.0", "norm_clip", "center"),
+        ("0.2.0", "mean_around_median", "delayed"),  # after bucketing
     ],
     ids="-".join,
 )
-def test_a_defense_stays_sliced_in_a_stored_run_and_is_whole_in_a_new_one(release, case):
-    index = [each[:2] for each in CASES].index(case)
+def test_a_defense_stays_sliced_in_a_stored_run_and_is_whole_in_a_new_one(tmp_path, case):
+    release = Release(Path(__file__).with_name(f"{case[0]}.tar.xz"), tmp_path)
+    index = [each[:2] for each in CASES].index(case[1:])
     stored = Run(release.folder / "simulated" / str(index))
     asked = turncoat.Experiment(**spec_to_dict(stored.spec)).set(
         {"data.path": str(release.folder / "blobs.npz")}
