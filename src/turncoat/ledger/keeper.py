@@ -35,6 +35,7 @@ from turncoat.ledger.replicas import TROUBLES, Replicas
 from turncoat.ledger.server import Server, split
 from turncoat.spec import SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder
+from turncoat.system.heap import return_freed_memory
 from turncoat.system.processes import raise_open_files_limit, write_processes
 
 log = logging.getLogger("turncoat.ledger.keeper")
@@ -246,6 +247,7 @@ def main() -> None:
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s keeper {options.machine}: %(message)s")
     logging.raiseExceptions = False  # the log may lie on a full disk
     raise_open_files_limit()
+    return_freed_memory()
     try:
         cluster, folder = load_cluster(options.cluster), options.folder.absolute()
         if options.machine not in cluster.keepers:

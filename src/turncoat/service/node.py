@@ -37,6 +37,7 @@ from turncoat.service.queue.job import KEEP_DAYS, NODE_FOLDER, Health
 from turncoat.service.queue.scheduler import Scheduler
 from turncoat.service.queue.table import Table
 from turncoat.system.files import lock_folder, make_folder
+from turncoat.system.heap import return_freed_memory
 from turncoat.system.processes import PROCESSES_FILE, ProcessEntry, raise_open_files_limit, write_processes
 from turncoat.system.room import free_memory_bytes
 
@@ -182,6 +183,7 @@ def machines_here(cluster: Cluster) -> list[int]:
 def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float = KEEP_DAYS) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     raise_open_files_limit()
+    return_freed_memory()
     make_folder(folder)
 
     def notify(event: Event) -> None:
