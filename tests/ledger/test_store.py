@@ -8,8 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.ledger.rig import GENESIS, STORAGE, make_step
+from turncoat.ledger.copying import copied_files
 from turncoat.ledger.errors import Damaged
-from turncoat.ledger.history import FolderHistory, copy_history
+from turncoat.ledger.history import FolderHistory
 from turncoat.ledger.items import Item, outline_of
 from turncoat.ledger.shelf import ENTRY_BYTES, MAGIC, Label, decode_entry, decode_label
 from turncoat.ledger.store import Store, store_folder
@@ -162,7 +163,9 @@ def test_a_crash_is_not_tampering_and_the_copy_goes_on(tmp_path, tail):
 def test_a_copy_of_a_thinned_history_is_complete(stopped, tmp_path_factory):
     target = tmp_path_factory.mktemp("copy")
     source = FolderHistory(stopped)
-    copy_history(source, open_store(target, storage=NO_BUDGET))
+    for path, data in copied_files(source, GENESIS, NO_BUDGET, target / "machines/0/store/run"):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
     copy = FolderHistory(target)
     assert problems(target) == []
     for read in ("record", "lab", "aggregate", "snapshot", "commit_time"):

@@ -3,6 +3,8 @@
 import base64
 import json
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -11,6 +13,7 @@ from tests.service.lasting import ENDLESS, lasting_cluster
 from tests.support import eventually
 from turncoat import Client
 from turncoat.service.errors import BadRequest, Forbidden, NotFound, NoToken, WrongState
+from turncoat.service.http.archive import MAX_AT_ONCE
 from turncoat.service.queue.submission import MAX_BYTES
 
 HOSTILE = ['<script>alert("x")</script>', "../../etc/passwd", "=cmd|' /C calc'!A0", "a\x1b[2J\n[red]\\ é\0"]
@@ -163,3 +166,24 @@ def test_names_stay_text(cluster):
     assert not [
         path for path in cluster.out.parent.rglob("*") if path.name == "passwd" or "script" in path.name
     ]
+
+
+def test_runs_are_fetched_side_by_side_without_the_nodes_disk_and_within_a_limit(cluster, tmp_path):
+    ann = cluster.researcher("fetcher")
+    [job] = ann.submit(cluster.spec, ["model.hidden=[512,512]", "steps=30"])  # more than sockets buffer
+    assert ann.wait(job).state == "finished"
+    with ExitStack() as stack:
+        for before in range(MAX_AT_ONCE + 1):
+            link = stack.enter_context(closing(HTTPConnection(cluster.url().removeprefix("http://"))))
+            link.request(
+                "GET", f"/api/jobs/{job}/archive", None, {"Authorization": f"Bearer {cluster.token}"}
+            )
+            answer = stack.enter_context(link.getresponse())
+            assert answer.status == (200 if before < MAX_AT_ONCE else 503)
+        assert b"its limit" in answer.read()
+        assert not list(cluster.out.glob("machines/*/node/**/label"))
+    sizes = []
+    run = ann.fetch(job, tmp_path / "run", sizes.append)
+    assert sizes == sorted(sizes)
+    assert sizes[-1] > sum(path.stat().st_size for path in run.rglob("*") if path.is_file())
+    cluster.turncoat("verify", run, "--cores", 2)

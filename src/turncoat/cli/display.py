@@ -46,15 +46,13 @@ def progress_line(spec: Spec, status: Status, progress: Progress) -> str:
     return plain("  ".join([*parts, status.reason]).rstrip())
 
 
-class ProgressDisplay:
+class LiveLine:
     """On standard error, so that standard output holds only the result."""
 
-    def __init__(self, spec: Spec) -> None:
-        self._spec = spec
+    def __init__(self) -> None:
         self._console = Console(stderr=True)
         self._live = Live(console=self._console, transient=True, auto_refresh=False)
-        self._shown_at = 0.0
-        self._state = ""
+        self._shown_at = time.monotonic()
 
     def __enter__(self) -> Self:
         if self._console.is_terminal:
@@ -64,18 +62,41 @@ class ProgressDisplay:
     def __exit__(self, *_: object) -> None:
         self._live.stop()
 
-    def show(self, status: Status, progress: Progress) -> None:
+    @property
+    def is_due(self) -> bool:
         pause_s = LIVE_EVERY_S if self._console.is_terminal else LOGGED_EVERY_S
-        if status.state == self._state and time.monotonic() - self._shown_at < pause_s:
-            return
-        self._state, self._shown_at = status.state, time.monotonic()
-        line = Text(
-            progress_line(self._spec, status, progress), "yellow" if status.state == "stalled" else ""
-        )
+        return time.monotonic() - self._shown_at >= pause_s
+
+    def write(self, line: Text) -> None:
+        self._shown_at = time.monotonic()
         if self._console.is_terminal:
             self._live.update(line, refresh=True)
         else:
             self._console.print(line, soft_wrap=True)
+
+
+class ProgressDisplay(LiveLine):
+    def __init__(self, spec: Spec) -> None:
+        super().__init__()
+        self._spec = spec
+        self._state = ""
+
+    def show(self, status: Status, progress: Progress) -> None:
+        if status.state != self._state or self.is_due:
+            self._state = status.state
+            style = "yellow" if status.state == "stalled" else ""
+            self.write(Text(progress_line(self._spec, status, progress), style))
+
+
+class FetchDisplay(LiveLine):
+    def __init__(self, job_id: str) -> None:
+        super().__init__()
+        self._job_id, self._began = job_id, time.monotonic()
+
+    def show(self, size_bytes: int) -> None:
+        if self.is_due:
+            took = duration(time.monotonic() - self._began)
+            self.write(Text(f"job {self._job_id}: {size_bytes / 1e6:,.0f} MB fetched in {took}"))
 
 
 def summary_text(summary: Summary, out: Path) -> str:

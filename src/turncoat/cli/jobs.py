@@ -3,16 +3,19 @@
 import secrets
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
-from turncoat.cli.display import plain
+from turncoat.cli.display import FetchDisplay, plain
 from turncoat.cli.flags import AsJson, Sets
 from turncoat.cli.remote import Cluster, Token, connect
 from turncoat.service.errors import NotNow
 from turncoat.service.queue.job import JobView
+
+if TYPE_CHECKING:
+    from turncoat.service.client import Client
 
 ENDED_SHOWN = 20
 SUBMIT_PATIENCE_S = 60.0
@@ -118,18 +121,23 @@ def fetch(
     """
     client = connect(cluster, token)
     if not everything:
-        print(client.fetch(job_id, out))
+        print(_fetch(client, job_id, out))
         return
     for job in client.siblings(job_id):
         if not (job.over and job.step):
             print(f"job {job.id} is left out: it is {job.state} at step {job.step}", file=sys.stderr)
         elif not (out / job.id).exists():
-            client.fetch(job.id, out / job.id)
+            _fetch(client, job.id, out / job.id)
     from turncoat.cli.report import REPORT_FILE
     from turncoat.service.report import write_report
 
     write_report([out], out / REPORT_FILE)
     print(out / REPORT_FILE)
+
+
+def _fetch(client: "Client", job_id: str, out: Path) -> Path:
+    with FetchDisplay(job_id) as display:
+        return client.fetch(job_id, out, display.show)
 
 
 def cancel(job_id: Id, cluster: Cluster = None, token: Token = None, everything: All = False) -> None:

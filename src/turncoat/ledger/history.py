@@ -8,26 +8,21 @@ import functools
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TypeVar
 
 from turncoat.ledger.check import Problem, check_copies
 from turncoat.ledger.errors import Damaged
 from turncoat.ledger.items import Commit, Item, Outline, outline_of
 from turncoat.ledger.shelf import Label, Shelf, read_label
-from turncoat.ledger.store import Store
 
-T = TypeVar("T")
 Buffer = bytes | memoryview
 CACHED_STEPS = 8
-COPY_BATCH_BYTES = 32 << 20
-COPY_BATCH_STEPS = 256
 
 
 class History(ABC):
     """Asking for a step that is not committed raises `LookupError`."""
 
     def __init__(self) -> None:
-        self._step = functools.lru_cache(CACHED_STEPS)(self._load_step)
+        self.step = functools.lru_cache(CACHED_STEPS)(self._load_step)
 
     @abstractmethod
     def head(self) -> tuple[int, bytes]:
@@ -45,13 +40,13 @@ class History(ABC):
         """The checked bytes of a committed step's file, or None if they are thinned."""
 
     def commit_time(self, step: int) -> float:
-        return self._step(step)[0].time
+        return self.step(step)[0].time
 
     def record(self, step: int) -> bytes:
-        return self._step(step)[1]
+        return self.step(step)[1]
 
     def outline(self, step: int) -> Outline:
-        return self._step(step)[2]
+        return self.step(step)[2]
 
     def lab(self, step: int) -> bytes:
         return self._read_kept(self.outline(step).item("lab"))
@@ -131,31 +126,3 @@ class FolderHistory(History):
                 yield read_label(shelf.folder)
             except Damaged:
                 continue
-
-
-def copy_history(history: History, store: Store) -> None:
-    """Bring a store up to the history's head, and close it."""
-    last = history.head()[0]
-    while store.whole < last:
-        contents: dict[Item, Buffer] = {}
-        steps: list[tuple[Commit, Outline]] = []
-        floor = size = 0
-        for step in range(store.whole + 1, min(last, store.whole + COPY_BATCH_STEPS) + 1):
-            commit, record, outline = history._step(step)
-            contents[Item(step, "record", commit.record_hash)] = record
-            steps.append((commit, outline))
-            for item in store.wanted(outline):
-                if (data := history.read(item)) is None:
-                    floor = step + 1
-                    continue
-                contents[item] = data
-                size += len(data)
-                if size > COPY_BATCH_BYTES:
-                    store.write(contents)
-                    contents, size = {}, 0
-        store.write(contents)
-        store.log([commit for commit, outline in steps if outline.step > store.logged])
-        store.raise_floor(floor)
-        for _, outline in steps:
-            store.settle(outline)
-    store.close()

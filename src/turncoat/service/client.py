@@ -10,7 +10,7 @@ import shutil
 import tarfile
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import Any
@@ -31,6 +31,7 @@ from turncoat.spec import Spec, spec_to_dict
 FOLLOW_WAIT_S = 1.0
 CHECK_S = 300.0  # for a node to check a submission
 ARCHIVE_SILENCE_S = 30.0
+READ_BYTES = 1 << 18
 
 
 class Update(Struct, frozen=True):
@@ -134,8 +135,11 @@ class Client:
         with suppress(NotFound):  # an earlier try went through, and its answer was lost
             self._connection.ask("DELETE", _path_of(job_id), dict)
 
-    def fetch(self, job_id: str, out: str | Path) -> Path:
-        """Write the job's run, up to its latest committed step, to a new or empty folder."""
+    def fetch(self, job_id: str, out: str | Path, watch: Callable[[int], None] = lambda _: None) -> Path:
+        """Write the job's run, up to its latest committed step, to a new or empty folder.
+
+        After each file, `watch` is told how many bytes have come.
+        """
         out = Path(out).absolute()
         if out.exists() and not (out.is_dir() and not any(out.iterdir())):
             raise BadRequest(f"{out} exists already. Name a new or empty folder.")
@@ -145,7 +149,7 @@ class Client:
             draft = Path(scratch, "run")
             path = f"{_path_of(job_id)}/archive"
             self._connection.send(
-                "GET", path, lambda answer: _extract(answer, draft), None, ARCHIVE_SILENCE_S
+                "GET", path, lambda answer: _extract(answer, draft, watch), None, ARCHIVE_SILENCE_S
             )
             if out.exists():  # it may be a mount point, or somebody's current folder
                 for entry in draft.iterdir():
@@ -173,16 +177,20 @@ def _path_of(job_id: str) -> str:
     return f"/api/jobs/{quote(str(job_id), safe='')}"
 
 
-def _extract(answer: http.client.HTTPResponse, folder: Path) -> None:
+def _extract(answer: http.client.HTTPResponse, folder: Path, watch: Callable[[int], None]) -> None:
     """A stream that breaks off is the node's failure and is tried again. A local disk's failure is not."""
     shutil.rmtree(folder, ignore_errors=True)
     try:
-        with tarfile.open(fileobj=answer, mode="r|") as archive:
+        with tarfile.open(fileobj=answer, mode="r|", bufsize=READ_BYTES) as archive:
             for member in archive:
                 name = PurePosixPath(member.name)
-                if not member.isfile() or name.is_absolute() or ".." in name.parts:
+                contents = archive.extractfile(member) if member.isfile() else None
+                if contents is None or name.is_absolute() or ".." in name.parts:
                     raise RequestError(f"the archive holds {member.name!r}, which is not a file of a run")
-                archive.makefile(member, str(_with_folder(folder / name)))
+                (folder / name).parent.mkdir(parents=True, exist_ok=True)
+                with (folder / name).open("wb") as file:
+                    shutil.copyfileobj(contents, file, READ_BYTES)
+                watch(member.offset_data + member.size)
         answer.read()  # raises unless the node ended the stream itself
     except tarfile.TarError as error:
         raise ConnectionError(f"the archive broke off: {error}") from error
@@ -190,8 +198,3 @@ def _extract(answer: http.client.HTTPResponse, folder: Path) -> None:
         if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EACCES):
             raise RequestError(f"cannot write {folder}: {error.strerror}") from error
         raise
-
-
-def _with_folder(path: Path) -> Path:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    return path

@@ -1,31 +1,35 @@
 """A job's run as one folder, on which `verify` and `report` work, sent as a tar stream.
 
 The results are taken before the steps, so the store never has fewer steps than they speak of. The
-steps are gathered from the keepers and checked against their hashes on the way.
+steps go from the keepers straight to the client, and are checked against their hashes on the way.
 """
 
 import asyncio
-import shutil
+import logging
 import tarfile
-from contextlib import suppress
+import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 
-from turncoat.lab.results import BUNDLE, STATUS_FILE, write_status
-from turncoat.lab.room import store_bytes
-from turncoat.ledger.history import History, copy_history
-from turncoat.ledger.store import Store, store_folder
-from turncoat.protocol.manifest import read_manifest
+from turncoat.lab.results import BUNDLE, STATUS_FILE, RunStatus
+from turncoat.ledger.copying import copied_files
+from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.history import Buffer, History
+from turncoat.ledger.store import store_folder
+from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.service.errors import NotNow
 from turncoat.service.http.context import DESK
-from turncoat.service.http.wire import BLOCK_BYTES
+from turncoat.service.http.wire import BLOCK_BYTES, SILENCE_S
 from turncoat.service.queue.depot import LOGS
 from turncoat.service.queue.job import Job
 
-SIGN_OF_LIFE_S = 5.0
-ROOM_FACTOR = 1.5
+log = logging.getLogger(__name__)
+
+MAX_AT_ONCE = 16  # from one node
+GATHER_S = 1.0  # for which small files are gathered into one block
 
 routes = web.RouteTableDef()
 
@@ -37,63 +41,74 @@ async def send_archive(request: web.Request) -> web.StreamResponse:
     if job.phase == "closing":
         raise NotNow(f"the results of job {job.id} are being stored")
     folder = await desk.run_folder(job.id)
-    _require_room(folder, desk.view(job).step)
+    if desk.archives >= MAX_AT_ONCE:
+        raise NotNow(f"it is sending {MAX_AT_ONCE} runs already, which is its limit")
+    desk.archives += 1
+    try:
+        return await _send(request, _archive(job, desk.view(job).step, folder, desk.history(job.id)))
+    finally:
+        desk.archives -= 1
+
+
+async def _send(request: web.Request, parts: Iterator[Buffer]) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": "application/x-tar"})
-    with desk.depot.blobs.scratch() as scratch:
-        await asyncio.to_thread(_copy_results, job, folder, scratch, desk.view(job).step)
-        gathering = asyncio.ensure_future(asyncio.to_thread(_copy_steps, desk.history(job.id), scratch))
-        try:
-            while not (await asyncio.wait([gathering], timeout=SIGN_OF_LIFE_S))[0]:
-                await response.prepare(request)
-                await _send(response, scratch, scratch / STATUS_FILE)  # a later copy replaces it
-            gathering.result()
-            await response.prepare(request)
-            for path in sorted(scratch.rglob("*")):
-                if path.is_file():
-                    await _send(response, scratch, path)
-            await response.write(bytes(2 * tarfile.BLOCKSIZE))
-        except Exception:
-            if not response.prepared:
-                raise
-            if request.transport is not None:
-                request.transport.abort()  # the only way left to say that the stream is not whole
-        finally:
-            with suppress(Exception):
-                await gathering
+    await response.prepare(request)
+    blocks = _blocks(parts)
+    try:
+        while block := await asyncio.to_thread(next, blocks, b""):
+            await asyncio.wait_for(response.write(block), SILENCE_S)
+    except Exception as error:
+        is_expected = isinstance(error, Unavailable | OSError | FormatError)
+        log.warning("%s broke off: %r", request.path, error, exc_info=not is_expected)
+        if request.transport is not None:
+            request.transport.abort()  # the only way left to say that the stream is not whole
     return response
 
 
-def _require_room(folder: Path, step: int) -> None:
-    """The copy is made on this node's disk, where a keeper may need room for the runs in progress."""
-    manifest, _ = read_manifest(folder / BUNDLE)
-    needed = ROOM_FACTOR * store_bytes(replace(manifest.spec, steps=step), manifest.size)
-    if (free := shutil.disk_usage(folder).free) < needed:
-        raise NotNow(
-            f"packing this run needs {needed / 1e9:.1f} GB of free disk, and there are {free / 1e9:.1f}"
-        )
+def _archive(job: Job, step: int, folder: Path, history: History) -> Iterator[Buffer]:
+    for name, data in _results(job, step, folder).items():
+        yield from _member(Path(name), len(data), [data])
+    for path in sorted(path for path in (folder / BUNDLE).rglob("*") if path.is_file()):
+        yield from _member(path.relative_to(folder), path.stat().st_size, _read(path))
+    manifest, genesis = read_manifest(folder / BUNDLE)
+    store = store_folder(Path("machines", "0"), manifest.run)
+    for path, stored in copied_files(history, genesis, manifest.spec.storage, store):
+        yield from _member(path, len(stored), [stored])
+    yield bytes(2 * tarfile.BLOCKSIZE)
 
 
-def _copy_results(job: Job, folder: Path, into: Path, step: int) -> None:
-    shutil.copytree(folder / BUNDLE, into / BUNDLE, copy_function=lambda old, new: Path(new).hardlink_to(old))
-    write_status(into, "stopped", step, f"fetched while job {job.id} was {job.phase}")
+def _results(job: Job, step: int, folder: Path) -> dict[str, bytes]:
+    status = RunStatus(state="stopped", step=step, reason=f"fetched while job {job.id} was {job.phase}")
+    results = {STATUS_FILE: msgspec.json.encode(status) + b"\n"}
     for name in LOGS if job.live else job.results:
         if not job.live or (folder / name).exists():
             data = (folder / name).read_bytes()
-            (into / name).write_bytes(data[: data.rfind(b"\n") + 1])
+            results[name] = data[: data.rfind(b"\n") + 1]
+    return results
 
 
-def _copy_steps(history: History, into: Path) -> None:
-    manifest, genesis = read_manifest(into / BUNDLE)
-    store = Store(store_folder(into / "machines" / "0", manifest.run), genesis, manifest.spec.storage)
-    copy_history(history, store)
-
-
-async def _send(response: web.StreamResponse, folder: Path, path: Path) -> None:
-    member = tarfile.TarInfo(str(path.relative_to(folder)))
-    member.size, member.mtime = path.stat().st_size, int(path.stat().st_mtime)
-    await response.write(member.tobuf())
+def _read(path: Path) -> Iterator[bytes]:
     with path.open("rb") as file:
         while block := file.read(BLOCK_BYTES):
-            await response.write(block)
-    await response.write(bytes(-member.size % tarfile.BLOCKSIZE))
-    await asyncio.sleep(0)
+            yield block
+
+
+def _member(path: Path, size: int, contents: Iterable[Buffer]) -> Iterator[Buffer]:
+    member = tarfile.TarInfo(str(path))
+    member.size, member.mtime = size, int(time.time())
+    yield member.tobuf()
+    yield from contents
+    yield bytes(-size % tarfile.BLOCKSIZE)
+
+
+def _blocks(parts: Iterable[Buffer]) -> Iterator[Buffer]:
+    """The same bytes in blocks of a handy size, none of them empty."""
+    gathered, due = bytearray(), time.monotonic() + GATHER_S
+    for part in parts:
+        for start in range(0, len(part), BLOCK_BYTES):
+            gathered += part[start : start + BLOCK_BYTES]
+            if len(gathered) >= BLOCK_BYTES or time.monotonic() > due:
+                yield memoryview(gathered)
+                gathered, due = bytearray(), time.monotonic() + GATHER_S
+    if gathered:
+        yield memoryview(gathered)

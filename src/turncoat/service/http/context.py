@@ -33,6 +33,7 @@ class Desk:
         self.depot = depot
         self.url = url_of(cluster, index)
         self.workshop = Workshop()
+        self.archives = 0  # being sent
         self._history_of = lru_cache(OPEN_HISTORIES)(lambda run: Ledger(cluster, run, index).history())
 
     def job(self, job_id: str) -> Job:

@@ -12,7 +12,7 @@ from turncoat.service.errors import BadRequest, TooLarge
 T = TypeVar("T")
 
 MAX_BODY_BYTES = 1 << 16  # of any request but an upload
-UPLOAD_SILENCE_S = 30.0
+SILENCE_S = 30.0  # of a client, in an upload or a download
 BLOCK_BYTES = 1 << 20
 
 
@@ -43,6 +43,6 @@ async def receive(request: web.Request, path: Path, limit_bytes: int | None) -> 
 
     check(request.content_length or 0)
     with path.open("wb") as file:
-        while block := await asyncio.wait_for(request.content.read(BLOCK_BYTES), UPLOAD_SILENCE_S):
+        while block := await asyncio.wait_for(request.content.read(BLOCK_BYTES), SILENCE_S):
             check(file.tell() + len(block))
             await asyncio.to_thread(file.write, block)
