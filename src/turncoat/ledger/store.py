@@ -20,6 +20,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from turncoat.ledger import files
+from turncoat.ledger.cache import RecentFiles
 from turncoat.ledger.errors import Damaged
 from turncoat.ledger.items import Commit, Item, Outline, StepFiles, outline_of
 from turncoat.ledger.shelf import (
@@ -54,6 +55,7 @@ class Store(Shelf):
         self._scratch = folder / SCRATCH_NAME
         self._spares: deque[Path] = deque()  # thinned aggregates, to be written over
         self._synced: set[Path] = set()  # folders whose names are known to be durable
+        self._recent = RecentFiles(storage.aggregates_mb * 10**6)
         try:
             self.label = read_label(folder)
         except Damaged:
@@ -90,7 +92,8 @@ class Store(Shelf):
     def write(self, contents: Mapping[Item, Any]) -> None:
         """Return once the files are durable. Their hashes are the caller's to check."""
         self.reopen()
-        files.require_room(self.folder, sum(files.as_bytes(data).nbytes for data in contents.values()))
+        sizes = {item: files.as_bytes(data).nbytes for item, data in contents.items()}
+        files.require_room(self.folder, sum(sizes.values()))
         paths = {item: self.path(item) for item in contents}
         for folder in {self._scratch, *(path.parent for path in paths.values())}:
             make_folder(folder)
@@ -99,6 +102,8 @@ class Store(Shelf):
                 self._synced.add(folder)
         scratch = {paths[item]: self._scratch_for(item, data) for item, data in contents.items()}
         files.write_files({paths[item]: data for item, data in contents.items()}, scratch)
+        for item, size in sizes.items():
+            self._recent.add(paths[item], size)
 
     def log(self, commits: Sequence[Commit]) -> None:
         """Add the next steps' commits to the log."""
