@@ -40,8 +40,9 @@ Answering "cannot reproduce here" would give up checks that do repeat, bit for b
 | Entries, term and vote are synced before a member answers; the commit index is not | `raft.MustSync`. So disks are ranked by their last entry |
 
 etcd may reject a change of membership as it applies it (`applyConfChange`), and `wal.py` used to count every committed
-one. It now knows that a removed id never returns. It would still miscount if a snapshot fell between a learner's removal
-and a promotion that raced with it, and all keepers then stopped before the next snapshot.
+one. It now counts a promotion (`isPromote` in the change's context) only of a member that is a learner at that point, as
+`ValidateConfigurationChange` does. A snapshot lists the learners, so this holds wherever one falls. Remembering removed ids,
+the first fix, did not: a snapshot's list of members leaves them out.
 
 ## PyTorch
 

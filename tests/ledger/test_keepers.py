@@ -273,11 +273,20 @@ def test_the_log_of_a_stopped_member_is_read_up_to_a_torn_write(rig):
     assert len(ranks) > 5
 
 
-def test_a_promotion_after_its_members_removal_makes_no_voter():
-    promote, remove, add_learner = 0, 1, 3
-    changes = [(remove, 3), (add_learner, 4), (remove, 4), (promote, 4), (add_learner, 5), (promote, 5)]
-    assert wal._voters_after({1, 2, 3}, changes[:-1]) == {1, 2}
-    assert wal._voters_after({1, 2, 3}, changes) == {1, 2, 5}
+def test_a_promotion_after_its_members_removal_makes_no_voter(rig):
+    rig.kill(2)
+    rig.start(2)
+    rig.ready()
+    Writer(rig.cluster).write(2)
+    rig.kill()
+    with mock.patch.object(wal, "_members_after", wraps=wal._members_after) as spy:
+        disk = read_disk(rig.disk(0) / "etcd")
+    before, promotion = spy.call_args.args
+    (learner,) = before.learners
+    assert disk.voters == set(map(str, before.voters | {learner}))
+    removed = wal._members_after(before, wal._Message(wal._encode_numbers(2 << 3, 1, 3 << 3, learner)))
+    assert removed == wal._Members(before.voters)  # all that a snapshot at this point would keep
+    assert wal._members_after(removed, promotion) == removed
 
 
 def test_members_come_back_after_etcd_has_cut_its_log_to_a_snapshot(rig):

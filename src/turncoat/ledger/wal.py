@@ -14,13 +14,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
-from msgspec import Struct
+from msgspec import Struct, json
 
 from turncoat.system.files import sync
 
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5  # kinds of record
 _CONFIGURATION = 1  # a kind of entry
-_ADD_VOTER, _REMOVE = 0, 1  # kinds of configuration change
+_ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # kinds of configuration change
 _LENGTH = struct.Struct("<Q")
 _LENGTH_MASK = (1 << 56) - 1  # the top byte counts the padding
 _OPENING_RECORDS = 3  # the checksum so far, the metadata, and a state or a snapshot
@@ -39,6 +39,17 @@ class Disk(Struct, frozen=True, kw_only=True):
     @property
     def rank(self) -> tuple[int, int]:
         return self.term, self.index
+
+
+class _Members(NamedTuple):
+    voters: frozenset[int] = frozenset()
+    learners: frozenset[int] = frozenset()
+
+
+class _Context(Struct, rename="camel"):
+    """What etcd adds to a configuration change."""
+
+    is_promote: bool = False
 
 
 def _varint(data: bytes, at: int) -> tuple[int, int]:
@@ -117,13 +128,15 @@ def _records(segment: Path, most: int) -> Iterator[_Record]:
             yield _Record(kind, data, checksum, _padded(frame.stop))
 
 
-def _read_snapshot(path: Path) -> tuple[int, int, set[int]]:
-    """A snapshot's term, index and voters."""
+def _read_snapshot(path: Path) -> tuple[int, int, _Members]:
+    """A snapshot's term, index and members."""
     wrapper = _Message(path.read_bytes())
     if google_crc32c.value(wrapper.data(2)) != wrapper.number(1):
         raise ValueError("a snapshot does not match its checksum")
     metadata = _Message(_Message(wrapper.data(2)).data(2))
-    return metadata.number(3), metadata.number(2), set(_Message(metadata.data(1)).numbers.get(1, []))
+    ids = _Message(metadata.data(1)).numbers
+    members = _Members(frozenset(ids.get(1, [])), frozenset(ids.get(2, [])))
+    return metadata.number(3), metadata.number(2), members
 
 
 def _read_disk(member_folder: Path, most: int) -> Disk | None:
@@ -145,11 +158,11 @@ def _read_disk(member_folder: Path, most: int) -> Disk | None:
                 markers.append((marker.number(1), marker.number(2)))
             elif kind == _METADATA:
                 member = _Message(data).number(1)
-    last, voters = (0, 0), set[int]()
+    last, members = (0, 0), _Members()
     for index, term in sorted(markers, reverse=True):
         path = member_folder / "snap" / f"{term:016x}-{index:016x}.snap"
         if index <= commit and path.exists():
-            term, index, voters = _read_snapshot(path)
+            term, index, members = _read_snapshot(path)
             last = term, index
             break
     tail = _entries_after(last[1], entries)
@@ -157,20 +170,24 @@ def _read_disk(member_folder: Path, most: int) -> Disk | None:
         return None
     if last[1] + len(tail) < commit:
         return None
-    changes = []
     for entry in tail:
         last = entry.number(2), entry.number(3)
         if entry.number(1) == _CONFIGURATION and entry.number(3) <= commit:
-            change = _Message(entry.data(4))
-            changes.append((change.number(2), change.number(3)))
-    ids = frozenset(map(str, _voters_after(voters, changes)))
+            members = _members_after(members, _Message(entry.data(4)))
+    ids = frozenset(map(str, members.voters))
     return Disk(member=str(member), term=last[0], index=last[1], commit=commit, voters=ids)
 
 
-def _voters_after(voters: set[int], changes: list[tuple[int, int]]) -> set[int]:
+def _members_after(members: _Members, change: _Message) -> _Members:
     """A promotion that lost a race with its member's removal is in the log too, but etcd rejects it."""
-    added = {member for kind, member in changes if kind == _ADD_VOTER}
-    return (voters | added) - {member for kind, member in changes if kind == _REMOVE}
+    (voters, learners), kind, member = members, change.number(2), change.number(3)
+    if kind == _REMOVE:
+        return _Members(voters - {member}, learners - {member})
+    if kind == _ADD_LEARNER:
+        return _Members(voters, learners | {member})
+    if kind == _ADD_VOTER and (member in learners or not json.decode(change.data(4), type=_Context).is_promote):
+        return _Members(voters | {member}, learners - {member})
+    return members
 
 
 def _entries_after(index: int, written: list[bytes]) -> list[_Message]:
