@@ -83,10 +83,12 @@ class Nursery:
             pass  # the reader reports it
 
     def _on_readable(self) -> None:
-        try:
-            frame = self._socket.recv(MAX_ORDER_BYTES)
-        except ConnectionResetError:  # it ended with our frames unread; its own are still to be read
-            return
+        """Reads all there is. If it ended with our frames unread, a reset comes first, and no second call."""
+        frame = READY
+        with contextlib.suppress(BlockingIOError):
+            while frame == READY:
+                with contextlib.suppress(ConnectionResetError):
+                    frame = self._socket.recv(MAX_ORDER_BYTES)
         if frame != READY:
             self._on_lost(frame.decode() or None)
 
