@@ -7,6 +7,7 @@ from turncoat.protocol.timing import Timing
 
 MACHINES = range(5)
 BOOT = 7
+STEP = 40
 EVERYONE = dict.fromkeys(MACHINES, BOOT)
 
 
@@ -16,7 +17,7 @@ def contacts_of_first(deaf=(), unready=()):
     for machine in MACHINES:
         contacts.on_link(machine, True)
         unheard = [other for one, other in deaf if one == machine]
-        contacts.on_ping(machine, Ping(BOOT, 1, False, machine not in unready, unheard, None), 0.0)
+        contacts.on_ping(machine, Ping(BOOT, 1, False, machine not in unready, STEP, unheard, None), 0.0)
     return contacts
 
 
@@ -37,6 +38,14 @@ def test_a_newcomer_gets_in_only_when_it_is_ready_and_admitted():
     contacts, members = contacts_of_first(unready=[1, 4]), {0: BOOT, 1: BOOT}
     assert list(contacts.connected(members, 0.1, admit=False)) == [0, 1]
     assert list(contacts.connected(members, 0.1, admit=True)) == [0, 1, 2, 3]
+
+
+def test_a_newcomer_that_calls_itself_ready_stays_out_if_the_head_has_long_moved_on():
+    contacts = contacts_of_first()
+    contacts.on_head(STEP, -3.0)
+    contacts.on_head(STEP + 1, 0.2 - Timing().lag_s)
+    assert list(contacts.connected({0: BOOT, 1: BOOT}, 0.1, admit=True)) == list(MACHINES)
+    assert list(contacts.connected({0: BOOT, 1: BOOT}, 0.3, admit=True)) == [0, 1]
 
 
 def test_a_restarted_member_is_a_newcomer():

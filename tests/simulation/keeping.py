@@ -10,6 +10,7 @@ from turncoat.protocol.statements import hash_of
 from turncoat.protocol.timing import Timing
 
 SNAPSHOT_GAIN = 2
+RESTORE_WORK = 0.1  # for one step, in gradients
 
 
 class Keeping:
@@ -75,7 +76,7 @@ class Keeping:
 
     def _restored(self, version, head):
         self._node.agent.host.on_restored(version)
-        self._node.work(0.1, self._restore_next, version, head)
+        self._node.work(RESTORE_WORK, self._restore_next, version, head)
 
     def _restore_next(self, version, head):
         if version.standing.step < head and (files := self._fetch(version.standing.step + 1)):

@@ -8,6 +8,7 @@ from random import Random
 
 import pytest
 
+from tests.simulation import keeping
 from tests.simulation.crew import Liar
 from tests.simulation.faults import Fault
 from tests.simulation.scenario import Scenario
@@ -45,6 +46,29 @@ def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind, mome
         assert max(after - before for before, after in pairwise(commit_times(events))) < 1.5
         assert any(record.left_out for record in world.records)
         assert world.records[-1].left_out == []
+
+
+@pytest.mark.parametrize(("kind", "duration_s"), [("freeze", 3.0), ("freeze", 8.0), ("partition", 2.5)])
+def test_nobody_waits_for_a_machine_that_wakes_far_behind(monkeypatch, kind, duration_s):
+    """What it last read of etcd, and the pings that it had sent, are old when they arrive."""
+    monkeypatch.setattr(keeping, "RESTORE_WORK", 3)
+    for seed in range(8):
+        _, events = run(seed, 100, [Fault(kind, FAULT_STEP, "Seal", seed / 50, duration_s)])
+        assert max(after - before for before, after in pairwise(commit_times(events))) < 1.5
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_machine_that_is_let_in_and_then_cannot_catch_up_is_put_out_again(monkeypatch, seed):
+    def lose_keepers(self, step):
+        if self._node.agent.host.begin:
+            cut_off.add(self)
+        return None if self in cut_off else fetch(self, step)
+
+    fetch, cut_off = keeping.Keeping._fetch, set()
+    monkeypatch.setattr(keeping.Keeping, "_fetch", lose_keepers)
+    _, events = run(seed, 45, [Fault("pause_host", FAULT_STEP, "Seal", 0, 1.0)])
+    assert cut_off and len(commit_times(events)) == 45
+    assert max(after - before for before, after in pairwise(commit_times(events))) < 2.5
 
 
 @pytest.mark.parametrize("seed", SEEDS)

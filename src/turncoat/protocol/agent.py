@@ -44,9 +44,9 @@ class Agent:
         self._workers_started = self._taking_over = self._took_part = self._was_ready = False
 
         now = ports.now()
-        self._started_at = self._ticked_at = self._changed_at = self._holdoff_until = now
+        self._started_at = self._ticked_at = self._changed_at = self._read_at = self._holdoff_until = now
         self._pinged_at = now - timing.ping_s
-        self._reads: list[tuple[float, int]] = []  # recent times and the head at each
+        self._reads: list[tuple[float, int]] = []  # recent heads, each with the earliest time it can be from
         self._present_at = dict.fromkeys(self._machines, now)
         self._ping()
 
@@ -138,7 +138,9 @@ class Agent:
             self._changed_at = now
         self.lead = lead
         self._reads = [read for read in self._reads if now - read[0] < self._timing.in_step_s]
-        self._reads.append((now, lead.step))
+        self._reads.append((self._read_at, lead.step))  # a read may have been under way for all of a pause
+        self._read_at = now
+        self._contacts.on_head(lead.step, now)
         self._see_epoch(lead.epoch)
         self.host.on_lead(lead, overdue=self._reads[0][1])
         if self._should_take_over(lead, now):
@@ -185,7 +187,8 @@ class Agent:
         now = self._pinged_at = self._ports.now()
         self._was_ready = self.ready
         unheard = self._contacts.unheard(now)
-        ping = Ping(self._boot, self._epoch, self.leader is not None, self._was_ready, unheard, self._broken)
+        leading = self.leader is not None
+        ping = Ping(self._boot, self._epoch, leading, self._was_ready, self.host.step, unheard, self._broken)
         self._contacts.on_ping(self._machine, ping, now)
         for machine in self._machines:
             if machine != self._machine:

@@ -1,9 +1,12 @@
 """Who hears whom, as one host knows it, and the choice of a fully connected set of hosts."""
 
+from collections import deque
 from collections.abc import Collection, Mapping
 
 from turncoat.protocol.messages import Ping
 from turncoat.protocol.timing import Timing
+
+MAX_HEADS = 1024  # reads of etcd come at most every `Timing.poll_s`
 
 
 class Contacts:
@@ -14,10 +17,15 @@ class Contacts:
         self.pings: dict[int, Ping] = {}  # the latest from each machine, this one included
         self._heard_at: dict[int, float] = {}
         self._reachable = {machine}
+        self._heads: deque[tuple[float, int]] = deque(maxlen=MAX_HEADS)  # when each was first read
 
     def on_ping(self, machine: int, ping: Ping, now: float) -> None:
         self.pings[machine] = ping
         self._heard_at[machine] = now
+
+    def on_head(self, step: int, now: float) -> None:
+        if not self._heads or step > self._heads[-1][1]:
+            self._heads.append((now, step))
 
     def on_link(self, machine: int, up: bool) -> None:
         (self._reachable.add if up else self._reachable.discard)(machine)
@@ -25,6 +33,7 @@ class Contacts:
     def excuse(self, paused_s: float) -> None:
         """This host did not run for a while, so the others' silence in that time is not theirs."""
         self._heard_at = {machine: time + paused_s for machine, time in self._heard_at.items()}
+        self._heads = deque(((time + paused_s, step) for time, step in self._heads), MAX_HEADS)
 
     def hears(self, machine: int, now: float) -> bool:
         if machine not in self._reachable or machine not in self._heard_at:
@@ -37,16 +46,22 @@ class Contacts:
     def unheard(self, now: float) -> list[int]:
         return [m for m in self._machines if m != self._machine and not self.hears(m, now)]
 
+    def in_step(self, machine: int, since: float) -> bool:
+        """Whether a machine has every step that this host knew to be committed at that time."""
+        step = self.pings[machine].step
+        return next((step >= head for time, head in reversed(self._heads) if time <= since), True)
+
     def connected(self, members: Mapping[int, int], now: float, admit: bool) -> dict[int, int]:
         """The boots of hosts that all hear each other, this one among them.
 
-        `members` stay if they can. Others come in only if `admit`, and once they are ready.
+        `members` stay if they can. Others come in only if `admit`, and once they are ready and in step.
         """
         chosen = {self._machine}
         for machine in self._machines:
             if self.hears(machine, now):
                 ping = self.pings[machine]
-                if members.get(machine) == ping.boot or (admit and ping.ready):
+                may_join = admit and ping.ready and self.in_step(machine, now - self._timing.lag_s)
+                if members.get(machine) == ping.boot or may_join:
                     chosen.add(machine)
         while conflicts := self._conflicts(chosen):
             # A newcomer goes first, then whoever is cut off from most, then whoever spoke longest ago.

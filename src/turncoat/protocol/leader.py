@@ -99,35 +99,51 @@ class Leader:
             return
         gathering = self._gathering()
         busy = self._sealing is not None or (gathering is not None and gathering.with_lab)
-        stuck = busy and now - self._ticket_at > max(self._stuck_s, SLOW_STEPS * self._step_s)
-        if stuck:
+        if busy and now - self._ticket_at > max(self._stuck_s, SLOW_STEPS * self._step_s):
             self._stuck_s = min(2 * self._stuck_s, MAX_STUCK_S)
-        self._review(admit=not busy or stuck, force=stuck, stuck=stuck)
+            # It may be stuck on a member that cannot reach the keepers, so all must be ready anew.
+            self._start_anew({} if self._contacts.is_ready() else self._keeping_up())
+        else:
+            self._review(admit=not busy)
+        self._resign_if_useless()
         self._advance()
 
-    def _review(self, admit: bool, force: bool = False, stuck: bool = False) -> None:
+    @property
+    def _members(self) -> dict[int, int]:
+        return {member.machine: member.boot for member in self._begin.members} if self._begin else {}
+
+    def _keeping_up(self) -> dict[int, int]:
+        """The members who are worth waiting for. They may lag by a step's time more than a newcomer."""
+        timing = self._timing
+        since = self._ports.now() - timing.lag_s - max(timing.silence_s, self._step_s)
+        return {m: boot for m, boot in self._members.items() if self._contacts.in_step(m, since)}
+
+    def _review(self, admit: bool) -> None:
         """Begin a new attempt if the hosts that can work together are no longer the members."""
-        now, begin = self._ports.now(), self._begin
-        members = {member.machine: member.boot for member in begin.members} if begin else {}
-        # A step may be stuck on a member that cannot reach the keepers, so all must then be ready anew.
-        staying = {} if stuck and self._contacts.is_ready() else members
-        boots = self._contacts.connected(staying, now, admit)
-        absent = [machine for machine in working_machines(self._setting) if machine not in boots]
-        gone = {machine for machine in absent if now - self._present_at[machine] >= self._timing.away_s}
-        if begin is None or force or boots != members or self._in_doubt(begin, gone):
-            attempt = Attempt(self.epoch, begin.attempt.number + 1 if begin else 1)
-            placement = place_workers(self._setting, list(boots), gone)
-            self._start(
-                Begin(attempt, self._head, self._head_hash, assign_stripes(self._setting, boots), placement)
-            )
+        boots = self._contacts.connected(self._keeping_up(), self._ports.now(), admit)
+        if self._begin is None or boots != self._members or self._in_doubt(self._begin):
+            self._start(boots)
+
+    def _start_anew(self, staying: Mapping[int, int]) -> None:
+        self._start(self._contacts.connected(staying, self._ports.now(), admit=True))
+
+    def _absent(self, boots: Mapping[int, int]) -> list[int]:
+        return [machine for machine in working_machines(self._setting) if machine not in boots]
+
+    def _gone(self, boots: Mapping[int, int]) -> set[int]:
+        since = self._ports.now() - self._timing.away_s
+        return {machine for machine in self._absent(boots) if self._present_at[machine] <= since}
+
+    def _resign_if_useless(self) -> None:
+        now, absent = self._ports.now(), self._absent(self._members)
         if not absent or self._has_enough_workers() or not self._another_may_do_better(absent):
             self._enough_at = now
         elif now - self._enough_at > self._timing.resign_s:
             self._beat(now)
             self.resigned = True
 
-    def _in_doubt(self, begin: Begin, gone: set[int]) -> bool:
-        if gone and not gone.isdisjoint(begin.placement):
+    def _in_doubt(self, begin: Begin) -> bool:
+        if (gone := self._gone(self._members)) and not gone.isdisjoint(begin.placement):
             return True
         return any(self._contacts.pings[member.machine].broken == begin.attempt for member in begin.members)
 
@@ -143,7 +159,10 @@ class Leader:
         assert self._begin
         return self._host.has_enough_workers(self._begin)
 
-    def _start(self, begin: Begin) -> None:
+    def _start(self, boots: Mapping[int, int]) -> None:
+        attempt = Attempt(self.epoch, self._begin.attempt.number + 1 if self._begin else 1)
+        placement = place_workers(self._setting, list(boots), self._gone(boots))
+        begin = Begin(attempt, self._head, self._head_hash, assign_stripes(self._setting, boots), placement)
         self._begin, self._sealing, self._gatherings, self._examined = begin, None, {}, False
         if self._spec.exchange.late == "wait":  # redoing the whole step gives the bits of a calm run
             self._forget_case()
@@ -350,7 +369,7 @@ class Leader:
             self._seal(case, gathering)
             self._audit(case)
         elif self._spec.exchange.late == "drop":  # a new attempt asks those who were left out again
-            self._review(admit=True, force=True)
+            self._start_anew(self._keeping_up())
 
     def _audit(self, case: Case) -> None:
         assert self._begin

@@ -39,6 +39,7 @@ class Ping(Tagged, frozen=True):
     epoch: int  # the highest that it knows
     leading: bool
     ready: bool  # its workers have started, it reads etcd, and it has caught up
+    step: int  # of its committed version, or -1. Unlike `ready`, it cannot mislead by arriving late
     deaf: list[int]  # machines that it cannot hear or reach
     broken: Attempt | None  # an attempt in which it may have lost a message
 

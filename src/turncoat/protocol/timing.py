@@ -46,6 +46,11 @@ class Timing:
         return 1.0 * self.scale
 
     @property
+    def lag_s(self) -> float:
+        """The same as the leader judges it, since the others will wait while that host catches up."""
+        return 0.6 * self.scale
+
+    @property
     def blind_s(self) -> float:
         """Without a read of etcd, before a host counts as cut off from a majority of the keepers."""
         return 4.0 * self.scale
