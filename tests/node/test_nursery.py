@@ -2,6 +2,7 @@
 
 import os
 import sys
+from pathlib import Path
 
 import pytest
 import uvloop
@@ -25,5 +26,5 @@ def test_a_nursery_that_ends_with_frames_unread_is_still_heard(tmp_path, refusal
         nursery._socket.close()
         return heard
 
-    with open(os.devnull) as nothing:
+    with Path(os.devnull).open() as nothing:
         assert uvloop.run(main(nothing.fileno())) == [refusal]

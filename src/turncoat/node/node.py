@@ -24,6 +24,7 @@ from turncoat.node.combining import Combining
 from turncoat.node.crew import Crew
 from turncoat.node.frames import Plan, Start
 from turncoat.node.group import Part
+from turncoat.node.handover import Handed, Handover, Wanted
 from turncoat.node.hooks import Lab, Phase, PhaseHook, Roles
 from turncoat.node.inputs import Inputs
 from turncoat.node.intake import Intake, Outboxes, Services
@@ -32,7 +33,7 @@ from turncoat.node.keeping import Keeping
 from turncoat.node.mesh import CONTROL, Mesh
 from turncoat.node.phases import Phases
 from turncoat.node.referees import Referees
-from turncoat.node.restoring import ArithmeticDiffers, restore
+from turncoat.node.restoring import ArithmeticDiffers, Restoring
 from turncoat.node.teamwork import Teamwork
 from turncoat.node.threads import Inbox, Pool, start_thread
 from turncoat.protocol.agent import Agent
@@ -51,7 +52,8 @@ from turncoat.system.processes import spawn
 PACED_PER_CORE = 1.5  # workers: enough to keep every core busy, and few enough for short queues
 
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
-_headers: msgspec.msgpack.Decoder[Part | Lent] = msgspec.msgpack.Decoder(Part | Lent)
+_Header = Part | Lent | Wanted | Handed
+_headers: msgspec.msgpack.Decoder[_Header] = msgspec.msgpack.Decoder(_Header)
 
 
 @dataclass(frozen=True)
@@ -75,7 +77,8 @@ class Node:
     ) -> None:
         """`leave` ends the process, with a reason if this machine may not take part in the run."""
         self._config, self._machine, self._lab, self._leave = config, config.machine, config.lab, leave
-        self._manifest, self._genesis = manifest, _ = read_manifest(config.bundle)
+        manifest, genesis = read_manifest(config.bundle)
+        self._manifest = manifest
         spec, layout, cluster = manifest.spec, manifest.layout, config.cluster
         self.timing = Timing.for_size(manifest.size)
         setting = Setting(
@@ -113,6 +116,10 @@ class Node:
         self._ticked_at = self.now()
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
+        self._handover = Handover(self._mesh, self._arena, self._inbox, self.timing, self.agent.donors)
+        self._restoring = Restoring(
+            manifest, genesis, config.bundle, self._arena, self._ledger.history(), self._handover
+        )
 
     def start(self, on_lead: Callable[[Lead], None]) -> None:
         self.inputs.load()
@@ -175,19 +182,23 @@ class Node:
         self._inbox.post(self._on_message, machine, _messages.decode(header))
 
     def allocate(self, machine: int, header: bytes, size: int) -> Any:
-        decoded = _headers.decode(header)
-        return (
-            self._teamwork.mailbox.allocate(machine, decoded)
-            if isinstance(decoded, Part)
-            else self._arena.take_input("lent")
-        )
+        match _headers.decode(header):
+            case Part() as part:
+                return self._teamwork.mailbox.allocate(machine, part)
+            case Handed() as handed:
+                return self._handover.allocate(machine, handed)
+        return self._arena.take_input("lent")
 
     def on_bulk(self, machine: int, header: bytes, payload: Any) -> None:
-        decoded = _headers.decode(header)
-        if isinstance(decoded, Part):
-            self._teamwork.mailbox.put(machine, decoded, payload)
-        else:
-            self._inbox.post(self._checking.on_lent, decoded, payload)
+        match _headers.decode(header):
+            case Part() as part:
+                self._teamwork.mailbox.put(machine, part, payload)
+            case Lent() as lent:
+                self._inbox.post(self._checking.on_lent, lent, payload)
+            case Wanted():
+                self._inbox.post(lambda: self._handover.on_wanted(machine, self.agent.host.version))
+            case Handed() as handed:
+                self._handover.on_handed(machine, handed, payload)
 
     def on_link(self, machine: int, up: bool) -> None:
         self._inbox.post(self.agent.on_link, machine, up)
@@ -232,11 +243,9 @@ class Node:
 
     def _restore(self, start: list[Version | None]) -> None:
         """The version comes in a list, so that the thread's arguments do not keep its memory."""
-        host, bundle = self.agent.host, self._config.bundle
+        host = self.agent.host
         try:
-            for version in restore(
-                self._manifest, self._genesis, bundle, self._arena, self._ledger.history(), start.pop()
-            ):
+            for version in self._restoring.versions_after(start.pop()):
                 self._inbox.post(host.on_restored, version)
         except (Unavailable, LookupError):
             pass  # the host asks again after its next read of etcd

@@ -1,4 +1,4 @@
-"""Rebuilds committed versions from the ledger: from a snapshot, and then one aggregate at a time."""
+"""Rebuilds committed versions: from another host's or from a snapshot, and then one aggregate at a time."""
 
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,49 +8,87 @@ import numpy as np
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.history import History
 from turncoat.node.arena import Arena
+from turncoat.node.handover import Handover
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing, decode_record, decode_snapshot, outcome_of
 from turncoat.protocol.statements import hash_of
 from turncoat.training.state import advance_state, initial_state
 
-SNAPSHOT_GAIN = 8  # steps that a snapshot must save to be worth fetching
+GAIN = 8  # a whole state is fetched only if it saves more steps than this
 
 
 class ArithmeticDiffers(Exception):
     """This machine does not get the state that a committed record names."""
 
 
-def restore(
-    manifest: Manifest, genesis: bytes, bundle: Path, arena: Arena, history: History, version: Version | None
-) -> Iterator[Version]:
-    """Yield versions after `version`, up to the ledger's head."""
-    head, _ = history.head()
-    step = version.standing.step if version else 0
-    newest = max((each for each in history.snapshots() if each <= head), default=0) if head > step else 0
-    if newest > step + SNAPSHOT_GAIN or (newest > step and history.aggregate(step + 1) is None):
+class Restoring:
+    """Blocks, and serves one thread at a time."""
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        genesis: bytes,
+        bundle: Path,
+        arena: Arena,
+        history: History,
+        handover: Handover,
+    ) -> None:
+        self._manifest, self._genesis, self._bundle = manifest, genesis, bundle
+        self._arena, self._history, self._handover = arena, history, handover
+
+    def versions_after(self, version: Version | None) -> Iterator[Version]:
+        """Yield later versions, up to the ledger's head at least."""
+        head, _ = self._history.head()
+        step = version.standing.step if version else 0
+        if start := self._handed_over(step) or self._snapshot(step, head):
+            version = start
+            yield version
+        elif version is None:
+            version = self._initial()
+            yield version
+        del start  # it would keep its memory
+        while version.standing.step < head:
+            version = self._handed_over(version.standing.step) or self._next(version)
+            yield version
+
+    def _handed_over(self, step: int) -> Version | None:
+        if (version := self._handover.fetch(step + GAIN + 1)) is None:
+            return None
+        data = self._history.record(version.standing.step)
+        outcome = decode_record(data).outcome
+        if (version.record_hash, outcome_of(version.state)) != (hash_of(data), outcome):
+            self._handover.give_up()
+            return None
+        return version._replace(model_hash=outcome.model) if version.standing.step > step + GAIN else None
+
+    def _snapshot(self, step: int, head: int) -> Version | None:
+        history = self._history
+        newest = max((each for each in history.snapshots() if each <= head), default=0) if head > step else 0
+        if newest <= step or (newest <= step + GAIN and history.aggregate(step + 1) is not None):
+            return None
         snapshot, data = history.snapshot(newest), history.record(newest)
         if snapshot is None:
             raise Unavailable(f"the snapshot of step {newest} has just been thinned")
         standing, state = decode_snapshot(snapshot)
-        version = Version(standing, arena.share(state), hash_of(data), decode_record(data).outcome.model)
-        yield version
-    elif version is None:
-        state = arena.share(initial_state(manifest.spec, bundle))
-        version = Version(Standing.initial(manifest, genesis), state, genesis, manifest.model)
-        yield version
+        return Version(standing, self._arena.share(state), hash_of(data), decode_record(data).outcome.model)
 
-    for step in range(version.standing.step + 1, head + 1):
-        data, aggregate = history.record(step), history.aggregate(step)
+    def _initial(self) -> Version:
+        manifest, genesis = self._manifest, self._genesis
+        state = self._arena.share(initial_state(manifest.spec, self._bundle))
+        return Version(Standing.initial(manifest, genesis), state, genesis, manifest.model)
+
+    def _next(self, version: Version) -> Version:
+        step = version.standing.step + 1
+        data, aggregate = self._history.record(step), self._history.aggregate(step)
         if aggregate is None:
             raise Unavailable(f"the aggregate of step {step} has just been thinned")
         record = decode_record(data)
-        state = arena.take(version.state.shape, np.float32)
+        state = self._arena.take(version.state.shape, np.float32)
         state[0] = np.frombuffer(aggregate, np.float32)
-        advance_state(manifest.spec, step, version.state, state)
+        advance_state(self._manifest.spec, step, version.state, state)
         if outcome_of(state) != record.outcome:
             raise ArithmeticDiffers(
                 f"this machine's arithmetic differs: it gets another model at step {step}"
             )
-        version = Version(version.standing.after_record(record), state, hash_of(data), record.outcome.model)
-        yield version
+        return Version(version.standing.after_record(record), state, hash_of(data), record.outcome.model)

@@ -57,6 +57,18 @@ class Agent:
         caught_up = any(time > oldest and self.host.step >= step for time, step in self._reads)
         return self._workers_started and caught_up and self._machine in self._machines
 
+    def donors(self, step: int) -> list[int]:
+        """The machines that could hand over this step or a later one, the least burdened first."""
+        now, contacts = self._ports.now(), self._contacts
+        heard = {m: ping for m, ping in contacts.pings.items() if contacts.hears(m, now)}
+        able = [m for m, ping in heard.items() if ping.step >= step and self._machine not in ping.deaf]
+        after_this = sorted(
+            set(able) - {self._machine}, key=lambda m: (m - self._machine) % len(self._machines)
+        )
+        return sorted(
+            after_this, key=lambda m: (not heard[m].ready, heard[m].leading, m in self._setting.keepers)
+        )
+
     def on_workers_started(self) -> None:
         self._workers_started = True
 

@@ -56,6 +56,11 @@ class Timing:
         return 4.0 * self.scale
 
     @property
+    def handover_s(self) -> float:
+        """For another host's state to arrive once it has begun to, before the keepers are asked instead."""
+        return 3.0 * self.scale
+
+    @property
     def cap_s(self) -> float:
         """The most that a seal waits after two thirds of the inputs are in."""
         return 5.0 * self.scale
