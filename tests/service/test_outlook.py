@@ -1,9 +1,17 @@
+import asyncio
+import itertools
+import time
+from types import SimpleNamespace
+
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from tests.service.test_depot import ended_job
-from turncoat.service.queue.job import Pace
-from turncoat.service.queue.outlook import pace_now
+from turncoat.service.http import jobs
+from turncoat.service.http.context import DESK
+from turncoat.service.queue.job import Board, Pace
+from turncoat.service.queue.outlook import pace_now, view_jobs
 from turncoat.service.queue.table import Sighting
 
 JOB = replace(ended_job(1), phase="running", outcome=None, steps=1000, step_s=0.25)
@@ -29,13 +37,40 @@ def test_a_node_believes_the_ledger_over_an_old_word_of_the_scheduler(told, move
 
 
 def test_a_commit_that_a_node_sees_late_does_not_hide_a_stall():
-    head = Sighting(405, 0.0, True).after(JOB, 406, last_read_at=0.1, now=9.0)
+    head = Sighting(405, 0.0, True).after(406, last_read_at=0.1)
     assert pace_now(JOB, Pace(400, "running"), head, now=9.6).state == "stalled"
 
 
-@pytest.mark.parametrize("moved", [False, True], ids=["restart", "stall"])
-def test_running_is_said_only_a_moment_after_the_first_new_commit(moved):
-    head = Sighting(405, 0.0, moved).after(JOB, 406, last_read_at=8.9, now=9.0)
-    assert pace_now(JOB, Pace(400, "running"), head, now=9.1).state == "starting"
-    head = head.after(JOB, 407, last_read_at=9.5, now=9.6)
-    assert pace_now(JOB, Pace(400, "running"), head, now=9.6).state == "running"
+@pytest.mark.parametrize(
+    ("moved", "before"), [(False, "starting"), (True, "stalled")], ids=["restart", "stall"]
+)
+def test_running_is_said_from_the_first_new_commit_on(moved, before):
+    head = Sighting(405, 0.0, moved).after(405, last_read_at=8.7)
+    assert pace_now(JOB, Pace(400, "running"), head, now=8.9).state == before
+    assert pace_now(JOB, Pace(400, "running"), head.after(406, last_read_at=8.9), now=9.0).state == "running"
+
+
+def test_a_node_that_has_not_read_the_head_yet_gives_a_reason():
+    table = SimpleNamespace(board=Board(paces={JOB.id: Pace(405)}), heads={}, healths={}, up=dict)
+    (view,) = view_jobs(None, table, [replace(JOB, bundle="bundle")])
+    assert (view.state, view.reason) == ("starting", "this node has not seen it commit yet")
+
+
+def test_the_commit_behind_running_is_among_the_steps_of_the_same_answer(monkeypatch):
+    """A step commits between any two looks."""
+    job, heads = replace(JOB, bundle="bundle", started=1.0), itertools.count(405)
+
+    def view(job):
+        table = SimpleNamespace(board=Board(), healths={}, up=dict)
+        table.heads = {job.id: Sighting(next(heads), time.monotonic(), True)}
+        return view_jobs(None, table, [job])[0]
+
+    def steps_after(history, after):
+        return [SimpleNamespace(step=step) for step in range(after + 1, next(heads) + 1)]
+
+    monkeypatch.setattr(jobs, "_steps_after", steps_after)
+    monkeypatch.setattr(jobs, "answer", dict)
+    app = {DESK: SimpleNamespace(job=lambda _: job, view=view, history=lambda _: "history")}
+    request = make_mocked_request("GET", "/?after=405", match_info={"id": job.id}, app=app)
+    said = asyncio.run(jobs.list_steps(request))
+    assert [line.step for line in said["steps"]] == [said["job"].step] == [406]

@@ -185,7 +185,9 @@ def _members_after(members: _Members, change: _Message) -> _Members:
         return _Members(voters - {member}, learners - {member})
     if kind == _ADD_LEARNER:
         return _Members(voters, learners | {member})
-    if kind == _ADD_VOTER and (member in learners or not json.decode(change.data(4), type=_Context).is_promote):
+    if kind == _ADD_VOTER and (
+        member in learners or not json.decode(change.data(4), type=_Context).is_promote
+    ):
         return _Members(voters | {member}, learners - {member})
     return members
 

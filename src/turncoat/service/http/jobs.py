@@ -60,13 +60,14 @@ async def list_steps(request: web.Request) -> web.Response:
     first = desk.job(request.match_info["id"])
     while True:
         job = desk.job(first.id)
-        steps = []
-        if job.bundle and (job.phase != "queued" and job.started):
-            steps = await asyncio.to_thread(_steps_after, desk.history(job.id), position.after)
-        if steps or job.phase != first.phase or not job.live or time.monotonic() >= deadline:
+        history = desk.history(job.id) if job.bundle and job.phase != "queued" and job.started else None
+        if job.phase != first.phase or not job.live or time.monotonic() >= deadline:
+            break
+        if history and (await asyncio.to_thread(history.head))[0] > position.after:
             break
         await asyncio.sleep(POLL_S)
-    view = desk.view(job)
+    view = desk.view(job)  # before the steps, so that `running` never comes without the commit it rests on
+    steps = await asyncio.to_thread(_steps_after, history, position.after) if history else []
     if job.live and view.over:  # its last step is not known yet
         view = replace(view, state="running" if job.started else "queued", reason="it is being cancelled")
     return answer({"job": replace(view, step=max(view.step, steps[-1].step if steps else 0)), "steps": steps})

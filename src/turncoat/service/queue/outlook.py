@@ -16,8 +16,6 @@ from turncoat.service.queue.demand import capacity_of, task_of
 from turncoat.service.queue.job import Health, Job, JobState, JobView, MachineView, Pace
 from turncoat.service.queue.table import Sighting, Table
 
-RESUMING_S = 0.5  # a commit bears its leader's time, and by no client's clock may `running` come before it
-
 
 class Outlook:
     def __init__(self, cluster: Cluster, table: Table, jobs: list[Job], paces: Mapping[str, Pace]) -> None:
@@ -83,8 +81,6 @@ def pace_now(job: Job, told: Pace, head: Sighting, now: float) -> Pace:
         return replace(pace, state="starting", reason=f"its hosts are starting {goal}", steps_per_s=None)
     if head.is_stalled(job, now):
         return replace(pace, state="stalled", reason=f"nothing has been committed since step {head.step}")
-    if now - head.resumed_at < RESUMING_S:
-        return replace(pace, state="starting", reason="it has just begun to commit steps")
     return pace if told.state == "running" else replace(pace, state="running", reason="")
 
 
@@ -92,8 +88,8 @@ def _view(job: Job, table: Table, wait: str, wait_s: float | None) -> JobView:
     pace = table.board.paces.get(job.id, Pace()) if job.phase in ("running", "closing") else Pace()
     if job.phase == "running" and (head := table.heads.get(job.id)):
         pace = pace_now(job, pace, head, time.monotonic())
-    elif job.phase == "running" and pace.state == "running":
-        pace = replace(pace, state="starting", reason="this node has not seen it commit yet")
+    elif job.phase == "running" and pace.state != "stalled":
+        pace = replace(pace, state="starting", reason=pace.reason or "this node has not seen it commit yet")
     state: JobState
     if job.phase == "running":
         state, reasons = pace.state, [pace.reason if job.bundle else "its data and model are being prepared"]

@@ -12,7 +12,6 @@ this machine's own clock, so no two clocks are ever compared. The same read take
 head from the ledger, so every node sees a stall for itself, even when the scheduler is among the lost.
 """
 
-import math
 import threading
 import time
 from collections.abc import Callable
@@ -57,17 +56,13 @@ class Sighting(Struct, frozen=True):
     step: int
     since: float  # the earliest that it can have committed, on time.monotonic()
     moved: bool  # whether it has seen any step of this turn commit
-    resumed_at: float = -math.inf  # when it saw the first commit after a start or a stall
 
     def is_stalled(self, job: Job, now: float) -> bool:
         return now - self.since > max(STALL_S, STALL_STEPS * job.step_s)
 
-    def after(self, job: Job, step: int, last_read_at: float, now: float) -> "Sighting":
+    def after(self, step: int, last_read_at: float) -> "Sighting":
         """A node that could not read for a while must not take an old commit for a new one."""
-        if step <= self.step:
-            return self
-        resumes = not self.moved or self.is_stalled(job, now)
-        return Sighting(step, last_read_at, True, now if resumes else self.resumed_at)
+        return Sighting(step, last_read_at, True) if step > self.step else self
 
 
 class _Versioned(Struct):
@@ -245,7 +240,7 @@ class Table:
         for job, found in zip(jobs, founds, strict=True):
             if found.entries and isinstance(head := unpack_head(found.entries[0]), Head):
                 seen = self.heads.get(job.id, Sighting(head.step, now, moved=False))
-                heads[job.id] = seen.after(job, head.step, self._refreshed_at, now)
+                heads[job.id] = seen.after(head.step, self._refreshed_at)
         self.heads = heads
 
 
