@@ -11,7 +11,7 @@ from turncoat.lab.results import write_status
 from turncoat.protocol.lead import Lead, Status
 from turncoat.service.child import Child
 from turncoat.service.follow import SILENCE_S, START_S, Heard, judge
-from turncoat.service.machine import copy_bundle
+from turncoat.service.machine import Machine, copy_bundle
 from turncoat.service.status import read_status
 from turncoat.system.files import lock_folder
 
@@ -43,6 +43,12 @@ def test_a_killed_child_starts_again_without_what_it_left_behind(supervise):
 def test_a_crash_loop_is_told_with_its_last_words(supervise):
     child = supervise("raise OSError('no room')")
     assert eventually(lambda: child.trouble) == "OSError: no room"
+
+
+def test_a_machine_says_why_its_keeper_exited(tmp_path):
+    events = []
+    with Machine(tmp_path / "missing.toml", 0, tmp_path / "disk", keeper=True, notify=events.append):
+        assert "missing.toml" in eventually(lambda: events)[0].text
 
 
 def test_a_child_that_is_done_stays_down(supervise):

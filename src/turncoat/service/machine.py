@@ -73,8 +73,9 @@ class Machine:
         self._mark_disk()
         if keeper:
             command = module_command("turncoat.ledger.keeper", **self._flags, folder=self.folder)
-            exited = partial(self._on_exit, "keeper")
-            self._keeper = Child(command, self.folder / "keeper.log", self._mark_disk, exited, cpus)
+            self._keeper = Child(
+                command, self.folder / "keeper.log", self._mark_disk, self._on_keeper_exit, cpus
+            )
             self._keeper.start()
         self._watcher = threading.Thread(target=self._watch, name=f"machine-{index}", daemon=True)
         self._watcher.start()
@@ -194,11 +195,17 @@ class Machine:
                 if not copy_bundle(host.bundle, host.folder / "bundle"):
                     host.outcome, host.refusal = "refused", refusal
                     self._notify(Event(kind="exit", machine=self.index, text=f"turned away: {refusal}"))
-        return host.outcome is not None or self._on_exit("host", code)
+        return host.outcome is not None or self._on_exit("host", host.child, code)
 
-    def _on_exit(self, role: Role, code: int) -> bool:
+    def _on_keeper_exit(self, code: int) -> bool:
+        assert self._keeper
+        return self._on_exit("keeper", self._keeper, code)
+
+    def _on_exit(self, role: Role, child: Child, code: int) -> bool:
         self._read_strikes()  # one of them may keep it down
         how = f"was killed by signal {-code}" if code < 0 else f"exited with code {code}"
+        if code > 0 and (last_words := child.last_logged()):
+            how += f" ({last_words})"
         self._notify(Event(kind="exit", machine=self.index, text=f"the {role} {how} and starts again"))
         return False
 
