@@ -1,12 +1,10 @@
 """The dashboard's requests.
 
 The page and its scripts hold no data, so they are public. Everything else lies under /api/, where the
-server asks for a token. A report is drawn in another process, at low priority and one at a time, so
-that the node neither loads Matplotlib nor waits for it.
+server asks for a token.
 """
 
 import asyncio
-import os
 from collections.abc import Callable
 from functools import lru_cache
 from importlib import resources
@@ -15,12 +13,11 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from turncoat.lab.apart import run_apart
+from turncoat.service.dashboard.reports import Reports
 from turncoat.service.dashboard.views import Watch
 from turncoat.service.http.context import DESK
 
 MAX_WATCHED_RUNS = 32
-REPORT_NICENESS = 10
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 PAGE_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
@@ -33,13 +30,13 @@ REPORT_HEADERS = {
 }
 
 WATCH = web.AppKey[Callable[[Path], Watch]]("watch")
-DRAWING = web.AppKey("drawing", asyncio.Lock)
+REPORTS = web.AppKey("reports", Reports)
 
 
 def add_routes(app: web.Application) -> None:
     watch_of: Callable[[Path], Watch] = lru_cache(MAX_WATCHED_RUNS)(Watch)
     app[WATCH] = watch_of
-    app[DRAWING] = asyncio.Lock()
+    app[REPORTS] = Reports()
     for file in (resources.files(__package__) / "static").iterdir():
         path = "/" if file.name == "index.html" else f"/static/{file.name}"
         _add_file(app, path, file.read_bytes(), CONTENT_TYPES[Path(file.name).suffix])
@@ -63,6 +60,8 @@ async def _watch(request: web.Request) -> Watch:
 
 async def _view(request: web.Request) -> web.Response:
     watch = await _watch(request)
+    if not request.app[DESK].job(request.match_info["id"]).live:
+        request.app[REPORTS].draw_ahead(watch.run)
     return web.Response(body=await asyncio.to_thread(watch.view), content_type="application/json")
 
 
@@ -89,14 +88,5 @@ async def _submission_report(request: web.Request) -> web.Response:
 
 
 async def _report(request: web.Request, jobs: list[str]) -> web.Response:
-    async with request.app[DRAWING]:
-        folders = [await request.app[DESK].run_folder(job) for job in jobs]
-        page = await asyncio.to_thread(run_apart, _draw_report, folders)
+    page = await request.app[REPORTS].page([await request.app[DESK].run_folder(job) for job in jobs])
     return web.Response(text=page, content_type="text/html", headers=REPORT_HEADERS)
-
-
-def _draw_report(folders: list[Path]) -> str:
-    os.nice(REPORT_NICENESS)
-    from turncoat.service.report import render_report
-
-    return render_report(folders)

@@ -61,7 +61,7 @@ class Proof(Struct):
 
 class Watch:
     def __init__(self, run: Path) -> None:
-        self._run = run
+        self.run = run
         self._manifest, _ = read_manifest(run / BUNDLE)
         self._trace = Trace(run)
         self._lock = threading.Lock()
@@ -72,8 +72,8 @@ class Watch:
         """A `RunView` as JSON."""
         with self._lock:
             self._trace.catch_up()
-            stalls = find_stalls(read_events(self._run))[-MAX_STALLS:]
-            seen = (self._trace.last_line, stalls, (self._run / SUMMARY_FILE).exists())
+            stalls = find_stalls(read_events(self.run))[-MAX_STALLS:]
+            seen = (self._trace.last_line, stalls, (self.run / SUMMARY_FILE).exists())
             if self._seen != seen:
                 self._view, self._seen = msgspec.json.encode(self._build(stalls)), seen
             return self._view
@@ -126,6 +126,6 @@ class Watch:
 
     def _is_void(self) -> bool:
         try:
-            return bool(read_summary(self._run).void_convictions)
+            return bool(read_summary(self.run).void_convictions)
         except FileNotFoundError:
             return False
