@@ -48,6 +48,16 @@ def test_a_newcomer_that_calls_itself_ready_stays_out_if_the_head_has_long_moved
     assert list(contacts.connected({0: BOOT, 1: BOOT}, 0.3, admit=True)) == [0, 1]
 
 
+def test_a_machine_is_lost_only_if_most_are_heard_and_none_of_them_hears_it():
+    contacts = contacts_of_first(deaf=[(0, 4), (1, 4), (2, 4)])
+    contacts.on_link(4, False)
+    assert not contacts.is_lost(4, 0.1)
+    contacts.on_link(3, False)
+    assert contacts.is_lost(4, 0.1)
+    contacts.on_link(2, False)
+    assert not contacts.is_lost(4, 0.1)
+
+
 def test_a_restarted_member_is_a_newcomer():
     assert 3 not in contacts_of_first().connected(EVERYONE | {3: BOOT - 1}, 0.1, admit=False)
 

@@ -10,7 +10,8 @@ import pytest
 
 from tests.simulation import keeping
 from tests.simulation.crew import Liar
-from tests.simulation.faults import Fault
+from tests.simulation.faults import Fault, Faults
+from tests.simulation.ledger import Ledger
 from tests.simulation.scenario import Scenario
 from tests.simulation.world import simulate
 from turncoat.protocol.lead import Status
@@ -46,6 +47,29 @@ def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind, mome
         assert max(after - before for before, after in pairwise(commit_times(events))) < 1.5
         assert any(record.left_out for record in world.records)
         assert world.records[-1].left_out == []
+
+
+def test_an_election_in_etcd_does_not_delay_the_successor_of_a_leader_that_nobody_hears(monkeypatch):
+    """The first read after it shows the leader's last heartbeat, which then looks new."""
+
+    def call(self, node, transaction, then):
+        wait_s = max(0.0, electing_until[0] - self._world.clock.now)
+        self._world.clock.after(wait_s, real_call, self, node, transaction, then)
+
+    def freeze(self, machine):
+        self._world.ledger.beat(self._world.ledger.lead.epoch, Status("running"))
+        electing_until[0] = self._world.clock.now + 0.45
+        return real_freeze(self, machine)
+
+    real_call, real_freeze = Ledger.call, Faults.freeze
+    monkeypatch.setattr(Ledger, "call", call)
+    monkeypatch.setattr(Faults, "freeze", freeze)
+    for seed in SEEDS:
+        electing_until = [0.0]
+        _, events = run(seed, 12, [Fault("freeze", FAULT_STEP, "Seal", 0, 2.0, "leader")])
+        struck = next(event[0] for event in events if event[1] == "freeze")
+        elected = [event[0] for event in events if "leads epoch" in event]
+        assert elected[1] - struck < Timing().silence_s + Timing.ping_s
 
 
 @pytest.mark.parametrize(("kind", "duration_s"), [("freeze", 3.0), ("freeze", 8.0), ("partition", 2.5)])
