@@ -16,6 +16,7 @@ Where it was cheap, a few lines tried it.
 | A folder that exists has a durable name | fsync(2) promises that only after the parent is synced, and whoever made it may have died first | A step could be acknowledged in a folder that a power loss may take. Found by reading | A store syncs the parent at its first use of each folder |
 | A worker's pid is still its own when the host reads it | pidfd_open(2): not if SIGCHLD is ignored, as the nursery does | The host killed whichever process had that pid next | The worker's socket must still be open after `pidfd_open` |
 | A lock on a folder holds against everyone | NFS has no `flock` for folders (`nfs_dir_operations`), so each client locks alone | From another computer, a live run would show as stopped and could be started twice | A file in the folder is locked too. Not tried on NFS itself |
+| uvloop calls a socket's reader for as long as there is something to read | `UVPoll._fatal_error`: after an error, such as a reset, it calls it once and closes the watcher | A busy host [missed its nursery's last words](returning.md#a-refusal-that-was-never-read) | That one call reads everything |
 | The least versions in `pyproject.toml` work | Installed at those versions, three did not | aiohttp 3.10 has no `RequestKey`; Typer 0.15 fails in `--help` with today's Click; msgspec 0.19 gives a decoded `memoryview` a wrong length, so no snapshot opened | Raised, and tried at the least versions |
 
 Two ways to fix the first were not taken. Evaluating stacks natively would leave the runs that 0.1.0 stored unverifiable.

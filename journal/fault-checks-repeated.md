@@ -75,7 +75,7 @@ and 2,000 did not send a replay back to step 1, as they once did.
 
 ## Misses
 
-None breaks a promise. None has been fixed, and the causes are not established.
+None breaks a promise. The causes of 1, 2, 3 and 5 were [found and fixed later](returning.md).
 
 1. **A machine that wakes from a pause can stall everyone.** Steps 1,599 and 2,346 took 6.1 s and 7.2 s, after pauses of 14 s
    and 11 s had ended. The reason given was "waiting for machine N to catch up", so it was readmitted before it had caught up.
@@ -108,12 +108,10 @@ No step that stores inputs ran undisturbed, and none ran on 16 machines, where L
 for cores until the faults were over, so they tested only the queue. While all machines are off nobody answers, so the 5 s
 rule is tested only from their restart.
 
-## Earlier failures whose cause is still open
+## Earlier failures that this check did not explain
 
-A later pass does not explain a failure, so these count as bugs.
-
-- **The 5 s rule, broken by under 0.1 s after a total restart.** Two real causes of a false `running` were fixed, and
-  neither explains it. Clocks that disagree are a guess. Nodes now say `running` only 0.5 s after the first new commit.
-  That is a margin and not a diagnosis, so the passes above may owe something to it.
+- **The 5 s rule, broken by under 0.1 s after a total restart.** During this check nodes said `running` only 0.5 s after the
+  first new commit, so its passes may owe something to that margin. It has since been
+  [traced to the clocks](returning.md#running-just-before-the-first-commit), and the margin is gone.
 - **`test_a_machine_whose_arithmetic_differs_is_turned_away_with_the_reason` failed once**, at a load of 60 on 8 cores.
-  The machine had not finished starting when the run ended, so no refusal was logged. It was not reproduced or fixed.
+  A busy host could [miss the refusal](returning.md#a-refusal-that-was-never-read), which is fixed.
