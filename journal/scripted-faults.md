@@ -28,5 +28,7 @@ Each of these was found by a test that compares the strikes in `events.jsonl` wi
   machines that take part in the attempt, which makes it a role, and so claimed in etcd.
 - "An auditor" was first one that had been sent its request. An auditor whose target is on another machine gets its
   request only when the target's parent arrives, so often there was none as the phase began.
+- A claim had 1 s and one try. At a load of 250 on 8 cores a fault did not strike, and etcd's log held no claim for it. A slow
+  etcd loses a strike in just that way, so a claim now has 20 s, and is repeated under a token of its own.
 - A test paused a worker at the send of step 8 and expected 7 committed steps. It sometimes got 6, rightly: the audits
   of step 7 overlap that send, and the paused worker was one of its peers. The manual now says so.
