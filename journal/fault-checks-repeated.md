@@ -75,7 +75,7 @@ and 2,000 did not send a replay back to step 1, as they once did.
 
 ## Misses
 
-None breaks a promise. The causes of 1, 2, 3 and 5 were [found and fixed later](returning.md).
+None breaks a promise. 1, 3, 5 and the last part of 2 were [taken up later](returning.md).
 
 1. **A machine that wakes from a pause can stall everyone.** Steps 1,599 and 2,346 took 6.1 s and 7.2 s, after pauses of 14 s
    and 11 s had ended. The reason given was "waiting for machine N to catch up", so it was readmitted before it had caught up.
