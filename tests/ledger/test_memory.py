@@ -6,7 +6,6 @@ import psutil
 
 from tests.ledger.rig import Writer, eventually
 from turncoat.ledger.client import Ledger
-from turncoat.ledger.server import SPARE_BUFFERS
 from turncoat.spec.schema import StorageSpec
 
 AGGREGATE_BYTES = 8_000_000
@@ -27,5 +26,5 @@ def test_a_keeper_gives_back_the_memory_of_catching_up_and_of_idle_connections(r
     hosts, (files, _) = [Ledger(rig.cluster, writer.run) for _ in range(HOSTS)], writer.files(11)
     for host in hosts:
         eventually(lambda: host.put_step(0, files))  # noqa: B023
-    allowed = (SPARE_BUFFERS + 1) * AGGREGATE_BYTES
+    allowed = 3 * AGGREGATE_BYTES
     eventually(lambda: all(now - then < allowed for now, then in zip(private_bytes(), before, strict=True)))
