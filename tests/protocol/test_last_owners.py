@@ -7,7 +7,7 @@ import pytest
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.duty import Assignment, Duty
 from turncoat.protocol.messages import Attempt, Begin, Member, Report, Seal, Ticket
-from turncoat.protocol.ports import Setting, Version
+from turncoat.protocol.ports import Built, Setting, Version
 from turncoat.protocol.record import Entry, Outcome
 from turncoat.protocol.statements import NOTHING, Signed
 from turncoat.spec import spec_from_dict
@@ -28,8 +28,7 @@ def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, repor
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
     storing = Mock(**{"due.return_value": {}})
     duty = Duty(Setting(spec, WORKERS, [1], [0]), ports, attendance, storing, assignment, lambda: None)
-    duty.on_combined(range(WORKERS), [NOTHING] * WORKERS, 0, 0.0)
-    duty.on_built(None, Outcome(NOTHING, NOTHING, NOTHING))
+    duty.on_built(Built(None, Outcome(NOTHING, NOTHING, NOTHING), range(WORKERS), lambda _: NOTHING, 0, 0.0))
     duty.on_noted(b"")
     for _, claim in (call.args for call in ports.ask_owner.call_args_list[silent:]):
         duty.on_owner(claim.signer, claim.subject, Signed(claim, bytes(64)))

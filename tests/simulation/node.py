@@ -16,6 +16,7 @@ from turncoat.protocol.agent import Agent
 from turncoat.protocol.duty import Duty
 from turncoat.protocol.messages import Message, Ping
 from turncoat.protocol.placement import working_machines
+from turncoat.protocol.ports import Built
 from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
 from turncoat.spec.seeds import derive
@@ -172,12 +173,12 @@ class Node:
         def on_pieces(inputs):
             self._pooled = pool(version.state, inputs)
             hashes = [slice_of(self._pooled, index) for index in slices]
-            self._on_duty(ticket, Duty.on_combined, slices, hashes, 0, self.now() - began_at)
-            self._all_gather(begin, (ticket, "slices"), hashes, on_slices)
+            then = partial(on_slices, dict(zip(slices, hashes, strict=True)), self.now() - began_at)
+            self._all_gather(begin, (ticket, "slices"), hashes, then)
 
-        def on_slices(hashes):
+        def on_slices(own, took_s, hashes):
             state = advance(version.state, hashes)
-            self._on_duty(ticket, Duty.on_built, state, state)
+            self._on_duty(ticket, Duty.on_built, Built(state, state, slices, own.get, 0, took_s))
             note = msgspec.msgpack.encode((contents_of(seal.entries), list(slices)))
             self.work(0.1, self._unless_abandoned(self._on_duty), ticket, Duty.on_noted, note)
 

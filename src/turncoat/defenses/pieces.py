@@ -101,8 +101,7 @@ class Pieces(ABC):
         if scope == "slice":
             return choose(measured)
         return self.agree(
-            lambda: [add_in_order(measured[part.start : part.stop]) for part in self.stripes()],
-            lambda whole: choose(whole[None]),
+            lambda: list(kernels.add_runs(measured, self.stripes())), lambda whole: choose(whole[None])
         )
 
     def whole(self, measured: Doubles) -> Doubles:

@@ -5,7 +5,7 @@ slice's result never depends on which others are computed with it. Shapes are ch
 the kernels trust them.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -22,6 +22,7 @@ Marks = NDArray[np.bool_]
 
 LARGEST_VALUE = 128
 WORD_BITS = 32
+FINISHING_COST = 8  # of a value that goes through doubles, in 8-bit values of a pass
 
 ffi, lib = native("combine")
 _POINTER_TYPES = {
@@ -210,13 +211,24 @@ def quantise(weights: Doubles, largest_value: int = LARGEST_VALUE) -> tuple[NDAr
     return out, units
 
 
+def add_runs(values: Doubles, runs: Sequence[range]) -> Doubles:
+    """For each of consecutive runs along the first axis, its entries added from first to last."""
+    borders = np.array([*(run.start for run in runs), runs[-1].stop], np.int64)
+    if borders[0] < 0 or borders[-1] > len(values) or (np.diff(borders) < 1).any():
+        raise ValueError(f"expected runs that are not empty, within {len(values)} entries")
+    out = np.empty((len(runs), *values.shape[1:]))
+    given = _input(values, np.float64, *values.shape)
+    lib.add_runs(given, out[0].size, _pointer(borders), len(runs), _pointer(out))
+    return out
+
+
 def finish_sum(sums: NDArray[np.int32], units: Doubles, point: Floats | None, keep: Doubles | None) -> Floats:
     """units * sums + keep * point, rounded once."""
     slices, width = sums.shape
     out = np.empty((slices, width), np.float32)
     given = _input(sums, np.int32, slices, width), _input(units, np.float64, slices)
     arguments = (width, *given, *_kept(point, keep, slices, width), _pointer(out))
-    parallel(lambda first, end: lib.finish_sum(first, end, *arguments), slices, sums.size)
+    parallel(lambda first, end: lib.finish_sum(first, end, *arguments), slices, FINISHING_COST * sums.size)
     return out
 
 
@@ -231,7 +243,7 @@ def finish_moments(
     parallel(
         lambda first, end: lib.finish_moments(first, end, *given, _pointer(mean), _pointer(deviation)),
         slices,
-        sums.size,
+        FINISHING_COST * sums.size,
     )
     return mean, deviation
 

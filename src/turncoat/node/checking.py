@@ -1,6 +1,6 @@
 """Puts a seal's audits and slices before peers, owners and referees, and brings back what they sign."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -15,7 +15,7 @@ from turncoat.node.mesh import BULK, Mesh
 from turncoat.node.referees import Referees
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.messages import Ticket
-from turncoat.protocol.ports import Version
+from turncoat.protocol.ports import Built, Version
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.spec.layout import Bytes
 
@@ -35,9 +35,7 @@ class Checking:
         self._lent: dict[Lent, Bytes] = {}  # may arrive before their seal
         self._borrowers: dict[Lent, Callable[[Bytes], None]] = {}
         self._borrowed: dict[int, Bytes] = {}  # by worker, for a referee who checks the peer
-        self._work: tuple[Work, Any] | None = None  # with the blocks that it refers to
-        self._truths: Mapping[int, bytes] = {}  # the hash of each slice of that work
-        self._answered: list[tuple[Live, Answer, Callable[[Signed | None], None]]] = []
+        self._work: tuple[Work, Any, Built] | None = None  # with the blocks that it refers to, and its result
 
     def asked(self, kind: str) -> list[int]:
         """The workers who owe this seal a statement of this kind, even if they still await a parent."""
@@ -51,8 +49,8 @@ class Checking:
     def on_ticket(self, ticket: Ticket) -> None:
         self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
 
-    def on_work(self, work: Work, holds: Any, truths: Mapping[int, bytes]) -> None:
-        self._work, self._truths = (work, holds), truths
+    def on_work(self, work: Work, holds: Any, built: Built) -> None:
+        self._work = work, holds, built
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         header = msgspec.msgpack.encode(Lent(ticket, worker))
@@ -126,7 +124,7 @@ class Checking:
 
     def _slice(self, claim: Statement, on_answer: Callable[[Live, Answer], None]) -> Live:
         assert self._work
-        work, holds = self._work
+        work, holds, _ = self._work
         self._live.append(
             Live(SliceRequest(next(self._services.crew.numbers), claim, work), holds, on_answer)
         )
@@ -134,32 +132,13 @@ class Checking:
 
     def _on_owner(self, then: Callable[[Signed | None], None], live: Live, answer: Answer) -> None:
         """A right result on the owner's own socket is never evidence, so its signature needs no check."""
+        assert self._work
         claim = live.request.claim
-        if answer.result == self._truths[claim.subject]:
+        if answer.result == self._work[2].truth(claim.subject):
             then(Signed(replace(claim, result=answer.result), answer.signature))
         else:
             self._on_answer(then, live, answer)
 
     def _on_answer(self, then: Callable[[Signed | None], None], live: Live, answer: Answer) -> None:
-        """Signatures are checked on the pool, one job for all answers of one turn of the loop."""
         self._services.report_script_error(live, answer)
-        if not self._answered:
-            self._services.inbox.post(self._submit)
-        self._answered.append((live, answer, then))
-
-    def _submit(self) -> None:
-        answered, self._answered = self._answered, []
-        self._services.checks.submit(self._verify, answered)
-
-    def _verify(self, answered: list[tuple[Live, Answer, Callable[[Signed | None], None]]]) -> None:
-        keys = self._services.manifest.public_keys
-        verdicts = [
-            (live, signed_answer(live.request.claim, answer, keys), then) for live, answer, then in answered
-        ]
-        self._services.inbox.post(self._deliver, verdicts)
-
-    @staticmethod
-    def _deliver(verdicts: list[tuple[Live, Signed | None, Callable[[Signed | None], None]]]) -> None:
-        for live, signed, then in verdicts:
-            if not live.withdrawn:
-                then(signed)
+        then(signed_answer(live.request.claim, answer, self._services.manifest.public_keys))

@@ -3,12 +3,14 @@
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 
 from turncoat.defenses import Defense, Pieces, combine, make_defense
+from turncoat.defenses.pieces import Array
 from turncoat.kernels.codec import encode
 from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
@@ -17,17 +19,32 @@ from turncoat.node.group import Group
 from turncoat.node.hooks import Lab, Seen, Sent, crafted_seed
 from turncoat.node.intake import Examined, examine
 from turncoat.node.stripes import Stripes
-from turncoat.node.sums import SpreadPieces, Sums
+from turncoat.node.sums import Sums
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.messages import Attempt
-from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Outcome, outcome_of
+from turncoat.protocol.ports import Built, Version
+from turncoat.protocol.record import outcome_of
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.training.state import advance_state
 
-Exchange = Stripes | Sums
+
+class Exchange(Protocol):
+    """How a host gets at its slices of everyone's inputs. One lasts for one step of one attempt."""
+
+    @property
+    def matrix(self) -> Array | None:
+        """The pieces by row and slice, if they come here."""
+
+    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> Pieces:
+        """Contribute this host's inputs, and return its slices of everyone's."""
+
+    def expect(self, inputs: Sequence[Bytes]) -> None:
+        """Use a wait to prepare for inputs that are likely to be sealed. It may overlap the seal's calls."""
+
+    def rows_of(self, workers: Array) -> Array:
+        """Where the last gather put these workers' pieces in `matrix`."""
 
 
 def uses_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
@@ -47,8 +64,8 @@ def uses_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
 class Progress:
     """Where a combine reports. Each is called on the combine's thread."""
 
-    on_combined: Callable[[range, list[bytes], int, float, Work, Any], None]
-    on_built: Callable[[Floats, Outcome], None]
+    on_combined: Callable[[], None]
+    on_built: Callable[[Built, Work, Any], None]  # with the owners' work, and the blocks that it refers to
     on_noted: Callable[[bytes], None]
 
 
@@ -64,7 +81,7 @@ class Combining:
         key, layout, arena = (attempt, version.standing.basis), self._layout, self._arena
         if self._exchange is None or self._exchange[0] != key:
             self._exchange = None  # so that its blocks can serve again
-            exchange = (
+            exchange: Exchange = (
                 Sums(layout, arena, self._start(version), self._defense.rule.uses_start)
                 if self._sums
                 else Stripes(layout, arena, group.held[group.rank])
@@ -99,8 +116,7 @@ class Combining:
             seen_resets += np.frombuffer(rest, np.int64).tolist()
         seen = Seen(tuple(pieces.workers.tolist()), tuple(sorted(seen_resets)))
         on_crafted([examine(layout, data) for data in crafted], seen)
-        if isinstance(exchange, Sums):
-            exchange.expect(crafted)
+        exchange.expect(crafted)
 
     def combine(
         self,
@@ -117,14 +133,15 @@ class Combining:
         state = self._arena.take(version.state.shape, np.float32)
         finish_join = group.begin_join(combined.aggregate, state[0].reshape(self._layout.slices, -1))
 
-        hashes = [hash_of(row) for row in combined.aggregate]
         work, holds = self._share(group, exchange, pieces, start)
-        assumed = self._defense.assumed(len(pieces))
-        progress.on_combined(pieces.slices, hashes, assumed, time.monotonic() - began_at, work, holds)
+        assumed, took_s = self._defense.assumed(len(pieces)), time.monotonic() - began_at
+        progress.on_combined()
 
         finish_join()
         advance_state(self._spec, step, version.state, state)
-        progress.on_built(state, outcome_of(state))
+        aggregate, slices = combined.aggregate, pieces.slices
+        truth = cache(lambda index: hash_of(aggregate[index - slices.start]))
+        progress.on_built(Built(state, outcome_of(state), slices, truth, assumed, took_s), work, holds)
         progress.on_noted(self._lab.note(step, sent, self._lab.observe(step, pieces, start, combined)))
 
     def _start(self, version: Version) -> Floats:
@@ -136,12 +153,7 @@ class Combining:
         self, group: Group, exchange: Exchange, version: Version, inputs: Mapping[int, Bytes], sealed: bool
     ) -> tuple[Pieces, Floats]:
         """This host's slices of everyone's inputs, and of the last aggregate."""
-        pieces = (
-            exchange.gather(group, inputs, sealed)
-            if isinstance(exchange, Sums)
-            else exchange.gather(group, inputs)
-        )
-        return pieces, self._start(version)[group.cuts[group.rank]]
+        return exchange.gather(group, inputs, sealed), self._start(version)[group.cuts[group.rank]]
 
     def _encode(self, vector: Floats, step: int, index: int, pieces: Pieces) -> tuple[Floats, Any]:
         seed, first = crafted_seed(step, index), pieces.slices.start
@@ -155,12 +167,10 @@ class Combining:
 
     def _share(self, group: Group, exchange: Exchange, pieces: Pieces, start: Floats) -> tuple[Work, Any]:
         """Put what the owners need where they can read it."""
-        arena, matrix = self._arena, exchange.matrix if isinstance(exchange, Stripes) else None
+        arena, matrix = self._arena, exchange.matrix
         workers, scales = arena.share(pieces.workers), arena.share(pieces.scales)
-        answers = (
-            [arena.share(answer) for answer in pieces.answers] if isinstance(pieces, SpreadPieces) else []
-        )
-        rows = arena.share(exchange.row_of[workers]) if isinstance(exchange, Stripes) else workers
+        answers = [arena.share(answer) for answer in group.answers]
+        rows = arena.share(exchange.rows_of(workers))
         plans = [arena.share(plan) for plan in group.plans]
         work = Work(
             pieces.slices.start,

@@ -3,6 +3,7 @@
 This is also where the lab holds back its workers' requests until it has seen the others' inputs.
 """
 
+from turncoat import exp
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -87,6 +88,7 @@ class Intake:
         self._seen: dict[int, Seen] = {}
         self.patience_s = 0.0  # as last asked with
         self._basis = b""
+        self._many = Pool("check", len(__import__("os").sched_getaffinity(0)) // 4)
         self.drafts: dict[int, Bytes] = {}  # for the basis last asked on
         self.resets: set[int] = set()  # likewise
         self._crafted: dict[bytes, Examined] = {}  # likewise, by digest
@@ -163,7 +165,7 @@ class Intake:
         if known := self._crafted.get(answer.result):  # only the signature is left to check
             self._check(live, answer, known)
         else:
-            self._services.checks.submit(self._check, live, answer, None)
+            (self._many if exp.F("CHECKS") else self._services.checks).submit(self._check, live, answer, None)
 
     def _check(self, live: Live, answer: Answer, examined: Examined | None) -> None:
         """Safe on any thread."""

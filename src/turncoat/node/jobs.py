@@ -1,5 +1,6 @@
 """Runs a ticket's long work on threads, and drops its reports once the ticket is abandoned."""
 
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -20,14 +21,23 @@ class Jobs:
         self._running: dict[object, float | None] = {}  # when each was abandoned
 
     def reporter(self, handler: Callable[..., None]) -> Callable[..., None]:
-        """A function for a job's thread that calls `handler` on the loop, unless abandoned by then."""
+        """A function for a job's thread that calls `handler` on the loop, unless abandoned by then.
+
+        It returns only after that, so that the rest of the job does not take the GIL from the handler.
+        """
         generation = self._generation
 
-        def deliver(*args: Any) -> None:
+        def deliver(delivered: threading.Event, *args: Any) -> None:
             if generation == self._generation:
                 handler(*args)
+            delivered.set()
 
-        return lambda *args: self._inbox.post(deliver, *args)
+        def report(*args: Any) -> None:
+            delivered = threading.Event()
+            self._inbox.post(deliver, delivered, *args)
+            delivered.wait()
+
+        return report
 
     def start(self, work: Callable[[], None]) -> None:
         job = object()

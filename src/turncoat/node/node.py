@@ -100,7 +100,9 @@ class Node:
         self.phases = Phases(config.folder)
 
         self._inbox = Inbox(asyncio.get_running_loop())
-        checks = Pool("check", -(-config.cores // 2))  # checking is under half of an input's cost
+        checks = Pool(
+            "check", int(os.environ.get("CHECKS", -(-config.cores // 2)))
+        )  # checking is under half of an input's cost
         services = Services(
             manifest, self._lab, self._arena, self.inputs, self.crew, self._inbox, checks, self._fail
         )
@@ -208,10 +210,9 @@ class Node:
             self._as_leader(self.agent.on_message, machine, message)
             return
         self.agent.on_message(machine, message)
-        if isinstance(message, Seal | Propose) and (duty := self.agent.host.duty_of(message.ticket)):
-            if isinstance(message, Propose):
-                self.phases.end(duty.step, "audit")
-            self._at(duty.step, "commit" if isinstance(message, Propose) else "audit")
+        if isinstance(message, Propose) and (duty := self.agent.host.duty_of(message.ticket)):
+            self.phases.end(duty.step, "audit")
+            self._at(duty.step, "commit")
 
     # The ledger
 

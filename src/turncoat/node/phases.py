@@ -23,8 +23,8 @@ class Phases:
         self._marks.setdefault(step, {"open": time.monotonic()})
 
     def end(self, step: int, phase: str) -> None:
-        if step in self._marks:
-            self._marks[step].setdefault(phase, time.monotonic())
+        """Safe on any thread."""
+        self._marks.get(step, {}).setdefault(phase, time.monotonic())
 
     def close(self, step: int, bytes_sent: int) -> None:
         """The step is adopted."""

@@ -27,15 +27,16 @@ Ids = NDArray[np.int64]
 
 
 class Stripes:
+    """An `Exchange`."""
+
     def __init__(self, layout: Layout, arena: Arena, slices: range) -> None:
         self._layout = layout
         self.matrix = arena.take((layout.slices, len(slices), layout.width), layout.dtype)
-        self.row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
+        self._row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
         self._scales = np.empty((len(slices), layout.slices), np.float32)
         self._sent: dict[int, Bytes] = {}
 
-    def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:
-        """Contribute this host's inputs, and return its slices of everyone's."""
+    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool = True) -> LocalPieces:
         layout, mine = self._layout, sorted(inputs)
         sources = self._sources({w: inputs[w] for w in mine if self._sent.get(w) is not inputs[w]})
         self._sent = dict(inputs)
@@ -72,8 +73,14 @@ class Stripes:
                 group.receive([rank], call)
 
         workers = np.sort(np.concatenate([each[0] for each in announced]))
-        values, rows = self.matrix.swapaxes(0, 1), self.row_of[workers]
+        values, rows = self.matrix.swapaxes(0, 1), self._row_of[workers]
         return LocalPieces(layout, group.held[group.rank], values, self._scales, rows, workers, group)
+
+    def expect(self, inputs: Sequence[Bytes]) -> None:
+        """Nothing travels before its workers have signed it."""
+
+    def rows_of(self, workers: Ids) -> Ids:
+        return self._row_of[workers]
 
     def _sources(self, inputs: Mapping[int, Bytes]) -> dict[int, int]:
         """For each worker, the first with the same sample if its whole input is the same, or else itself."""
@@ -96,10 +103,10 @@ class Stripes:
         """Give each host's travelling inputs the lowest rows that no kept input has, and return those."""
         workers, sources = np.concatenate(announced, axis=1)
         is_kept, travels = sources == KEPT, sources == workers
-        free = np.setdiff1d(np.arange(len(self.matrix)), self.row_of[workers[is_kept]])
-        self.row_of[workers[travels]] = free[: travels.sum()]
-        self.row_of[workers[~is_kept]] = self.row_of[sources[~is_kept]]
-        return [self.row_of[its[its == its_sources]] for its, its_sources in announced]
+        free = np.setdiff1d(np.arange(len(self.matrix)), self._row_of[workers[is_kept]])
+        self._row_of[workers[travels]] = free[: travels.sum()]
+        self._row_of[workers[~is_kept]] = self._row_of[sources[~is_kept]]
+        return [self._row_of[its[its == its_sources]] for its, its_sources in announced]
 
     def _frames(self, rows: Ids) -> Iterator[slice]:
         """Positions of consecutive rows, which lie together in the matrix and so travel as one frame."""

@@ -4,16 +4,18 @@ A slice's holder gets every piece's scale and distance, sends back integer weigh
 partial sum from each machine. Integer sums are exact, so the bits are those of the stripes exchange.
 """
 
+from turncoat import exp
 import copy
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.defenses import Pieces
-from turncoat.defenses.pieces import Array, Doubles
-from turncoat.kernels.combine import Block
+from turncoat.defenses.pieces import Array, Doubles, Scope
+from turncoat.kernels.combine import Block, add_runs
+from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
 from turncoat.node.group import Group
 from turncoat.spec.layout import Bytes, Floats, Layout
@@ -22,51 +24,61 @@ Slots = NDArray[np.int64]  # inputs, by their rows in the arena
 
 
 class Sums:
-    """This host's passes over its own inputs on top of one state.
+    """An `Exchange`, and this host's passes over its own inputs.
 
     A pass is as slow as memory. So distances from the start are measured during any earlier pass, such
     as the lab's, and only once for bytes that several workers sent.
     """
 
+    matrix = None
+
     def __init__(self, layout: Layout, arena: Arena, start: Floats, wants_distances: bool) -> None:
         """`start` is the whole last aggregate, from which the defense may want distances."""
         self.layout, self.start, self._arena, self._wants_distances = layout, start, arena, wants_distances
+        self._stripes = layout.stripes_in(range(layout.slices))
         self._kept: dict[int, Bytes] = {}  # by slot, so that no other input takes it
-        self._nothing: tuple[Slots, Doubles] = np.empty(0, np.int64), np.empty((layout.slices, 0))
-        self._measured = self._nothing  # some inputs, and their distances from the start
+        self._from_start: dict[int, Doubles] = {}  # by slot, the distance of each piece
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> "SpreadPieces":
-        """Contribute this host's inputs, and return its slices of everyone's."""
         workers = sorted(inputs)
         here = np.array(workers, np.int64), self._keep([inputs[worker] for worker in workers])
         return SpreadPieces(self, group, *here, with_distances=sealed and self._wants_distances)
 
     def expect(self, inputs: Sequence[Bytes]) -> None:
-        """Use a wait to measure inputs that are likely to be sealed. It may overlap the seal's own calls."""
         if self._wants_distances:
             self.distances(self._keep(inputs), self.start)
+
+    def rows_of(self, workers: Array) -> Array:
+        return workers
 
     def scales(self, slots: Slots) -> Floats:
         return self.layout.scales(self._arena.slots)[slots].T
 
     def distances(self, slots: Slots, point: Floats | None) -> Doubles:
-        known, distances = self._measured if point is self.start else self._nothing
-        if fresh := sorted(set(slots.tolist()).difference(known.tolist())):
-            known = np.concatenate([known, fresh])
-            distances = np.concatenate([distances, self._block(np.array(fresh)).distances(point)], axis=1)
-        if point is self.start:
-            self._measured = known, distances
-        column = {slot: index for index, slot in enumerate(known.tolist())}
-        return distances.take(np.array([column[slot] for slot in slots.tolist()], np.int64), axis=1)
+        """(slices, inputs)."""
+        known = self._from_start if point is self.start else {}
+        if fresh := sorted(set(slots.tolist()) - known.keys()):
+            known.update(zip(fresh, self._block(np.array(fresh)).distances(point).T.copy(), strict=True))
+        joined = b"".join([known[slot].data for slot in slots.tolist()])  # NumPy would pass the GIL for each
+        return np.ascontiguousarray(np.frombuffer(joined).reshape(-1, self.layout.slices).T)
 
-    def add_up(self, slots: Slots, weights: NDArray[np.int16]) -> NDArray[np.int32]:
-        """The sum for (1, slices, inputs) weights, or the moments for (2, slices, inputs)."""
-        block = self._block(slots)
-        if self._wants_distances and self._measured is self._nothing:
-            sums, distances = block.sums_and_distances(self.start, *weights)
-            self._measured = slots, distances
-            return sums
-        return block.integer_sum(*weights) if len(weights) == 1 else block.integer_moments(*weights)
+    def total(self, distances: Doubles) -> Doubles:
+        """(1, inputs): the distances of whole inputs, added in the order of `Pieces.decide`."""
+        return add_runs(add_runs(distances, self._stripes), [range(len(self._stripes))])
+
+    def add_up(self, slots: Slots, parts: Iterable[tuple[slice, NDArray[np.int16]]]) -> Iterator[Array]:
+        """For each of cuts that cover all slices, the sum or the moments, by 1 or 2 sets of weights."""
+        block, measures = self._block(slots), self._wants_distances and not self._from_start
+        distances = np.empty((len(slots), self.layout.slices))
+        for cut, weights in parts:
+            part = block.part(cut.start, cut.stop - cut.start)
+            if measures:
+                sums, distances.T[cut] = part.sums_and_distances(self.start[cut], *weights)
+                yield sums
+            else:
+                yield part.integer_sum(*weights) if len(weights) == 1 else part.integer_moments(*weights)
+        if measures:
+            self._from_start.update(zip(slots.tolist(), distances, strict=True))
 
     def _keep(self, inputs: Sequence[Bytes]) -> Slots:
         slots = [self._arena.slot(data) for data in inputs]
@@ -78,28 +90,28 @@ class Sums:
 
 
 class SpreadPieces(Pieces):
-    """This host's slices of all inputs, although it has all slices of only its own workers' inputs."""
+    """This host's slices of all inputs, although it has all slices of only its own workers' inputs.
+
+    Measurements travel in tables with a column for each input. Distances come with their totals, so that
+    a decision on whole vectors needs no exchange of its own.
+    """
 
     def __init__(self, sums: Sums, group: Group, workers: Array, slots: Slots, with_distances: bool) -> None:
         """`workers` are those here, ascending. `with_distances` from the start saves an exchange later."""
         self.layout, self.slices, self.link = sums.layout, group.held[group.rank], group
         self._sums, self._group, self._slots = sums, group, slots
-        self.answers: list[Array] = []  # everything that came from the exchange, for the owners
-
-        # Each holder gets a table with a column for each input: its worker, its scales and its distances.
-        parts: list[Array] = [
-            sums.scales(slots),
-            *([sums.distances(slots, sums.start)] if with_distances else []),
-        ]
-        sent = [np.concatenate([workers[None], *(part[cut] for part in parts)]) for cut in group.cuts]
-        tables = group.all_to_all(sent)
+        scales = sums.scales(slots)
+        measured = self._measure(sums.start) if with_distances else [[]] * group.size
+        sent = zip(group.cuts, measured, strict=True)
+        tables = group.all_to_all([np.concatenate([workers[None], scales[cut], *rest]) for cut, rest in sent])
         everyone = np.concatenate([table[0] for table in tables]).astype(np.int64)
         order = np.argsort(everyone)
         self.workers = everyone[order]
         self._ranks = np.repeat(np.arange(group.size), [table.shape[1] for table in tables])[order]
-        scales, distances = np.split(self._by_worker(tables)[1:], [len(self.slices)])
+        scales, from_start = np.split(self._by_worker(tables)[1:], [len(self.slices)])
         self.scales = scales.astype(np.float32)
-        self._from_start = distances if with_distances else None
+        self._from_start = from_start if with_distances else None
+        self._latest: tuple[Doubles, Doubles] | None = None  # distances given out, and their totals
 
     def select(self, rows: NDArray[np.int64]) -> Self:
         if len(rows) == len(self):
@@ -112,18 +124,30 @@ class SpreadPieces(Pieces):
 
     def distances(self, point: Floats | None) -> Doubles:
         group, whole = self._group, self._whole(point)
-        distances = self._from_start if whole is self._sums.start else None
-        if distances is None:
-            here = self._sums.distances(self._slots, whole)
-            distances = self._by_worker(group.all_to_all([here[cut] for cut in group.cuts]))
-        self.answers.append(distances)
+        table = self._from_start if whole is self._sums.start else None
+        if table is None:
+            table = self._by_worker(group.all_to_all([np.concatenate(each) for each in self._measure(whole)]))
+        distances, _ = self._latest = table[1:], table[:1]
+        group.answers.append(distances)
         return distances
+
+    def decide(self, scope: Scope, measured: Doubles, choose: Callable[[Doubles], Array]) -> Array:
+        if scope == "whole" and self._latest and measured is self._latest[0]:
+            self._group.plans.append(np.asarray(choose(self._latest[1])))
+            return self._group.plans[-1]
+        return super().decide(scope, measured, choose)
 
     def integer_sum(self, weights: NDArray[np.int16]) -> NDArray[np.int32]:
         return self._add_up(weights[None])
 
     def integer_moments(self, first: NDArray[np.int16], second: NDArray[np.int16]) -> NDArray[np.int32]:
         return self._add_up(np.stack([first, second]))
+
+    def _measure(self, point: Floats | None) -> list[list[Doubles]]:
+        """For each holder, the rows of its table: the totals, and the distances in its slices."""
+        distances = self._sums.distances(self._slots, point)
+        totals = self._sums.total(distances)
+        return [[totals, distances[cut]] for cut in self._group.cuts]
 
     def _by_worker(self, by_rank: Sequence[Array]) -> Array:
         """Join each host's columns, in the order of the workers."""
@@ -142,14 +166,22 @@ class SpreadPieces(Pieces):
         return whole
 
     def _add_up(self, weights: NDArray[np.int16]) -> NDArray[np.int32]:
-        """Weights are (sets, S, m)."""
+        """Weights are (sets, S, m). Each holder's sum travels while the next one's is made."""
         group = self._group
-        parts = group.all_to_all(
+        given = group.all_to_all(
             [weights.compress(self._ranks == rank, axis=2) for rank in range(group.size)]
         )
-        partial = self._sums.add_up(self._slots, np.concatenate(parts, axis=1))
-        total, *others = group.all_to_all([partial[cut] for cut in group.cuts])
-        for other in others:
-            total += other
-        self.answers.append(total)
+        parts = self._sums.add_up(self._slots, [(group.cuts[rank], given[rank]) for rank in group.turns])
+        if not exp.F("PIPE"):
+            whole = [(slice(0, self.layout.slices), np.concatenate(given, axis=1))]
+            (whole,) = self._sums.add_up(self._slots, whole)
+            parts = [whole[group.cuts[rank]] for rank in group.turns]
+        total, *others = group.begin_all_to_all(parts)()
+
+        def add(first: int, end: int) -> None:
+            for other in others:
+                total[first:end] += other[first:end]
+
+        parallel(add, len(total), total.nbytes * len(others) // 2)
+        group.answers.append(total)
         return total

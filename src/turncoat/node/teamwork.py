@@ -17,9 +17,7 @@ from turncoat.node.mesh import Mesh
 from turncoat.node.phases import Phases
 from turncoat.protocol.duty import Duty
 from turncoat.protocol.messages import Begin, Preview, Seal, Ticket
-from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Outcome
-from turncoat.spec.layout import Floats
+from turncoat.protocol.ports import Built, Version
 
 
 class Teamwork:
@@ -90,20 +88,16 @@ class Teamwork:
         here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
         sent = [self._services.inputs.at(worker, step) for worker in here]
 
-        def on_combined(
-            slices: range, hashes: list[bytes], assumed: int, took_s: float, work: Work, holds: Any
-        ) -> None:
-            self._phases.end(step, "combine")
-            self._checking.on_work(work, holds, dict(zip(slices, hashes, strict=True)))
-            tell_duty(Duty.on_combined, slices, hashes, assumed, took_s)
-            self._at(step, "combine")
-
-        def on_built(state: Floats, outcome: Outcome) -> None:
+        def on_built(built: Built, work: Work, holds: Any) -> None:
             self._phases.end(step, "build")
-            tell_duty(Duty.on_built, state, outcome)
+            self._checking.on_work(work, holds, built)
+            tell_duty(Duty.on_built, built)
+            self._at(step, "combine")
+            self._at(step, "audit")
 
         report = self._jobs.reporter
-        progress = Progress(report(on_combined), report(on_built), report(partial(tell_duty, Duty.on_noted)))
+        on_combined = partial(self._phases.end, step, "combine")
+        progress = Progress(on_combined, report(on_built), report(partial(tell_duty, Duty.on_noted)))
         self._jobs.start(partial(self._combining.combine, group, exchange, version, sent, progress))
 
     def _group(self, begin: Begin, ticket: Ticket) -> Group:

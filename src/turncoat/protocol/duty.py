@@ -2,18 +2,24 @@
 
 The host's own result is what counts for a slice. An owner's signature can only confirm it or convict
 the owner, so nothing but the report waits for owners, and only until their deadline.
+
+The next step waits for the candidate but not for the checking. So owners, peers and referees are asked
+only once it is built, which leaves the combine all the cores.
 """
 
-import math
+import math, os
+from turncoat import exp
+from turncoat.exp import E, F
 from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from turncoat.protocol.attendance import Attendance
+from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners
-from turncoat.protocol.ports import Ports, Setting, Version
-from turncoat.protocol.record import Outcome, contents_of, decode_record
+from turncoat.protocol.ports import Built, Ports, Setting, Version
+from turncoat.protocol.record import contents_of, decode_record
 from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
 from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
@@ -56,7 +62,6 @@ class Duty:
 
         self._peers: set[int] = set()  # drawn here, and not heard yet
         self._answers: list[tuple[int, Signed | None]] = []
-        self._truths: dict[int, bytes] = {}  # the hash of each slice here, as this host computed it
         self._owners: set[tuple[int, int]] = set()  # pairs of worker and slice not heard yet
         self._confirmed: set[int] = set()
         self._disputes: dict[int, list[Signed]] = {}  # by slice, until a referee has recomputed it
@@ -64,9 +69,8 @@ class Duty:
         self._deadline = math.inf
         self._last_few = 0.0  # answers
         self._stand_in_at = math.inf
-        self._outcome: Outcome | None = None
+        self._built: Built | None = None
         self._note: bytes | None = None
-        self._assumed = 0
         self._reported = False
 
         self._storing = storing
@@ -74,8 +78,19 @@ class Duty:
         self._propose: Propose | None = None
         self._retry_at: dict[int, float] = {}  # by keeper
 
+        self._rechecks: list[Recheck] = []  # that came before the candidate was built
+
+        exp.step = self.step
+        __import__("sys").setswitchinterval(F("SW"))
+        __import__("turncoat.ledger.wire").ledger.wire.CHUNK_BYTES = F("CHUNK")
         ports.combine(begin, version, seal)
-        self._start_audits()
+        self._go = False
+        if E("AUD") == "1":
+            self._start_audits()
+        elif E("AUD"):
+            __import__("asyncio").get_running_loop().call_later(int(E("AUD")) / 1000, self._start_audits)
+        elif E("LEND"):
+            self._start_audits(ask=False)
 
     def on_tick(self) -> None:
         now = self._ports.now()
@@ -99,19 +114,28 @@ class Duty:
             self._answers.append((worker, signed))
             self._advance()
 
-    def on_combined(self, slices: range, hashes: list[bytes], assumed: int, took_s: float) -> None:
-        self._truths = dict(zip(slices, hashes, strict=True))
-        self._assumed = assumed
-        placement, standing = self._begin.placement, self._version.standing
-        workers = [entry.worker for entry in self._seal.entries if placement[entry.worker] == self._machine]
-        contents = contents_of(self._seal.entries)
-        for worker, index in assign_owners(workers, slices):
-            self._owners.add((worker, index))
-            claim = Statement("slice", worker, self.step, standing.basis, index, contents, NOTHING)
-            self._ports.ask_owner(self.ticket, claim)
-        if self._spec.exchange.late == "drop":  # owners repeat what took this host `took_s`
-            self._deadline = self._ports.now() + self._seal.patience_s + Timing.deadline_factor * took_s
-            self._last_few = LAST_FEW_SHARE * len(slices)
+    def on_built(self, built: Built) -> None:
+        standing = self._version.standing.after(self._seal.entries, built.outcome)
+        self.candidate, self._built = Version(standing, built.state), built
+        here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
+        self.inputs = self._storing.due(self._version.standing, standing, here)
+        if not E("NOPACE"):
+            self._paced_until = self._ports.now() + F("SH") * self._seal.patience_s
+            self._ports.pace_inputs(True)
+        if not E("LATE"):
+            self._go_ahead()
+        if not E("AUD"):
+            self._start_audits(lend=not E("LEND"))
+        self._ask_owners(built)
+        if E("LATE"):
+            self._go_ahead()
+        self._advance()
+
+    def recompute(self, recheck: Recheck) -> None:
+        if self._go:
+            self._ports.recompute(self._version, recheck)
+        else:
+            self._rechecks.append(recheck)
 
     def on_owner(self, worker: int, index: int, signed: Signed | None) -> None:
         if (worker, index) not in self._owners:
@@ -119,10 +143,10 @@ class Duty:
         self._owners.remove((worker, index))
         if signed is None:
             pass
-        elif signed.statement.result == self._truths[index]:
+        elif signed.statement.result == self._truth(index):
             self._confirmed.add(index)
         elif worker in self._version.standing.convicted:
-            self._false_slices.append((signed, self._truths[index]))
+            self._false_slices.append((signed, self._truth(index)))
         else:
             if index not in self._disputes:
                 self._ports.recheck_slice(self.ticket, index)
@@ -130,7 +154,7 @@ class Duty:
         self._advance()
 
     def on_slice_rechecked(self, index: int, result: bytes) -> None:
-        if result != self._truths[index]:
+        if result != self._truth(index):
             reason = (
                 f"the defense does not repeat itself: a host and a referee got different results "
                 f"for slice {index} at step {self.step}"
@@ -138,16 +162,6 @@ class Duty:
             self._tell(Fail(Status("failed", reason)))
             return
         self._false_slices += [(signed, result) for signed in self._disputes.pop(index, [])]
-        self._advance()
-
-    def on_built(self, state: Any, outcome: Outcome) -> None:
-        standing = self._version.standing.after(self._seal.entries, outcome)
-        self.candidate, self._outcome = Version(standing, state), outcome
-        here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
-        self.inputs = self._storing.due(self._version.standing, standing, here)
-        self._paced_until = self._ports.now() + OWNERS_FIRST_SHARE * self._seal.patience_s
-        self._ports.pace_inputs(True)
-        self._go_ahead()
         self._advance()
 
     def on_noted(self, note: bytes) -> None:
@@ -177,15 +191,34 @@ class Duty:
         assert self._propose and self.proposed
         self._ports.store(self._propose, keeper, self.proposed, self.inputs)
 
-    def _start_audits(self) -> None:
+    def _ask_owners(self, built: Built) -> None:
+        placement, standing = self._begin.placement, self._version.standing
+        workers = [entry.worker for entry in self._seal.entries if placement[entry.worker] == self._machine]
+        contents = contents_of(self._seal.entries)
+        for worker, index in assign_owners(workers, built.slices):
+            self._owners.add((worker, index))
+            claim = Statement("slice", worker, self.step, standing.basis, index, contents, NOTHING)
+            self._ports.ask_owner(self.ticket, claim)
+        if self._spec.exchange.late == "drop":  # owners repeat what took this host `took_s`
+            self._deadline = self._ports.now() + self._seal.patience_s + Timing.deadline_factor * built.took_s
+            self._last_few = LAST_FEW_SHARE * len(built.slices)
+
+    def _truth(self, index: int) -> bytes:
+        assert self._built
+        return self._built.truth(index)
+
+    def _start_audits(self, lend=True, ask=True) -> None:
+        self._go = ask
+        for recheck in self._rechecks:
+            self.recompute(recheck)
         placement, standing = self._begin.placement, self._version.standing
         entries = {entry.worker: entry for entry in self._seal.entries}
         for auditor, target in self._seal.peers:
             parent = standing.parent(self._spec, target, entries[target].reset)
             travels = parent != NOTHING and placement[auditor] != placement[target]
-            if travels and placement[target] == self._machine:
+            if lend and travels and placement[target] == self._machine:
                 self._ports.lend_parent(self.ticket, placement[auditor], target, parent)
-            if placement[auditor] == self._machine:
+            if ask and placement[auditor] == self._machine:
                 self._peers.add(auditor)
                 claim = Statement(
                     "audit", auditor, self.step, standing.basis, target, parent, entries[target].digest
@@ -219,11 +252,11 @@ class Duty:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
         if self._paced_until < math.inf and (
-            self._ports.now() >= self._paced_until or not self._awaits_owners()
+            self._ports.now() >= self._paced_until or not (self._awaits_owners() or (E("PEERS") and self._awaits(self._peers)))
         ):
             self._paced_until = math.inf
             self._ports.pace_inputs(False)
-        if self._reported or self._outcome is None or self._note is None:
+        if self._reported or self._built is None or self._note is None:
             return
         if self._peers or self._owners:
             if not (self._awaits_owners() or self._awaits(self._peers)):
@@ -234,8 +267,8 @@ class Duty:
             self._tell(
                 Report(
                     self.ticket,
-                    self._outcome,
-                    self._assumed,
+                    self._built.outcome,
+                    self._built.assumed,
                     self._note,
                     confirmed,
                     self._false_slices,

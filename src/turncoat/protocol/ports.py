@@ -4,14 +4,14 @@ No call blocks or calls back at once. Work ends later with a call of the handler
 names, on `Agent`, `Agent.host` or the `Duty` of the ticket, unless it has been abandoned by then.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import Outcome, Standing
 from turncoat.protocol.statements import Statement
 from turncoat.spec.schema import Spec
 
@@ -33,6 +33,17 @@ class Version(NamedTuple):
     state: Any  # opaque to the protocol
     record_hash: bytes = b""  # empty for a candidate
     model_hash: bytes = b""
+
+
+class Built(NamedTuple):
+    """What a host's combine gives."""
+
+    state: Any
+    outcome: Outcome
+    slices: range  # those that it holds
+    truth: Callable[[int], bytes]  # gives the hash of one of them
+    assumed: int  # attackers, by the defense
+    took_s: float  # for the defense
 
 
 class Ports(Protocol):
@@ -102,7 +113,7 @@ class Ports(Protocol):
         """With the other members, show inputs to the lab and release those held. `Host.on_previewed`."""
 
     def combine(self, begin: Begin, version: Version, seal: Seal) -> None:
-        """With the other members, run the defense. `Duty.on_combined`, `on_built` and `on_noted`."""
+        """With the other members, run the defense. `Duty.on_built`, then `Duty.on_noted`."""
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         """Send a parent to the machine of the peer who audits its worker."""

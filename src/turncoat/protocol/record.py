@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from itertools import chain
+from turncoat.kernels.parallel import parallel
 from turncoat.protocol.manifest import FORMAT, FormatError, Manifest
 from turncoat.protocol.statements import NOTHING, Hash, Signature, Signed, Statement, hash_of
 from turncoat.spec.layout import Floats
@@ -89,8 +91,9 @@ class Outcome(Struct, frozen=True, array_like=True):
 
 def outcome_of(state: Floats) -> Outcome:
     threads = HASH_THREADS if state[0].nbytes > HASH_THREADS << 20 else 1
-    optimizer = hash_of(state[2:], threads) if len(state) > 2 else NOTHING
-    return Outcome(hash_of(state[0], threads), hash_of(state[1], threads), optimizer)
+    parts = [part for part in (state[0], state[1], state[2:]) if part.size]
+    runs = parallel(lambda a, b: [hash_of(part, threads) for part in parts[a:b]], len(parts), state.nbytes)
+    return Outcome(*[*chain(*runs), NOTHING][:3])
 
 
 class Tally(Struct, frozen=True, array_like=True):

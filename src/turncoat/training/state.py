@@ -41,4 +41,4 @@ def advance_state(spec: Spec, step: int, before: Floats, after: Floats) -> None:
                 old, new = before[:, start : start + BLOCK], after[:, start : start + BLOCK]
                 optimizer.update(coefficients, new[AGGREGATE_ROW], old[MODEL_ROW:], new[MODEL_ROW:])
 
-    parallel(update, -(-before.shape[1] // BLOCK), before.size)
+    parallel(update, -(-before.shape[1] // BLOCK), before.nbytes)

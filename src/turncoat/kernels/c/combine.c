@@ -118,6 +118,14 @@ void float_moments(const struct block *block, int64_t first, int64_t end, float 
     DISPATCH(float_moments)(block, first, end, mean, deviation);
 }
 
+void add_runs(const double *values, int64_t columns, const int64_t *borders, int64_t runs, double *restrict out) {
+    for (int64_t run = 0; run < runs; run++, out += columns) {
+        memcpy(out, values + borders[run] * columns, columns * sizeof *out);
+        for (int64_t row = borders[run] + 1; row < borders[run + 1]; row++)
+            for (int64_t k = 0; k < columns; k++) out[k] += values[row * columns + k];
+    }
+}
+
 void finish_sum(int64_t first, int64_t end, int64_t width, const int32_t *sums, const double *units,
                 const float *point, const double *keep, float *out) {
     DISPATCH(finish_sum)(first, end, width, sums, units, point, keep, out);

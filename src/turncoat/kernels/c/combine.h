@@ -27,6 +27,8 @@ void float_sum(const struct block *block, int64_t first, int64_t end, const doub
                const float *point, const double *keep, float *out);
 void float_moments(const struct block *block, int64_t first, int64_t end, float *mean, float *deviation);
 
+/* Row r of `out` is the sum, in order, of the rows from borders[r] up to borders[r + 1], which is larger. */
+void add_runs(const double *values, int64_t columns, const int64_t *borders, int64_t runs, double *out);
 void quantise(const double *weights, int64_t slices, int64_t rows, int64_t largest_value, int16_t *out,
               double *units);
 void finish_sum(int64_t first, int64_t end, int64_t width, const int32_t *sums, const double *units,
