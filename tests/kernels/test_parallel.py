@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support import PATIENCE_S
-from turncoat.kernels.parallel import VALUES_PER_RUN, parallel, set_threads
+from turncoat.kernels.parallel import VALUES_PER_THREAD, parallel, set_threads
 
 
 @pytest.fixture(autouse=True)
@@ -35,8 +35,8 @@ def test_the_runs_do_go_on_at_once():
 
 
 def test_light_and_nested_work_stays_on_its_thread():
-    assert len(parallel(range, 100, 2 * VALUES_PER_RUN - 1)) == 1
-    assert len(parallel(range, 100, 2 * VALUES_PER_RUN)) == 2
+    assert len(parallel(range, 100, 2 * VALUES_PER_THREAD - 1)) == 1
+    assert len(parallel(range, 100, 2 * VALUES_PER_THREAD)) == 2
     assert parallel(lambda start, stop: parallel(range, 9), 4) == [[range(9)]] * 4
 
 

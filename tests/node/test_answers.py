@@ -178,17 +178,3 @@ def test_a_commitment_to_a_crafted_vector_needs_no_copy_but_a_signature_and_soun
         assert rig.inputs.find(WORKER, crafted.digest) is (crafted.data if heard else None)
 
     play(scene)
-
-
-def test_a_paced_request_waits_for_its_turn_and_a_withdrawn_one_is_never_sent(play):
-    async def scene(rig):
-        rig.intake.pace(0)
-        rig.begin_asking(fill=1)
-        rig.intake.cancel([WORKER])
-        rig.begin_asking(fill=2)
-        rig.intake.pace(1)
-        request = await rig.request()
-        assert rig.view.array(request.model)[0] == 2
-        await assert_only_the_next_is_heard(rig, request)
-
-    play(scene)

@@ -133,9 +133,6 @@ class Node:
 
         self.work(3, finish)
 
-    def pace_inputs(self, paced):
-        """Simulated workers need no cores."""
-
     def held(self):
         return len(self._crew.held)
 

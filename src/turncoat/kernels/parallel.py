@@ -4,7 +4,6 @@ Waking a thread and passing it the GIL costs about as much as a pass over a mill
 work stays on the caller's thread, and the caller always takes a share itself.
 """
 
-from turncoat import exp
 import os
 import queue
 import threading
@@ -13,10 +12,7 @@ from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
-VALUES_PER_RUN = 1 << 20
-RUNS_PER_THREAD = int(
-    os.environ.get("RUNS", 4)
-)  # so that the others make up for a thread that has to share its core
+VALUES_PER_THREAD = 1 << 20
 
 _calls: "queue.SimpleQueue[Callable[[], None]]" = queue.SimpleQueue()
 _threads = 1
@@ -30,7 +26,7 @@ def set_threads(threads: int) -> None:
     _threads = max(1, threads)
     while _helpers < _threads - 1:
         _helpers += 1
-        threading.Thread(target=_help, args=(_helpers,), name="kernel", daemon=True).start()
+        threading.Thread(target=_help, name="kernel", daemon=True).start()
 
 
 def parallel(work: Callable[[int, int], T], count: int, values: int | None = None) -> list[T]:
@@ -39,13 +35,11 @@ def parallel(work: Callable[[int, int], T], count: int, values: int | None = Non
     `values` is how many values the whole work touches, if it is as light as a pass over them.
     A call from inside another call runs on the calling thread.
     """
-    runs = min(
-        count, _threads if values is None else min(exp.F("RUNS") * _threads, values // VALUES_PER_RUN)
-    )
-    if min(runs, _threads) < 2 or getattr(_local, "inside", False):
+    runs = min(_threads, count, count if values is None else values // VALUES_PER_THREAD)
+    if runs < 2 or getattr(_local, "inside", False):
         return [work(0, count)]
     batch = _Batch(work, count, runs)
-    for _ in range(min(runs, _threads) - 1):
+    for _ in range(runs - 1):
         _calls.put(batch.take_runs)
     batch.take_runs()
     return batch.results()
@@ -81,19 +75,10 @@ class _Batch(Generic[T]):
         return [self._results[run] for run in range(self._runs)]
 
 
-HOMES: list[int] = []
-
-
-def _help(index: int) -> None:
+def _help() -> None:
     calls = _calls
-    every = os.sched_getaffinity(0)
     while True:
-        if HOMES and exp.F("HOME"):
-            os.sched_setaffinity(0, (HOMES[index % len(HOMES)],))
-        call = calls.get()
-        if HOMES:
-            os.sched_setaffinity(0, every)
-        call()
+        calls.get()()
 
 
 def _forget_threads() -> None:

@@ -19,7 +19,6 @@ from turncoat.node.threads import CRASHED, Latest
 from turncoat.protocol.lead import Lead
 from turncoat.system.files import write_atomically
 from turncoat.system.processes import ProcessEntry, raise_open_files_limit, write_processes
-from turncoat.system.scheduling import take_turns_of
 
 ENDED, TURNED_AWAY, STOPPED = 0, 3, 128 + signal.SIGTERM
 REFUSAL_FILE = "refused.txt"
@@ -128,11 +127,7 @@ def serve(config: Config) -> None:
         gc.freeze()
         await asyncio.Event().wait()
 
-    take_turns_of(int(os.environ.get("HT", 0)))
     _keep_freed_memory()
     raise_open_files_limit()
-    if True:
-        from turncoat.kernels.parallel import HOMES
-        HOMES += sorted(os.sched_getaffinity(0))[config.machine * config.cores:][:config.cores]
     set_threads(config.cores)
     uvloop.run(main())

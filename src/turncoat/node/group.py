@@ -5,7 +5,7 @@ A call blocks until the others' frames are in, or until the ticket's work is aba
 """
 
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -98,7 +98,6 @@ class Group:
         self.others = [(self.rank + offset) % self.size for offset in range(1, self.size)]
         self.held = [layout.slices_of(member.first_stripe, member.end_stripe) for member in begin.members]
         self.cuts = [slice(slices.start, slices.stop) for slices in self.held]
-        self.turns = [*self.others, self.rank]
         self.plans: list[Array] = []  # every answer of `agree`, for the owners
         self.answers: list[Array] = []  # likewise, what the sums exchange measured for the slices here
         self._calls = 0
@@ -121,19 +120,17 @@ class Group:
 
     def all_to_all(self, arrays: Sequence[Array]) -> list[Array]:
         """Send each rank its array, and return each rank's array for this one."""
-        return self.begin_all_to_all(arrays[rank] for rank in self.turns)()
+        return self.begin_all_to_all(arrays)()
 
-    def begin_all_to_all(self, arrays: Iterable[Array]) -> Callable[[], list[Array]]:
-        """Send each array as it comes, in the order of `turns`. The result waits for the answer."""
+    def begin_all_to_all(self, arrays: Sequence[Array]) -> Callable[[], list[Array]]:
+        """Send now, and return the function that waits for the answer."""
         call = self.next_call()
-        for rank, array in zip(self.turns, arrays, strict=True):
-            if rank != self.rank:
-                self._send_array(rank, call, array)
-        own = array
+        for rank in self.others:
+            self._send_array(rank, call, arrays[rank])
 
         def finish() -> list[Array]:
             received = dict(zip(self.others, self.receive(self.others, call), strict=True))
-            return [received.get(rank, own) for rank in range(self.size)]
+            return [received.get(rank, arrays[rank]) for rank in range(self.size)]
 
         return finish
 

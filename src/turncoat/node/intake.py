@@ -3,7 +3,6 @@
 This is also where the lab holds back its workers' requests until it has seen the others' inputs.
 """
 
-from turncoat import exp
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -81,14 +80,10 @@ class Intake:
         self._services, self._outboxes, self._on_input = services, outboxes, on_input
         self._layout = services.manifest.layout
         self._live: dict[int, Live] = {}  # the request that each worker is working on
-        self._working: set[int] = set()  # those among them who have been sent it, and have not answered
-        self._unsent: dict[int, Live] = {}  # and those who wait for their turn, in order
-        self._at_once: float = math.inf
         self.held: dict[int, Live] = {}  # requests not yet sent
         self._seen: dict[int, Seen] = {}
         self.patience_s = 0.0  # as last asked with
         self._basis = b""
-        self._many = Pool("check", len(__import__("os").sched_getaffinity(0)) // 4)
         self.drafts: dict[int, Bytes] = {}  # for the basis last asked on
         self.resets: set[int] = set()  # likewise
         self._crafted: dict[bytes, Examined] = {}  # likewise, by digest
@@ -117,14 +112,6 @@ class Intake:
                 draft = replace(request, number=next(services.crew.numbers), draft=True)
                 self._send(Live(draft, live.holds, self._on_answer))
 
-    def pace(self, at_once: float) -> None:
-        """Let only this many workers compute at a time, so that other requests find a core soon."""
-        self._at_once = at_once
-        while self._unsent and len(self._working) < at_once:
-            worker = next(iter(self._unsent))
-            self._working.add(worker)
-            self._services.crew.ask(self._unsent.pop(worker))
-
     def cancel(self, workers: Collection[int]) -> None:
         for worker in workers:
             self.held.pop(worker, None)
@@ -148,24 +135,20 @@ class Intake:
             self._send(live)
 
     def _send(self, live: Live) -> None:
-        self._live[live.worker] = self._unsent[live.worker] = live
-        self.pace(self._at_once)
+        self._live[live.worker] = live
+        self._services.crew.ask(live)
 
     def _withdraw(self, worker: int) -> None:
         self._seen.pop(worker, None)
-        self._unsent.pop(worker, None)
-        self._working.discard(worker)
         if live := self._live.pop(worker, None):
             self._services.crew.withdraw(live)
 
     def _on_answer(self, live: Live, answer: Answer) -> None:
-        self._working.discard(live.worker)
-        self.pace(self._at_once)
         self._services.report_script_error(live, answer)
         if known := self._crafted.get(answer.result):  # only the signature is left to check
             self._check(live, answer, known)
         else:
-            (self._many if exp.F("CHECKS") else self._services.checks).submit(self._check, live, answer, None)
+            self._services.checks.submit(self._check, live, answer, None)
 
     def _check(self, live: Live, answer: Answer, examined: Examined | None) -> None:
         """Safe on any thread."""

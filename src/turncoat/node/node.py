@@ -1,7 +1,6 @@
 """The real world behind the state machines' ports: sockets, processes, threads and the ledger."""
 
 import asyncio
-import math
 import os
 import shutil
 import subprocess
@@ -48,8 +47,6 @@ from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import Statement, key_seed
 from turncoat.protocol.timing import Timing
 from turncoat.system.processes import spawn
-
-PACED_PER_CORE = 1.5  # workers: enough to keep every core busy, and few enough for short queues
 
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _Header = Part | Lent | Wanted | Handed
@@ -100,9 +97,7 @@ class Node:
         self.phases = Phases(config.folder)
 
         self._inbox = Inbox(asyncio.get_running_loop())
-        checks = Pool(
-            "check", int(os.environ.get("CHECKS", -(-config.cores // 2)))
-        )  # checking is under half of an input's cost
+        checks = Pool("check", -(-config.cores // 2))  # checking is under half of an input's cost
         services = Services(
             manifest, self._lab, self._arena, self.inputs, self.crew, self._inbox, checks, self._fail
         )
@@ -295,9 +290,6 @@ class Node:
         self.phases.open(step)
         self._intake.ask(version, parents, patience_s)
         self._at(step, "send")
-
-    def pace_inputs(self, paced: bool) -> None:
-        self._intake.pace(PACED_PER_CORE * self._config.cores if paced else math.inf)
 
     def cancel_inputs(self, workers: Collection[int]) -> None:
         self._intake.cancel(workers)

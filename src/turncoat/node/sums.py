@@ -4,9 +4,8 @@ A slice's holder gets every piece's scale and distance, sends back integer weigh
 partial sum from each machine. Integer sums are exact, so the bits are those of the stripes exchange.
 """
 
-from turncoat import exp
 import copy
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Self
 
 import numpy as np
@@ -66,19 +65,14 @@ class Sums:
         """(1, inputs): the distances of whole inputs, added in the order of `Pieces.decide`."""
         return add_runs(add_runs(distances, self._stripes), [range(len(self._stripes))])
 
-    def add_up(self, slots: Slots, parts: Iterable[tuple[slice, NDArray[np.int16]]]) -> Iterator[Array]:
-        """For each of cuts that cover all slices, the sum or the moments, by 1 or 2 sets of weights."""
-        block, measures = self._block(slots), self._wants_distances and not self._from_start
-        distances = np.empty((len(slots), self.layout.slices))
-        for cut, weights in parts:
-            part = block.part(cut.start, cut.stop - cut.start)
-            if measures:
-                sums, distances.T[cut] = part.sums_and_distances(self.start[cut], *weights)
-                yield sums
-            else:
-                yield part.integer_sum(*weights) if len(weights) == 1 else part.integer_moments(*weights)
-        if measures:
-            self._from_start.update(zip(slots.tolist(), distances, strict=True))
+    def add_up(self, slots: Slots, weights: NDArray[np.int16]) -> NDArray[np.int32]:
+        """The sum for (1, slices, inputs) weights, or the moments for (2, slices, inputs)."""
+        block = self._block(slots)
+        if self._wants_distances and not self._from_start:
+            sums, distances = block.sums_and_distances(self.start, *weights)
+            self._from_start.update(zip(slots.tolist(), distances.T.copy(), strict=True))
+            return sums
+        return block.integer_sum(*weights) if len(weights) == 1 else block.integer_moments(*weights)
 
     def _keep(self, inputs: Sequence[Bytes]) -> Slots:
         slots = [self._arena.slot(data) for data in inputs]
@@ -166,17 +160,13 @@ class SpreadPieces(Pieces):
         return whole
 
     def _add_up(self, weights: NDArray[np.int16]) -> NDArray[np.int32]:
-        """Weights are (sets, S, m). Each holder's sum travels while the next one's is made."""
+        """Weights are (sets, S, m)."""
         group = self._group
         given = group.all_to_all(
             [weights.compress(self._ranks == rank, axis=2) for rank in range(group.size)]
         )
-        parts = self._sums.add_up(self._slots, [(group.cuts[rank], given[rank]) for rank in group.turns])
-        if not exp.F("PIPE"):
-            whole = [(slice(0, self.layout.slices), np.concatenate(given, axis=1))]
-            (whole,) = self._sums.add_up(self._slots, whole)
-            parts = [whole[group.cuts[rank]] for rank in group.turns]
-        total, *others = group.begin_all_to_all(parts)()
+        partial = self._sums.add_up(self._slots, np.concatenate(given, axis=1))
+        total, *others = group.all_to_all([partial[cut] for cut in group.cuts])
 
         def add(first: int, end: int) -> None:
             for other in others:

@@ -1,7 +1,6 @@
 """Starts a ticket's preview or combine, and brings their results back to the loop's thread."""
 
 import asyncio
-import math
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -44,7 +43,6 @@ class Teamwork:
         self._jobs.abandon()
         self.mailbox.open(None)
         self._checking.abandon()
-        self._intake.pace(math.inf)
         self._stop_waiting_for_drafts()
 
     def preview(self, begin: Begin, version: Version, preview: Preview, then: Callable[[], None]) -> None:

@@ -3,7 +3,6 @@
 A referee is the same process with an honest conduct, and with no id, outbox or log.
 """
 
-from turncoat import exp
 import contextlib
 import math
 import os
@@ -43,12 +42,10 @@ from turncoat.node.memory import ask_for_huge_pages, map_shared
 from turncoat.node.owning import combine_slice
 from turncoat.protocol.statements import NOTHING, SIGNATURE_BYTES, Signed, Signer, hash_of
 from turncoat.spec.layout import Bytes
-from turncoat.system.scheduling import take_turns_of
+from turncoat.system.scheduling import give_way
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task
-
-NICENESS = 19  # hosts and keepers come first. In the idle class single workers would starve for too long
 
 
 @dataclass
@@ -80,10 +77,7 @@ class Worker:
             ask_for_huge_pages(memory)
             self._outbox = np.frombuffer(memory, np.uint8, self._layout.input_bytes)
         os.close(kit.outboxes)
-        os.nice(0 if self._is_referee and os.environ.get("REF") else NICENESS)
-        if os.environ.get("IDLE"):
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-        take_turns_of(int(os.environ.get("WT", 0)))
+        give_way()
         sock.send(str(os.getpid()).encode())
 
     @cached_property
@@ -96,25 +90,11 @@ class Worker:
             while orders := self._receive():
                 asked_at = time.monotonic()
                 requests = [order.request for order in orders if order.request]
-                if requests:
-                    r = requests[0]
-                    exp.step = r.claim.step - isinstance(r, InputRequest)
-                    ref = self._is_referee and exp.F("REF")
-                    want = ref, exp.F("IDLE") and not ref, exp.F("WT")
-                    if want != getattr(self, "_want", None):
-                        self._want = want
-                        os.setpriority(0, 0, 0 if ref else 19)
-                        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
-                        take_turns_of(0 if ref else want[2])
-                        if want[1]:
-                            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
                 inputs = [request for request in requests if isinstance(request, InputRequest)]
                 try:
                     for request in requests:
                         # A newer request for an input has withdrawn the older ones.
                         if not isinstance(request, InputRequest) or request is inputs[-1]:
-                            if os.environ.get("YIELD") and request is not requests[0] and isinstance(request, InputRequest):
-                                os.sched_yield()
                             self._answer(request, asked_at)
                 finally:
                     if self._log:

@@ -4,13 +4,12 @@ The host's own result is what counts for a slice. An owner's signature can only 
 the owner, so nothing but the report waits for owners, and only until their deadline.
 
 The next step waits for the candidate but not for the checking. So owners, peers and referees are asked
-only once it is built, which leaves the combine all the cores.
+only once it is built, just ahead of the next inputs, which leaves the combine all the cores.
 """
 
-import math, os
-from turncoat import exp
-from turncoat.exp import E, F
+import math
 from collections.abc import Callable, Iterable
+from itertools import chain
 from typing import NamedTuple
 
 from turncoat.protocol.attendance import Attendance
@@ -24,8 +23,6 @@ from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
 from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
 
-# Owners who have to queue behind the next step's gradients would hold up the commit until those end.
-OWNERS_FIRST_SHARE = 0.15  # of the patience, for which the next step is paced for their sake
 LAST_FEW_SHARE = 0.035  # of a host's slices: with 64, what one worker owes as owner and as peer
 LAST_FEW_WAIT_SHARE = 0.25  # of the patience, for which they are awaited once all others have answered
 
@@ -54,7 +51,6 @@ class Duty:
             assignment
         )
         self._go_ahead = go_ahead
-        self._paced_until = math.inf  # while the next step is paced
         self.ticket = seal.ticket
         self.step = version.standing.step + 1
         self.candidate: Version | None = None
@@ -80,22 +76,10 @@ class Duty:
 
         self._rechecks: list[Recheck] = []  # that came before the candidate was built
 
-        exp.step = self.step
-        __import__("sys").setswitchinterval(F("SW"))
-        __import__("turncoat.ledger.wire").ledger.wire.CHUNK_BYTES = F("CHUNK")
         ports.combine(begin, version, seal)
-        self._go = False
-        if E("AUD") == "1":
-            self._start_audits()
-        elif E("AUD"):
-            __import__("asyncio").get_running_loop().call_later(int(E("AUD")) / 1000, self._start_audits)
-        elif E("LEND"):
-            self._start_audits(ask=False)
 
     def on_tick(self) -> None:
         now = self._ports.now()
-        if now >= self._paced_until:
-            self._advance()
         if now >= self._deadline:
             self._deadline = math.inf
             for worker in sorted(self._peers | {worker for worker, _ in self._owners}):
@@ -119,20 +103,13 @@ class Duty:
         self.candidate, self._built = Version(standing, built.state), built
         here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
         self.inputs = self._storing.due(self._version.standing, standing, here)
-        if not E("NOPACE"):
-            self._paced_until = self._ports.now() + F("SH") * self._seal.patience_s
-            self._ports.pace_inputs(True)
-        if not E("LATE"):
-            self._go_ahead()
-        if not E("AUD"):
-            self._start_audits(lend=not E("LEND"))
+        self._start_audits()
         self._ask_owners(built)
-        if E("LATE"):
-            self._go_ahead()
+        self._go_ahead()
         self._advance()
 
     def recompute(self, recheck: Recheck) -> None:
-        if self._go:
+        if self._built:
             self._ports.recompute(self._version, recheck)
         else:
             self._rechecks.append(recheck)
@@ -207,8 +184,7 @@ class Duty:
         assert self._built
         return self._built.truth(index)
 
-    def _start_audits(self, lend=True, ask=True) -> None:
-        self._go = ask
+    def _start_audits(self) -> None:
         for recheck in self._rechecks:
             self.recompute(recheck)
         placement, standing = self._begin.placement, self._version.standing
@@ -216,9 +192,9 @@ class Duty:
         for auditor, target in self._seal.peers:
             parent = standing.parent(self._spec, target, entries[target].reset)
             travels = parent != NOTHING and placement[auditor] != placement[target]
-            if lend and travels and placement[target] == self._machine:
+            if travels and placement[target] == self._machine:
                 self._ports.lend_parent(self.ticket, placement[auditor], target, parent)
-            if ask and placement[auditor] == self._machine:
+            if placement[auditor] == self._machine:
                 self._peers.add(auditor)
                 claim = Statement(
                     "audit", auditor, self.step, standing.basis, target, parent, entries[target].digest
@@ -238,9 +214,6 @@ class Duty:
         waits_for_all = self._spec.exchange.late == "wait"
         return any(waits_for_all or self._attendance.awaited(worker, self.step) for worker in workers)
 
-    def _awaits_owners(self) -> bool:
-        return self._awaits(worker for worker, _ in self._owners)
-
     def _limit_wait_for_last_few(self) -> None:
         """A stand-in costs nothing but a statistic, and one paused worker should not hold up the commit."""
         if self._stand_in_at == math.inf and 0 < len(self._owners) + len(self._peers) <= self._last_few:
@@ -251,15 +224,10 @@ class Duty:
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
-        if self._paced_until < math.inf and (
-            self._ports.now() >= self._paced_until or not (self._awaits_owners() or (E("PEERS") and self._awaits(self._peers)))
-        ):
-            self._paced_until = math.inf
-            self._ports.pace_inputs(False)
         if self._reported or self._built is None or self._note is None:
             return
         if self._peers or self._owners:
-            if not (self._awaits_owners() or self._awaits(self._peers)):
+            if not self._awaits(chain(self._peers, (worker for worker, _ in self._owners))):
                 self._give_up_on_workers()
         elif not self._disputes:
             self._reported, self._deadline = True, math.inf

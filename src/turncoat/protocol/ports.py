@@ -96,9 +96,6 @@ class Ports(Protocol):
     def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
         """`Host.on_input` for each worker that answers. A worker has one such request at most."""
 
-    def pace_inputs(self, paced: bool) -> None:
-        """While paced, which `abandon` ends too, only a few workers compute their inputs at a time."""
-
     def cancel_inputs(self, workers: Collection[int]) -> None: ...
 
     def held(self) -> int:

@@ -1,13 +1,13 @@
 """The record of a step, and the standing that the chain of records adds up to."""
 
 from collections.abc import Sequence
+from itertools import chain
 from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 
-from itertools import chain
 from turncoat.kernels.parallel import parallel
 from turncoat.protocol.manifest import FORMAT, FormatError, Manifest
 from turncoat.protocol.statements import NOTHING, Hash, Signature, Signed, Statement, hash_of

@@ -1,20 +1,25 @@
-"""How soon Linux gives a process a core."""
+"""How a process that only computes takes its turns on the cores."""
 
+import contextlib
 import ctypes
 import os
 import platform
 import struct
 
+TURN_NS = 20_000_000  # longer than most requests take, so each is done in one go with its data in cache
+
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}  # system calls; glibc has a wrapper only from 2.41
 _ATTRIBUTES = struct.Struct("=IIQiIQQQ")  # of sched_setattr(2)
+_LEAST_PRIORITY = 19
 
 
-def take_turns_of(turn_us: int) -> None:
-    """Ask for this time slice for the calling thread and all that it starts later.
+def give_way() -> None:
+    """Run only on cores that hosts and keepers leave free, and then in long turns.
 
-    From Linux 6.12 a thread with shorter turns gets a core sooner, but no larger share. Older ones ignore it.
+    Linux grants the turns from 6.12, and only to the normal class, so they are asked for first.
     """
     if number := _SCHED_SETATTR.get(platform.machine()):
-        niceness = os.getpriority(os.PRIO_PROCESS, 0)
-        fields = _ATTRIBUTES.size, os.sched_getscheduler(0), 0, niceness, 0, 1000 * turn_us, 0, 0
-        ctypes.CDLL(None).syscall(number, 0, _ATTRIBUTES.pack(*fields), 0)
+        attributes = _ATTRIBUTES.pack(_ATTRIBUTES.size, os.SCHED_OTHER, 0, _LEAST_PRIORITY, 0, TURN_NS, 0, 0)
+        ctypes.CDLL(None).syscall(ctypes.c_long(number), 0, attributes, 0)
+    with contextlib.suppress(OSError):  # a sandbox may refuse it
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
