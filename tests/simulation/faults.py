@@ -153,6 +153,15 @@ class Faults:
 
     def partition(self, machine):
         side = {machine} if self._lasts else {machine, self._random.choice(self._machines)}
+        return self._cut_off(side)
+
+    def cut_off_minority(self, machine):
+        """A partition that leaves the rest a majority of the keepers."""
+        keepers = self._world.ledger.keepers
+        others = [other for other in self._machines if not (machine in keepers and other in keepers)]
+        return self._cut_off({machine, self._random.choice([machine, *others])})
+
+    def _cut_off(self, side):
         return self._cut([(a, b) for a in sorted(side) for b in self._machines if b not in side])
 
     def reset_link(self, machine):

@@ -72,7 +72,9 @@ def test_an_election_in_etcd_does_not_delay_the_successor_of_a_leader_that_nobod
         assert elected[1] - struck < Timing().silence_s + Timing.ping_s
 
 
-@pytest.mark.parametrize(("kind", "duration_s"), [("freeze", 3.0), ("freeze", 8.0), ("partition", 2.5)])
+@pytest.mark.parametrize(
+    ("kind", "duration_s"), [("freeze", 3.0), ("freeze", 8.0), ("cut_off_minority", 2.5)]
+)
 def test_nobody_waits_for_a_machine_that_wakes_far_behind(monkeypatch, kind, duration_s):
     """What it last read of etcd, and the pings that it had sent, are old when they arrive."""
     monkeypatch.setattr(keeping, "RESTORE_WORK", 3)
