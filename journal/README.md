@@ -27,6 +27,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [study](study.md) | Do 8 bits and slices distort a study's results? |
 | **The ledger** | |
 | [keeper-files](keeper-files.md) | How do keepers store a step? |
+| [keeper-memory](keeper-memory.md) | Why did keepers grow, what do they keep cached, and how is a run fetched without a node's disk? |
 | [storing-inputs](storing-inputs.md) | What does a step that stores all inputs cost, and what bounds a replay? |
 | [etcd-client](etcd-client.md) | How do commits go on when an etcd member falls silent? |
 | [rejoining](rejoining.md) | How does a member return without a stale vote? |

@@ -77,6 +77,8 @@ the first fix, did not: a snapshot's list of members leaves them out.
 | Hosts and keepers come before workers at nice 19 | sched(7): each step of niceness is a factor of 1.25, but only within one scheduling group. Other programs come first too, so a run on a busy computer crawls |
 | `SOCK_SEQPACKET` keeps frames apart, and one of 128 KiB fits | unix(7); the default buffer is 208 KiB. An empty frame reads as the end (recv(2)), which restarts only its sender |
 | One `recvmmsg` of 512 headers of 64 bytes empties a worker's socket | `sizeof(struct mmsghdr)`; a socket held 278 one-byte frames |
+| Setting glibc's threshold for mapping stops it from moving | glibc's manual, Malloc Tunable Parameters |
+| `POSIX_FADV_DONTNEED` frees a file's pages once they are synced | posix_fadvise(2) |
 | glibc accepts 32 MiB as its threshold for mapping | mallopt(3): exactly the upper limit on 64 bits |
 
 ## TCP

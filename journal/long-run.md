@@ -54,12 +54,21 @@ third tenth to the last it rose from 11.94 to 12.49 GB.
 
 Keepers are half of the growth. They grew in jumps and were nearly flat in between: by 25 to 55 MB at each step that stores
 inputs, and by 80 to 210 MB each time that a keeper's machine was paused and caught up. A keeper's restart gave some back.
-That looks like buffers or a heap kept at their largest size, and not a leak per step, but it was not traced. Most of the
+That looks like buffers or a heap kept at their largest size, and not a leak per step, and [so it was](keeper-memory.md). Most of the
 workers' growth came at once, between steps 4,243 and 4,548, which include the first pause of a machine.
 
 **Step time is outside 10%, on the fast side.** The tenths' medians were 211, 213, 204, 217, 170, 165, 177, 181, 178 and
 171 ms. The drop came within about 500 steps after step 8,000 and stayed. The cause is unknown; the hardware has other
 tenants. So the run shows no slowing, but a drift of a few percent would be hidden.
+
+## The attack that was not delivered
+
+Small runs paused an attacker together with an honest worker, and later a machine. With 1 or 8 attackers among 32 workers,
+the marked steps were exactly those in which an attacker was away, and it was back in the same step as the honest ones. The 627
+steps fit that: six machines and three attackers were away, at 5 steps a second. They were not compared step by step.
+
+One attacker among 112 was cut from 17 of the 22 steps after its return. It is asked only after the preview, so while it was
+backed off, and no other attacker was awaited, the seal came before its answer.
 
 ## Verifying
 

@@ -10,7 +10,8 @@ same code, and would pass if both sides changed together.
 | Store small runs and a queue that the release's own code made (chosen) | Half a megabyte for each release |
 
 `tests/releases/make.py` stores 14 simulations that cover every rule, a finished and a stopped cluster run, and a queue
-with a finished, a cancelled, a running and a waiting job. The keepers' etcd folders are in it. They are small because a
+with a finished, a cancelled, a running and a waiting job. From 0.2.0 on it has more waiting jobs than get a
+bundle ahead, since a changed default would reach the last of them. The keepers' etcd folders are in it. They are small because a
 keeper that stops gives back the space of etcd's log. The stopped run and the queue's jobs must end with the model hash
 that the release's `simulate` reached. Submitting again under the old key must give the old id, which fails if a new
 default changes the bytes of a submission.
