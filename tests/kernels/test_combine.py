@@ -83,3 +83,15 @@ def test_a_pair_is_as_far_apart_among_repeated_and_nearly_repeated_rows_as_alone
         for other in set(range(41)) - {one}:
             alone = Block(values, np.array([one, other]), scales[:, [one, other]])
             assert alone.pair_distances(range(SLICES))[0] == matrix[one, other]
+
+
+@pytest.mark.parametrize("rows", [1, 2, 5, 6, 13, 40])
+def test_a_float_sum_adds_row_after_row_and_leaves_out_those_without_weight(rows):
+    random = np.random.default_rng(rows)
+    values = (random.normal(size=(1, rows, 4160)) * 10.0 ** random.integers(12, size=(rows, 1))).astype("f4")
+    weights, expected = random.normal(size=(1, rows)), np.zeros(4160)
+    values[0, ::3], weights[0, ::3] = np.inf, 0
+    for row in np.flatnonzero(weights):
+        expected += weights[0, row] * values[0, row].astype(np.float64)
+    result = Block(values, np.arange(rows), np.ones((1, rows))).float_sum(weights, None, None)
+    assert result.tobytes() == expected.astype(np.float32).tobytes()

@@ -9,11 +9,11 @@
  */
 
 #define PACKED_WORDS 2048 /* of one row: floats, or pairs of 16-bit values */
-#define PACKED_STRIDE (PACKED_WORDS + LANES) /* so that rows fall in different cache sets */
-#define DEPTH (PACKED_WORDS / LANES) /* words of a panel's row */
+#define PASSES LANES
+#define DEPTH (PACKED_WORDS / PASSES) /* words of a row in one pass */
 #define PANEL_VECTORS 2
 #define PANEL (PANEL_VECTORS * VECTOR_LANES)
-#define TILE (ISA == ISA_AVX512 ? 8 : 4) /* rows whose sums with a panel fit the registers */
+#define TILE (ISA == ISA_AVX512 ? 8 : ISA == ISA_AVX2 ? 6 : 4) /* rows whose sums fit the registers */
 #define LARGEST_PANEL (PANEL_VECTORS * LANES)
 #define TREE_LEVELS 4 /* that join the 16 sums of a pair of float32 rows */
 #define SMALLEST_ACCURATE_SUM 1e-30f
@@ -26,7 +26,7 @@ struct packed {
     const struct block *block;
     int64_t slice, column;
     int count; /* of columns */
-    int32_t (*rows)[PACKED_STRIDE];
+    int32_t (*words)[DEPTH]; /* (passes, room), so that a pass reads memory in one run */
     void *sums; /* (levels, room, panel): of every row with those of one panel */
     double *norms; /* squared */
     int32_t *totals; /* of each row's 8-bit values */
@@ -53,45 +53,53 @@ INLINE PER_ISA(integers) PER_ISA(add_word_pair)(PER_ISA(integers) sum, PER_ISA(i
     return sum + PER_ISA(multiply_shorts)(panel, row);
 }
 
-/* Takes `depth` words from `from` on, of the panel at `side` and all rows from there. Pass number
- * `pass` adds to the earlier ones: integers all in one sum, and floats as in a binary counter.
+/* Takes `depth` words of one pass, of the panel at `side` and all rows from there. It adds to the
+ * earlier passes: integers all in one sum, and floats as in a binary counter.
  */
-INLINE void PER_ISA(multiply_panel)(const struct packed *packed, int64_t side, int from, int depth, int pass,
+INLINE void PER_ISA(multiply_panel)(const struct packed *packed, int64_t side, int depth, int pass,
                                     const enum form form) {
+    int64_t room = packed->room;
+    int32_t (*packed_rows)[DEPTH] = packed->words + pass * room;
     union {
         int32_t lanes[PANEL];
         PER_ISA(integers) vectors[PANEL_VECTORS];
     } panel[DEPTH];
-    PER_ISA(integers) (*stored)[packed->room][PANEL_VECTORS] = packed->sums;
+    PER_ISA(integers) (*stored)[PANEL_VECTORS] = packed->sums;
     /* The byte instruction takes one side unsigned, so the panel is raised by 128. */
     for (int lane = 0; lane < PANEL; lane++)
         for (int k = 0; k < depth; k++)
-            panel[k].lanes[lane] = packed->rows[side + lane][from + k] ^ (form == AS_BYTES ? 0x80808080 : 0);
+            panel[k].lanes[lane] = packed_rows[side + lane][k] ^ (form == AS_BYTES ? 0x80808080 : 0);
     int joined = form == AS_FLOATS ? __builtin_ctz(~pass) : pass > 0, level = form == AS_FLOATS ? joined : 0;
     for (int64_t top = side, rows = packed->block->rows; top < rows; top += TILE) {
         PER_ISA(integers) sums[TILE][PANEL_VECTORS] = {{{0}}};
-        const int32_t *words = packed->rows[top] + from;
-        for (int k = 0; k < depth; k++)
+        for (int k = 0; k < depth; k++) {
+            __builtin_prefetch(packed_rows[top + TILE] + k * TILE);
             UNROLLED(i, TILE) {
-                PER_ISA(integers) row = words[i * PACKED_STRIDE + k] + (PER_ISA(integers)){0};
+                PER_ISA(integers) row = packed_rows[top + i][k] + (PER_ISA(integers)){0};
                 UNROLLED(j, PANEL_VECTORS)
                     sums[i][j] = PER_ISA(add_word_pair)(sums[i][j], panel[k].vectors[j], row, form);
             }
+        }
         UNROLLED(i, TILE)
             UNROLLED(j, PANEL_VECTORS) {
                 PER_ISA(integers) sum = sums[i][j];
-                for (int earlier = 0; earlier < joined; earlier++)
-                    sum = form != AS_FLOATS ? sum + stored[earlier][top + i][j]
-                                            : (PER_ISA(integers))((PER_ISA(floats))sum +
-                                                                  (PER_ISA(floats))stored[earlier][top + i][j]);
-                stored[level][top + i][j] = sum;
+                for (int earlier = 0; earlier < joined; earlier++) {
+                    PER_ISA(integers) part = stored[earlier * room + top + i][j];
+                    sum = form != AS_FLOATS ? sum + part
+                                            : (PER_ISA(integers))((PER_ISA(floats))sum + (PER_ISA(floats))part);
+                }
+                stored[level * room + top + i][j] = sum;
             }
     }
 }
 
 static double PER_ISA(distance_in_doubles)(const struct packed *packed, int64_t i, int64_t j) {
     _Alignas(LINE_BYTES) float one[PACKED_WORDS], other[PACKED_WORDS];
-    if (!memcmp(packed->rows[i], packed->rows[j], PACKED_WORDS * sizeof(float))) return 0;
+    int pass = 0;
+    while (pass < PASSES && !memcmp(packed->words + pass * packed->room + i,
+                                    packed->words + pass * packed->room + j, sizeof *packed->words))
+        pass++;
+    if (pass == PASSES) return 0;
     decode_run(packed->block, packed->slice, i, packed->column, packed->count, one);
     decode_run(packed->block, packed->slice, j, packed->column, packed->count, other);
     return PER_ISA(float_distance)(one, 1, other, packed->count, one);
@@ -102,17 +110,17 @@ static void PER_ISA(add_float_pairs)(const struct packed *packed, double *pairs)
     int depth = packed->count / LANES;
     const float (*sums)[PANEL] = (const float (*)[PANEL])packed->sums + TREE_LEVELS * packed->room;
     for (int64_t row = 0; row < rows; row++) {
-        _Alignas(LINE_BYTES) int32_t values[DEPTH][LANES];
-        int32_t *restrict words = packed->rows[row];
+        _Alignas(LINE_BYTES) int32_t values[DEPTH][LANES], words[PASSES][DEPTH];
         prefetch_run(packed->block, packed->slice, LEAST(row + 1, rows - 1), packed->column, packed->count);
         decode_run(packed->block, packed->slice, row, packed->column, packed->count, (float *)values);
         memset(values + depth, 0, (DEPTH - depth) * sizeof *values);
         for (int k = 0; k < DEPTH; k++)
-            UNROLLED(pass, LANES) words[pass * DEPTH + k] = values[k][ORDER_OF_SUMS[pass]];
+            UNROLLED(pass, PASSES) words[pass][k] = values[k][ORDER_OF_SUMS[pass]];
+        for (int pass = 0; pass < PASSES; pass++)
+            memcpy(packed->words + pass * packed->room + row, words[pass], sizeof *words);
     }
     for (int64_t side = 0; side < rows; side += PANEL) {
-        for (int pass = 0; pass < LANES; pass++)
-            PER_ISA(multiply_panel)(packed, side, pass * DEPTH, depth, pass, AS_FLOATS);
+        for (int pass = 0; pass < PASSES; pass++) PER_ISA(multiply_panel)(packed, side, depth, pass, AS_FLOATS);
         for (int64_t i = side; i < rows; i++) {
             double *restrict row_pairs = pairs + pair_index(i, side);
             int count = LEAST(PANEL, i - side), inaccurate = 0;
@@ -129,13 +137,16 @@ static void PER_ISA(add_float_pairs)(const struct packed *packed, double *pairs)
 
 INLINE void PER_ISA(pack_integers)(const struct packed *packed, int64_t row, const enum form form) {
     const int8_t *values = piece_at(packed->block, packed->slice, row, packed->column);
-    int16_t *restrict wide = (int16_t *)packed->rows[row];
+    const int per_pass = sizeof *packed->words / (form == AS_BYTES ? sizeof(int8_t) : sizeof(int16_t));
     int32_t squares = 0, total = 0, count = packed->count;
     double scale = scale_at(packed->block, packed->slice, row);
     prefetch_run(packed->block, packed->slice, LEAST(row + 1, packed->block->rows - 1), packed->column, count);
-    if (form == AS_BYTES) memcpy(wide, values, count);
-    else
-        for (int k = 0; k < count; k++) wide[k] = values[k];
+    for (int from = 0; from < count; from += per_pass) {
+        int16_t *restrict wide = (int16_t *)packed->words[from / per_pass * packed->room + row];
+        if (form == AS_BYTES) memcpy(wide, values + from, LEAST(per_pass, count - from));
+        else
+            for (int k = 0; k < LEAST(per_pass, count - from); k++) wide[k] = values[from + k];
+    }
     for (int k = 0; k < count; k++) {
         squares += values[k] * values[k];
         total += values[k];
@@ -153,7 +164,7 @@ INLINE void PER_ISA(add_integer_pairs)(const struct packed *packed, double *rest
     for (int64_t row = 0; row < rows; row++) PER_ISA(pack_integers)(packed, row, form);
     for (int64_t side = 0; side < rows; side += PANEL) {
         for (int from = 0; from < words; from += DEPTH)
-            PER_ISA(multiply_panel)(packed, side, from, LEAST(DEPTH, words - from), from / DEPTH, form);
+            PER_ISA(multiply_panel)(packed, side, LEAST(DEPTH, words - from), from / DEPTH, form);
         for (int64_t i = side; i < rows; i++) {
             int32_t raised = form == AS_BYTES ? -INT8_MIN * packed->totals[i] : 0;
             for (int64_t j = side; j < LEAST(side + PANEL, i); j++) {
@@ -169,12 +180,14 @@ static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first,
     int64_t room = block->rows + LARGEST_PANEL; /* the last panel and tile may reach past the rows */
     size_t sums_bytes = (TREE_LEVELS + 1) * PANEL * sizeof(int32_t);
     struct packed packed = {block, .room = room};
-    packed.rows = allocate(room * (sizeof *packed.rows + sums_bytes + sizeof(double) + sizeof(int32_t)));
-    if (!packed.rows) return -1;
-    packed.sums = packed.rows + room;
+    size_t row_bytes = PASSES * sizeof *packed.words + sums_bytes + sizeof(double) + sizeof(int32_t);
+    packed.words = allocate(room * row_bytes);
+    if (!packed.words) return -1;
+    packed.sums = packed.words + PASSES * room;
     packed.norms = (double *)((char *)packed.sums + room * sums_bytes);
     packed.totals = (int32_t *)(packed.norms + room);
-    memset(packed.rows + block->rows, 0, LARGEST_PANEL * sizeof *packed.rows);
+    for (int pass = 0; pass < PASSES; pass++)
+        memset(packed.words + pass * room + block->rows, 0, LARGEST_PANEL * sizeof *packed.words);
     for (packed.slice = first; packed.slice < end; packed.slice++)
         for (packed.column = 0; packed.column < block->width; packed.column += chunk) {
             packed.count = LEAST(chunk, block->width - packed.column);
@@ -184,6 +197,6 @@ static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first,
 #endif
             else PER_ISA(add_integer_pairs)(&packed, pairs, AS_SHORTS);
         }
-    free(packed.rows);
+    free(packed.words);
     return 0;
 }

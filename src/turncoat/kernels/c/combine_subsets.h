@@ -3,19 +3,23 @@
 #define EACH_PART(part) UNROLLED(part, LANES / VECTOR_LANES)
 #define AT(rows, place) ((PER_ISA(floats) *)((char *)(rows) + (size_t)(place) * PLACE_BYTES))
 
-INLINE void PER_ISA(add_word)(const struct word_plan *plan, const float (*values)[LANES], int rows,
-                              float shrink, float (*table)[LANES], float (*sums)[LANES]) {
+INLINE void PER_ISA(add_table)(const struct table_plan *plan, const float (*values)[LANES], int rows,
+                               float shrink, float (*table)[LANES], float (*sums)[LANES]) {
     for (int row = 0; row < rows; row++)
         EACH_PART(k) AT(table + 1 + row, 0)[k] = shrink * AT(values + row, 0)[k];
     for (int64_t n = 0, count = plan->addition_count; n < count; n++) {
         PER_ISA(floats) *left = AT(table, plan->additions[n][0]), *right = AT(table, plan->additions[n][1]);
-        EACH_PART(k) AT(table + 1 + WORD_BITS + n, 0)[k] = left[k] + right[k];
+        EACH_PART(k) AT(table + 1 + TABLE_ROWS + n, 0)[k] = left[k] + right[k];
     }
     for (const struct term *term = plan->terms, *end = term + plan->term_count; term < end; term++) {
-        PER_ISA(floats) *sum = AT(sums, term->subset), *entry[WORD_BYTES];
-        uint64_t places = term->places;
-        UNROLLED(byte, WORD_BYTES) entry[byte] = AT(table, (place)(places >> byte * PLACE_BITS));
-        EACH_PART(k) sum[k] += (entry[0][k] + entry[1][k]) + (entry[2][k] + entry[3][k]);
+        PER_ISA(floats) *stored = AT(sums, term->subset), *entry[WORD_BYTES], sum[LANES / VECTOR_LANES];
+        EACH_PART(k) sum[k] = stored[k];
+        UNROLLED(word, TABLE_WORDS) {
+            UNROLLED(byte, WORD_BYTES)
+                entry[byte] = AT(table, (place)(term->pairs[word][byte / 2] >> byte % 2 * PLACE_BITS));
+            EACH_PART(k) sum[k] += (entry[0][k] + entry[1][k]) + (entry[2][k] + entry[3][k]);
+        }
+        EACH_PART(k) stored[k] = sum[k];
     }
 }
 
@@ -28,9 +32,9 @@ static void PER_ISA(fill_strip)(struct source *source, int64_t slice, int64_t co
     float (*sums)[LANES] = source->result.values + strip * source->result.stride;
     int64_t count = source->subsets->count, rows = source->block->rows;
     memset(sums, 0, count * sizeof *sums);
-    for (int64_t row = 0; row < rows; row += WORD_BITS)
-        PER_ISA(add_word)(source->words + row / WORD_BITS, values + row, LEAST(WORD_BITS, rows - row),
-                          source->shrink, source->table, sums);
+    for (int64_t row = 0; row < rows; row += TABLE_ROWS)
+        PER_ISA(add_table)(source->plans + row / TABLE_ROWS, values + row, LEAST(TABLE_ROWS, rows - row),
+                           source->shrink, source->table, sums);
     for (int64_t i = 0; i < count; i++) {
         float divisor = source->divisors[i], *mean = sums[i];
         if (source->twins[i] != i) {
