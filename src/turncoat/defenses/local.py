@@ -136,7 +136,7 @@ class LocalPieces(Pieces):
     def decide_on_distances(
         self, scope: Scope, point: Callable[[], Floats | None], choose: Callable[[Doubles], Array]
     ) -> Array:
-        """`decide` on the distances from `point()`. Whoever is told the choice computes neither."""
+        """Whoever is told the choice computes neither the point nor the distances."""
         if scope == "slice":
             return choose(self.distances(point()))
 

@@ -104,6 +104,12 @@ class Pieces(ABC):
             lambda: list(kernels.add_runs(measured, self.stripes())), lambda whole: choose(whole[None])
         )
 
+    def decide_on_distances(
+        self, scope: Scope, point: Callable[[], Floats | None], choose: Callable[[Doubles], Array]
+    ) -> Array:
+        """`decide` on the distances from `point()`."""
+        return self.decide(scope, self.distances(point()), choose)
+
     def whole(self, measured: Doubles) -> Doubles:
         """The total of (S, ...) measurements over the whole vector, as (...)."""
         return np.asarray(self.decide("whole", measured, lambda summed: summed)[0])

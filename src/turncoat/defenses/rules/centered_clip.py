@@ -36,8 +36,11 @@ class CenteredClip(Rule, frozen=True):
         point, from_start = start, pieces.distances(start)
         reach = np.zeros((1, 1))  # each input's weight in `point`
         for iteration in range(self.iterations):
-            distances = pieces.distances(point) if iteration else from_start
-            decision = pieces.decide(scope, distances, partial(self._weigh, radius))
+            weigh = partial(self._weigh, radius)
+            if iteration:
+                decision = pieces.decide_on_distances(scope, partial(np.asarray, point), weigh)
+            else:
+                decision = pieces.decide(scope, from_start, weigh)
             weights, radius = decision[:, :-1], decision[:, -1]
             keep = 1 - total(weights)
             point = pieces.weighted_sum(weights, point, keep)
