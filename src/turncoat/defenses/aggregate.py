@@ -14,7 +14,7 @@ import numpy as np
 from turncoat.defenses.defense import Defense, combine, defense_for
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Array
-from turncoat.kernels.parallel import set_threads
+from turncoat.kernels.parallel import parallel, set_threads
 from turncoat.spec import SpecError, build
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.schema import MAX_WORKERS, DefenseSpec
@@ -59,7 +59,7 @@ def aggregate(rows: Any, name: str, f: int = 0, **settings: Any) -> Any:
     return tensor.to(rows.device, rows.dtype if rows.is_floating_point() else tensor.dtype)
 
 
-def _aggregate(defense: Defense, rows: Array, start: Array) -> Array:
+def _aggregate(defense: Defense, rows: Array, start: Array | None) -> Array:
     pieces = _cut(np.ascontiguousarray(rows, np.float32))
     size = pieces.layout.size
     if defense.weighted_mean and rows.dtype == np.float32:
@@ -73,6 +73,7 @@ def _aggregate(defense: Defense, rows: Array, start: Array) -> Array:
     defense = replace(defense, f=max(0, defense.f - (len(rows) - len(finite))))
     pieces = pieces.select(finite)
     origin = np.zeros(size, np.float32)
+    start = origin if start is None else start
     follows_shift = defense.rule.follows_shift and all(stage.follows_shift for stage in defense.stages)
     if rows.dtype != np.float32 and follows_shift:
         # float32 could not tell close points far from zero apart, so they are moved near zero first.
@@ -83,9 +84,10 @@ def _aggregate(defense: Defense, rows: Array, start: Array) -> Array:
     return np.add(result.ravel()[:size], origin, dtype=np.float64)
 
 
-def _by_slice(layout: Layout, vector: Array) -> Floats:
+def _by_slice(layout: Layout, vector: Array | None) -> Floats:
     padded = np.zeros(layout.padded, np.float32)
-    padded[: layout.size] = vector
+    if vector is not None:  # zeros that nobody writes cost no time
+        padded[: layout.size] = vector
     return padded.reshape(layout.slices, layout.width)
 
 
@@ -95,7 +97,7 @@ def _cut(rows: Floats) -> LocalPieces:
     layout = Layout(-(-size // SLICE_WIDTH), size, "float32")
     full = size // layout.width * layout.width
     tail = np.zeros((count, layout.padded - full), np.float32)
-    tail[:, : size - full] = rows[:, full:]
+    parallel(lambda a, b: np.copyto(tail[a:b, : size - full], rows[a:b, full:]), count, tail.nbytes)
 
     def sliced(part: Floats) -> Floats:
         return part.reshape(count, part.shape[1] // layout.width, layout.width).swapaxes(0, 1)
@@ -105,13 +107,13 @@ def _cut(rows: Floats) -> LocalPieces:
     return LocalPieces(layout, range(layout.slices), values, scales, everyone, everyone, tail=sliced(tail))
 
 
-def _take_start(settings: dict[str, Any], name: str, size: int) -> Array:
+def _take_start(settings: dict[str, Any], name: str, size: int) -> Array | None:
     """Remove a starting point from the settings, and give the geometric median its own defaults."""
     has_start = settings.get("start") is not None and not isinstance(settings["start"], str)
-    start = _as_array(settings.pop("start"), "start") if has_start else np.zeros(size, np.float32)
+    start = _as_array(settings.pop("start"), "start") if has_start else None
     if settings.get("start", "") is None:
         del settings["start"]
-    if start.shape != (size,) or (has_start and not (np.abs(start) <= LARGEST).all()):
+    if start is not None and (start.shape != (size,) or not (np.abs(start) <= LARGEST).all()):
         raise SpecError("start", f"accepts {size} values that are finite in float32, one for each column.")
     if name == "geometric_median":
         settings.setdefault("iterations", ITERATIONS_TO_SETTLE)
