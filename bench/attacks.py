@@ -26,7 +26,7 @@ from turncoat.training.arithmetic import pin
 
 WORKERS = 512
 REPEATS = 5
-CLIP = {"iterations": 1}
+CLIP = {"iterations": 1, "scope": "whole"}
 CASES = [
     ({"name": "alie", "count": 0}, CLIP),
     *(({"name": name}, CLIP) for name in ATTACKS),

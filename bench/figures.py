@@ -82,6 +82,12 @@ def bench(trial: Trial, changes: tuple[str, ...] = ()) -> str:
     )
 
 
+def transformer(trial: Trial) -> str:
+    text = trial.out.with_name("manual.txt")
+    text.write_bytes(b"".join(path.read_bytes() for path in sorted(HERE.parent.glob("docs/*.md"))))
+    return bench(trial, ("model={name='transformer'}", f"data={{name='text', path='{text}'}}", "steps=12"))
+
+
 def run(trial: Trial, changes: tuple[str, ...] = (), verb: str = "run") -> str:
     trial.start(verb, HEADLINE, f"steps={RUN_STEPS}", *changes)
     return f"{trial.median_ms(RUN_WARM_UP_STEPS):.0f} ms, {shares(trial.summary())}"
@@ -135,8 +141,11 @@ CASES: dict[str, Callable[[Trial], str]] = {
     "stripes": partial(run, changes=("exchange.path=stripes",)),
     "no_attack": partial(run, changes=("attack=[]",)),
     "simulate": partial(run, verb="simulate"),
+    "cnn": partial(bench, changes=("model={name='cnn'}", "steps=12")),
+    "transformer": transformer,
     **{rule: partial(defense, table=f"name='{rule}'") for rule in RULES},
     **{stage: partial(defense, table=f"name='trimmed_mean', before=['{stage}']") for stage in STAGES},
+    "nnm_clip": partial(defense, table="name='centered_clip', before=['nnm']"),
 }
 
 
