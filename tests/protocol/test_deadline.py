@@ -90,6 +90,15 @@ def test_held_inputs_count_as_arrived_and_get_one_extension():
     assert host.closes_at(30.0) == 30.0 + TIMING.deadline_factor
 
 
+@pytest.mark.parametrize(("held", "wait_s"), [(2, TIMING.released_s), (1, 0.0)])
+def test_a_held_worker_who_is_backed_off_gets_a_moment_to_answer_and_a_late_one_does_not(held, wait_s):
+    host = OneHost(held=held, backed_off=1, lastingly=True)
+    host.report(1.0, sound=7)
+    host.gathering.previewing = True
+    host.report(2.0, sound=1, previewed=True)
+    assert host.closes_at(2.0) == 2.0 + wait_s
+
+
 def test_waiting_has_no_deadline_and_takes_a_malformed_input_as_an_answer():
     host = OneHost(late="wait")
     host.report(0.1, sound=8)

@@ -30,10 +30,16 @@ class Gathering:
         self._deadline: float | None = None  # set once there are enough inputs
         self._grace_until: float | None = None
         self._extended = False
+        self._late = 0  # how many inputs were still to come when the preview began
+        self._released_until = 0.0
 
     @property
     def held(self) -> int:
         return sum(arrived.held for arrived in self._latest.values())
+
+    @property
+    def _pending(self) -> int:
+        return sum(arrived.pending for arrived in self._latest.values())
 
     @property
     def opened(self) -> bool:
@@ -56,7 +62,7 @@ class Gathering:
 
     def falls_short(self, barred: Collection[int]) -> bool:
         """Whether there would be too few inputs even if all that are still to come were sound."""
-        to_come = self.held + sum(arrived.pending for arrived in self._latest.values())
+        to_come = self.held + self._pending
         return self.opened and len(self.admissible(barred)) + to_come < quorum(self._spec.workers)
 
     def on_arrived(self, machine: int, arrived: Arrived, now: float) -> None:
@@ -71,18 +77,20 @@ class Gathering:
             and len(self.entries) + self.held >= quorum(self._spec.workers)
         ):
             self._set_deadline(now)
+        if not self.previewing:
+            self._late = self._pending
         if self.with_lab and all(latest.previewed for latest in self._latest.values()):
             self._extended = True
             self._deadline, self._grace_until = now + self.patience_s, None
+            self._released_until = now + self._timing.released_s
 
     def closed(self, barred: Collection[int], now: float) -> bool:
         """Whether to stop waiting, and go on to the preview or the seal."""
         if self._deadline is None or self.with_lab:
             return False
         if self._spec.exchange.late == "wait":
-            pending = sum(arrived.pending for arrived in self._latest.values())
             answered = len((self.entries.keys() | self.malformed.keys()) - set(barred))
-            over = not pending and answered + self.held + len(barred) >= self._spec.workers
+            over = not self._pending and answered + self.held + len(barred) >= self._spec.workers
         else:
             over = now >= self._deadline or self._awaited_are_in(now)
         return over and len(self.admissible(barred)) + self.held >= quorum(self._spec.workers)
@@ -98,6 +106,8 @@ class Gathering:
     def _awaited_are_in(self, now: float) -> bool:
         if any(arrived.awaited for arrived in self._latest.values()):
             return False
+        if now < self._released_until and self._pending > self._late:
+            return False  # a held worker who is not awaited has only just been asked
         if sum(arrived.expected for arrived in self._latest.values()) <= MANY_SHARE * self._spec.workers:
             return True
         if self._grace_until is None:

@@ -18,6 +18,7 @@ class Timing:
     deadline_factor = 2.5  # times the time that two thirds of the inputs took
     floor_s = 0.2
     grace_share = 0.2  # of the deadline, for many workers who are not awaited
+    released_s = 0.02  # after the preview, for held workers who are not awaited
 
     resign_s = 1.0  # leading without enough workers
     holdoff_s = 2.0  # before one who resigned may lead again
