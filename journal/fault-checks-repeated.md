@@ -96,7 +96,7 @@ None breaks a promise. 1, 3, 5 and the last part of 2 were [taken up later](retu
 4. **Six `fetch`es at once were slow, and printed nothing meanwhile.** Three got the 3.4 GB in 4.3 to 5.6 minutes. The other
    three were stopped after 5.3, and their machines took a copy of a fetched folder. The 75 small jobs were running then. A node
    packs the run on its own disk, and its check for room does not count copies in progress: one with 7.9 GB seemed to be
-   packing three. No full disk was seen.
+   packing three. No full disk was seen. Runs are [now streamed](keeper-memory.md#fetching).
 5. **After a stall in mid-run, nodes say `starting`** for half a second, with "it has just begun to commit steps". The rule
    accepts that, since it is a reason and not `running`.
 

@@ -68,7 +68,8 @@ the marked steps were exactly those in which an attacker was away, and it was ba
 steps fit that: six machines and three attackers were away, at 5 steps a second. They were not compared step by step.
 
 One attacker among 112 was cut from 17 of the 22 steps after its return. It is asked only after the preview, so while it was
-backed off, and no other attacker was awaited, the seal came before its answer.
+backed off, and no other attacker was awaited, the seal came before its answer. Such a worker now gets 20 ms, and the same run
+on a busy computer cut it from 2 steps. Awaiting it in full would cost a whole deadline in every step for which it is paused.
 
 ## Verifying
 
