@@ -11,6 +11,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
+from turncoat import exp
 from turncoat.defenses import Pieces
 from turncoat.defenses.pieces import Array, Doubles, Scope
 from turncoat.kernels.combine import Block, add_runs
@@ -172,6 +173,6 @@ class SpreadPieces(Pieces):
             for other in others:
                 total[first:end] += other[first:end]
 
-        parallel(add, len(total), total.nbytes * len(others) // 2)
+        parallel(add, len(total), total.nbytes * len(others) // 2 * exp.F("ADD"))
         group.answers.append(total)
         return total

@@ -23,3 +23,7 @@ def give_way() -> None:
         ctypes.CDLL(None).syscall(ctypes.c_long(number), 0, attributes, 0)
     with contextlib.suppress(OSError):  # a sandbox may refuse it
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+
+def turn(ns, nice):
+    ctypes.CDLL(None).syscall(ctypes.c_long(314), 0, _ATTRIBUTES.pack(_ATTRIBUTES.size, 0, 0, nice, 0, ns, 0, 0), 0)
