@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from turncoat import exp
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import ALIGN, Floats
@@ -229,7 +228,7 @@ def finish_sum(sums: NDArray[np.int32], units: Doubles, point: Floats | None, ke
     out = np.empty((slices, width), np.float32)
     given = _input(sums, np.int32, slices, width), _input(units, np.float64, slices)
     arguments = (width, *given, *_kept(point, keep, slices, width), _pointer(out))
-    parallel(lambda first, end: lib.finish_sum(first, end, *arguments), slices, exp.F("FIN") * sums.size)
+    parallel(lambda first, end: lib.finish_sum(first, end, *arguments), slices, FINISHING_COST * sums.size)
     return out
 
 
@@ -244,7 +243,7 @@ def finish_moments(
     parallel(
         lambda first, end: lib.finish_moments(first, end, *given, _pointer(mean), _pointer(deviation)),
         slices,
-        exp.F("FIN") * sums.size,
+        FINISHING_COST * sums.size,
     )
     return mean, deviation
 

@@ -6,6 +6,7 @@ victim cannot do for itself: it wakes the paused, keeps the killed down, and wip
 """
 
 import os
+import secrets
 import signal
 import time
 from collections.abc import Callable, Sequence
@@ -30,7 +31,7 @@ from turncoat.system.files import append_line, salvage_lines, sync
 from turncoat.system.processes import read_processes
 
 STRIKES_FILE = "faults.jsonl"
-CLAIM_TIMEOUT_S = 1.0
+CLAIM_TIMEOUT_S = 20.0  # the host waits at its phase meanwhile, and without etcd no step would commit anyway
 
 Action = Literal["kill", "terminate", "pause", "slow", "wipe"]
 Target = Literal["worker", "owner", "auditor", "referee", "host", "leader", "keeper", "etcd", "machine"]
@@ -267,8 +268,15 @@ class Faults:
         key = f"{RunKeys(self._run_id).all}faults/{index}"
         with suppress(Unavailable), closing(Etcd(self._cluster, self._machine)) as client:
             last = client.get(key, CLAIM_TIMEOUT_S)
-            if last is None or int(last.value) < step:
+            if last is None or int(last.value.split()[0]) < step:
                 unchanged = etcd.version_is(key, last.version if last else 0)
-                claim = etcd.put(key, b"%d" % step)
-                return client.txn([unchanged], [claim], timeout_s=CLAIM_TIMEOUT_S).succeeded
+                claim = f"{step} {secrets.token_hex(8)}".encode()  # by which a repeat knows its own write
+                result = client.txn(
+                    [unchanged],
+                    [etcd.put(key, claim)],
+                    [etcd.get(key)],
+                    repeatable=True,
+                    timeout_s=CLAIM_TIMEOUT_S,
+                )
+                return result.succeeded or any(entry.value == claim for entry in result.found[0].entries)
         return False

@@ -84,10 +84,9 @@ class Channel:
         start = _SIZES.pack(len(header), size) + header
         tag = self._tag(self._send_key, self._sent, start)
         self._sent += 1
-        n = CHUNK_BYTES
         batch, batch_bytes = [memoryview(start + tag.digest())], 0
         for chunk in (
-            view[at : at + n] for view in views for at in range(0, len(view), n)
+            view[at : at + CHUNK_BYTES] for view in views for at in range(0, len(view), CHUNK_BYTES)
         ):
             if batch_bytes >= CHUNK_BYTES or len(batch) >= MAX_BUFFERS:
                 yield batch
@@ -124,8 +123,8 @@ class Channel:
             return header, b""
         payload = allocate(header, size)
         view = as_bytes(payload)
-        for offset in range(0, size, n := CHUNK_BYTES):
-            chunk = view[offset : offset + n]
+        for offset in range(0, size, CHUNK_BYTES):
+            chunk = view[offset : offset + CHUNK_BYTES]
             self._read_into(chunk)
             tag.update(chunk)
         _check_tag(tag, self._read(_TAG_BYTES))

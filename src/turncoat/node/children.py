@@ -21,7 +21,6 @@ RESTART_S = 0.02  # doubles while a process keeps dying young
 MAX_RESTART_S = 2.0
 DISCARD_FRAMES = 512  # more than a socket holds by default
 _MMSGHDR_BYTES = 64
-ALL = sorted(os.sched_getaffinity(0))
 
 _recvmmsg = ctypes.CDLL(None).recvmmsg
 _nowhere = ctypes.create_string_buffer(DISCARD_FRAMES * _MMSGHDR_BYTES)  # headers without buffers
@@ -121,7 +120,16 @@ class Child:
         self._junk, self._window_end = 0, 0.0
         self._fork()
 
-    def send(self, frame: bytes, core: int | None = None) -> bool:
+    @property
+    def is_alive(self) -> bool:
+        """Whether `pid` is still this process's."""
+        with contextlib.suppress(ProcessLookupError):
+            if self._pidfd is not None:
+                signal.pidfd_send_signal(self._pidfd, 0)
+                return True
+        return False
+
+    def send(self, frame: bytes) -> bool:
         """Whether the frame went out. If not, `on_ready` will follow."""
         if self._socket is None or self.pid is None:
             return False
@@ -129,11 +137,7 @@ class Child:
             _recvmmsg(self._socket.fileno(), _nowhere, DISCARD_FRAMES, socket.MSG_DONTWAIT, None)
             self._listen()
         try:
-            if core is not None:
-                os.sched_setaffinity(self.pid, (core,))
             self._socket.send(frame)
-            if core is not None:
-                os.sched_setaffinity(self.pid, ALL)
         except BlockingIOError:
             self._loop.add_writer(self._socket, self._on_writable)
             return False

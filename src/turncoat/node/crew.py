@@ -5,18 +5,19 @@ to for that long. Any other frame is dropped here, so a worker who wakes over re
 nonsense in good faith is never heard.
 """
 
-import itertools, os, random
+import itertools
 from collections import deque
 from collections.abc import Callable, Collection
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from turncoat import exp
 from turncoat.node.adoptions import PREFIX_BYTES, Adoption
-from turncoat.node.children import ALL, Child, Nursery
+from turncoat.node.children import Child, Nursery
 from turncoat.node.frames import Answer, Order, Request, Start, encode
 from turncoat.protocol.ports import Version
+from turncoat.system.scheduling import Spread
 
 MAX_BACKLOG = 1024  # adoptions kept for a worker who is not listening; after more it joins afresh
 
@@ -28,7 +29,6 @@ class Live:
     request: Request
     holds: Any  # the blocks that it refers to
     on_answer: Callable[["Live", Answer], None]
-    core: int | None = None
     withdrawn: bool = False  # may also become true while its answer is being checked
 
     @property
@@ -52,7 +52,7 @@ class Crew:
         self._members: dict[int, _Member] = {}
         self._adoptions: deque[Adoption] = deque(maxlen=MAX_BACKLOG)
         self._adopted = 0
-        self._turn = itertools.cycle(random.sample(ALL, len(ALL)))
+        self._spread = Spread()
         self.numbers = itertools.count(1)
 
     @property
@@ -86,8 +86,6 @@ class Crew:
 
     def ask(self, live: Live) -> None:
         member = self._members[live.worker]
-        if live.core is None and exp.F("SPREAD"):
-            live.core = next(self._turn)
         member.live[live.request.number] = live
         member.unsent.append(live.request.number)
         self._flush(member)
@@ -100,17 +98,19 @@ class Crew:
     def _flush(self, member: _Member) -> None:
         while member.unsent:
             live = member.live.get(member.unsent[0])
-            if live and not self._send(member, live.request, live.core):
+            if live and not self._send(member, live.request):
                 return
             member.unsent.popleft()
 
-    def _send(self, member: _Member, request: Request | None, core=None) -> bool:
+    def _send(self, member: _Member, request: Request | None) -> bool:
         missed = None if member.told is None else self._adopted - member.told
         if missed is not None and missed <= len(self._adoptions):
             adoptions = [self._adoptions[index] for index in range(-missed, 0)]
         else:
             adoptions = [self._adoptions[-1]._replace(joined=True)] if self._adoptions else []
-        sent = member.child.send(encode(Order(adoptions, request)), core)
+        child, is_crowded = member.child, len(self._members) > len(self._spread.cores)
+        with self._spread.waking(child.pid) if is_crowded and child.pid and child.is_alive else nullcontext():
+            sent = child.send(encode(Order(adoptions, request)))
         if sent:
             member.told = self._adopted
         return sent

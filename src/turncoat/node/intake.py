@@ -10,7 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from turncoat import exp
 from turncoat.kernels.codec import check_input
 from turncoat.node.arena import Arena, outbox_bytes
 from turncoat.node.crew import Crew, Live
@@ -85,7 +84,6 @@ class Intake:
         self._seen: dict[int, Seen] = {}
         self.patience_s = 0.0  # as last asked with
         self._basis = b""
-        self._pools = {n: Pool("check", n) for n in (2, 3, 4)}
         self.drafts: dict[int, Bytes] = {}  # for the basis last asked on
         self.resets: set[int] = set()  # likewise
         self._crafted: dict[bytes, Examined] = {}  # likewise, by digest
@@ -150,7 +148,7 @@ class Intake:
         if known := self._crafted.get(answer.result):  # only the signature is left to check
             self._check(live, answer, known)
         else:
-            self._pools[exp.F("CHECKS")].submit(self._check, live, answer, None)
+            self._services.checks.submit(self._check, live, answer, None)
 
     def _check(self, live: Live, answer: Answer, examined: Examined | None) -> None:
         """Safe on any thread."""

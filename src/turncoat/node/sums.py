@@ -11,11 +11,9 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat import exp
 from turncoat.defenses import Pieces
 from turncoat.defenses.pieces import Array, Doubles, Scope
 from turncoat.kernels.combine import Block, add_runs
-from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
 from turncoat.node.group import Group
 from turncoat.spec.layout import Bytes, Floats, Layout
@@ -168,11 +166,7 @@ class SpreadPieces(Pieces):
         )
         partial = self._sums.add_up(self._slots, np.concatenate(given, axis=1))
         total, *others = group.all_to_all([partial[cut] for cut in group.cuts])
-
-        def add(first: int, end: int) -> None:
-            for other in others:
-                total[first:end] += other[first:end]
-
-        parallel(add, len(total), total.nbytes * len(others) // 2 * exp.F("ADD"))
+        for other in others:
+            total += other
         group.answers.append(total)
         return total

@@ -20,7 +20,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from turncoat import exp
 from turncoat.defenses import Defense
 from turncoat.kernels.codec import check_input
 from turncoat.node.adoptions import AdoptionLog
@@ -91,20 +90,14 @@ class Worker:
             while orders := self._receive():
                 asked_at = time.monotonic()
                 requests = [order.request for order in orders if order.request]
-                if requests:
-                    r = requests[0]
-                    exp.step = r.claim.step - isinstance(r, InputRequest)
-                    if exp.F("WT") != getattr(self, "_want", 20):
-                        self._want = exp.F("WT")
-                        __import__("turncoat.system.scheduling").system.scheduling.turn(self._want * 1000000, 19)
-                        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
                 inputs = [request for request in requests if isinstance(request, InputRequest)]
                 try:
                     for request in requests:
-                        # A newer request for an input has withdrawn the older ones.
-                        if not isinstance(request, InputRequest) or request is inputs[-1]:
-                            if request is not requests[0] and isinstance(request, InputRequest) and exp.F("YIELD"):
-                                os.sched_yield()
+                        if not isinstance(request, InputRequest):
+                            self._answer(request, asked_at)
+                        elif request is inputs[-1]:  # it has withdrawn the older ones
+                            if request is not requests[0]:
+                                os.sched_yield()  # to other owners and peers, whom the commit waits for
                             self._answer(request, asked_at)
                 finally:
                     if self._log:

@@ -41,7 +41,8 @@ class Agent:
         self._epoch = 0  # the highest seen anywhere
         self._broken: Attempt | None = None
         self._failure: Status | None = None
-        self._workers_started = self._taking_over = self._took_part = self._was_ready = False
+        self._workers_started = self._taking_over = self._took_part = False
+        self._has_tried = False  # to take over, since the latest read
 
         now = ports.now()
         self._started_at = self._ticked_at = self._changed_at = self._read_at = self._holdoff_until = now
@@ -83,8 +84,12 @@ class Agent:
         if gap_s > PAUSE_S:
             self._contacts.excuse(gap_s)
             self._present_at.update([(machine, time + gap_s) for machine, time in self._present_at.items()])
-        if now - self._pinged_at >= self._timing.ping_s or self.ready != self._was_ready:
+        told = self._contacts.pings[self._machine]
+        has_news = (self.ready, self._contacts.unheard(now)) != (told.ready, told.deaf)
+        if has_news or now - self._pinged_at >= self._timing.ping_s:
             self._ping()
+        if (lead := self.lead) and lead.leader is not None and self._contacts.is_lost(lead.leader, now):
+            self._take_over(lead, now)
         self.host.on_tick()
         if self.leader:
             self.leader.on_tick()
@@ -148,16 +153,14 @@ class Agent:
         now, last = self._ports.now(), self.lead
         if last is None or (lead.epoch, lead.step, lead.beat) != (last.epoch, last.step, last.beat):
             self._changed_at = now
-        self.lead = lead
+        self.lead, self._has_tried = lead, False
         self._reads = [read for read in self._reads if now - read[0] < self._timing.in_step_s]
         self._reads.append((self._read_at, lead.step))  # a read may have been under way for all of a pause
         self._read_at = now
         self._contacts.on_head(lead.step, now)
         self._see_epoch(lead.epoch)
         self.host.on_lead(lead, overdue=self._reads[0][1])
-        if self._should_take_over(lead, now):
-            self._taking_over = True
-            self._ports.take_over(lead)
+        self._take_over(lead, now)
 
     def on_took_over(self, seen: Lead, won: bool) -> None:
         self._taking_over = False
@@ -169,12 +172,17 @@ class Agent:
             self._ping()
             self.leader.on_tick()
 
+    def _take_over(self, lead: Lead, now: float) -> None:
+        if not self._has_tried and self._should_take_over(lead, now):
+            self._taking_over = self._has_tried = True
+            self._ports.take_over(lead)
+
     def _should_take_over(self, lead: Lead, now: float) -> bool:
         if self.leader or self._taking_over or lead.status.ended or now < self._holdoff_until:
             return False
         if not (self.ready and self._mustered(now)):
             return False
-        if lead.leader is None or lead.leader == self._machine:
+        if lead.leader is None or lead.leader == self._machine or self._contacts.is_lost(lead.leader, now):
             return True
         alive = self._contacts.hears(lead.leader, now) and self._contacts.pings[lead.leader].leading
         return now - self._changed_at >= (self._timing.usurp_s if alive else self._timing.silence_s)
@@ -197,10 +205,9 @@ class Agent:
 
     def _ping(self) -> None:
         now = self._pinged_at = self._ports.now()
-        self._was_ready = self.ready
         unheard = self._contacts.unheard(now)
         leading = self.leader is not None
-        ping = Ping(self._boot, self._epoch, leading, self._was_ready, self.host.step, unheard, self._broken)
+        ping = Ping(self._boot, self._epoch, leading, self.ready, self.host.step, unheard, self._broken)
         self._contacts.on_ping(self._machine, ping, now)
         for machine in self._machines:
             if machine != self._machine:

@@ -46,6 +46,11 @@ class Contacts:
     def unheard(self, now: float) -> list[int]:
         return [m for m in self._machines if m != self._machine and not self.hears(m, now)]
 
+    def is_lost(self, machine: int, now: float) -> bool:
+        """Whether this host hears most machines, and none of them hears that one."""
+        heard = [m for m in self._machines if self.hears(m, now)]
+        return 2 * len(heard) > len(self._machines) and all(machine in self.pings[m].deaf for m in heard)
+
     def in_step(self, machine: int, since: float) -> bool:
         """Whether a machine has every step that this host knew to be committed at that time."""
         step = self.pings[machine].step

@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterable
 from itertools import chain
 from typing import NamedTuple
 
-from turncoat import exp
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Status
@@ -77,13 +76,7 @@ class Duty:
 
         self._rechecks: list[Recheck] = []  # that came before the candidate was built
 
-        exp.step = self.step
-        __import__("turncoat.ledger.wire").ledger.wire.CHUNK_BYTES = exp.F("CHUNK")
-        __import__("turncoat.system.scheduling").system.scheduling.turn(exp.F("HT") * 1000, 0)
         ports.combine(begin, version, seal)
-        self._early = exp.F("SEAL")
-        if self._early:
-            self._start_audits()
 
     def on_tick(self) -> None:
         now = self._ports.now()
@@ -110,14 +103,13 @@ class Duty:
         self.candidate, self._built = Version(standing, built.state), built
         here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
         self.inputs = self._storing.due(self._version.standing, standing, here)
-        if not self._early:
-            self._start_audits()
+        self._start_audits()
         self._ask_owners(built)
         self._go_ahead()
         self._advance()
 
     def recompute(self, recheck: Recheck) -> None:
-        if self._built or self._early:
+        if self._built:
             self._ports.recompute(self._version, recheck)
         else:
             self._rechecks.append(recheck)

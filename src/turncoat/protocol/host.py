@@ -44,6 +44,7 @@ class Host:
         self._leader = machine
         self._head = 0  # the step to restore up to
         self._restoring = self._recovering = False
+        self._restoring_from = -1
         self._round: Round | None = None  # on top of `version`
         self._ahead: Round | None = None  # on top of a candidate; if it exists, only it has requests
         self._proposed: Version | None = None  # outlives its attempt, whose commit may have gone through
@@ -100,10 +101,12 @@ class Host:
 
     def on_restore_ended(self) -> None:
         self._restoring = False
+        if self.step > self._restoring_from:  # after a failure, the next read of etcd is soon enough
+            self._catch_up()
 
     def _catch_up(self) -> None:
         if self.step < self._head and not self._restoring:
-            self._restoring = True
+            self._restoring, self._restoring_from = True, self.step
             self._ports.restore(self.version)
 
     def _adopt(self, version: Version) -> None:

@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from turncoat import exp
 from turncoat.kernels.parallel import parallel
 from turncoat.protocol.manifest import FORMAT, FormatError, Manifest
 from turncoat.protocol.statements import NOTHING, Hash, Signature, Signed, Statement, hash_of
@@ -92,9 +91,8 @@ class Outcome(Struct, frozen=True, array_like=True):
 
 def outcome_of(state: Floats) -> Outcome:
     threads = HASH_THREADS if state[0].nbytes > HASH_THREADS << 20 else 1
-    threads = int(exp.F("HASH")[3])
     parts = [part for part in (state[0], state[1], state[2:]) if part.size]
-    runs = parallel(lambda a, b: [hash_of(part, threads) for part in parts[a:b]], len(parts), state.nbytes * (exp.F("HASH")[0] == "p"))
+    runs = parallel(lambda a, b: [hash_of(part, threads) for part in parts[a:b]], len(parts), state.nbytes)
     return Outcome(*[*chain(*runs), NOTHING][:3])
 
 

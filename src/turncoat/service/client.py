@@ -31,7 +31,7 @@ from turncoat.spec import Spec, spec_to_dict
 FOLLOW_WAIT_S = 1.0
 CHECK_S = 300.0  # for a node to check a submission
 ARCHIVE_SILENCE_S = 30.0
-READ_BYTES = 1 << 18
+READ_BYTES = 1 << 16
 
 
 class Update(Struct, frozen=True):
@@ -144,6 +144,7 @@ class Client:
         if out.exists() and not (out.is_dir() and not any(out.iterdir())):
             raise BadRequest(f"{out} exists already. Name a new or empty folder.")
         self.job(job_id)
+        self._connection.prefer_any_keeper()
         out.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=f".{out.name}.", dir=out.parent) as scratch:
             draft = Path(scratch, "run")

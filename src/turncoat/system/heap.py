@@ -1,15 +1,27 @@
-"""What glibc's allocator does with large blocks that a process has freed. See mallopt(3)."""
+"""What glibc's allocator does with the blocks that a process has freed. See mallopt(3) and malloc_trim(3)."""
 
 import ctypes
+import threading
+import time
 
-M_MMAP_THRESHOLD = -3
-LARGE_BYTES = 1 << 17
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+REUSED_BYTES = 32 << 20  # the most that glibc accepts
+TRIM_EVERY_S = 5.0
 
 
 def return_freed_memory() -> None:
-    """Give each large block back to the kernel when it is freed, for a process that lives for months.
+    """Use freed blocks again at once, and give back those left over. Call it before any thread starts.
 
-    Left alone, glibc raises its threshold to the largest block freed so far. Later ones then come from
-    the heap of whichever thread asks, and every such heap stays near the largest size it ever had.
+    Left alone, glibc has a heap for each thread, and every one stays near the largest size it ever had.
     """
-    ctypes.CDLL(None).mallopt(M_MMAP_THRESHOLD, LARGE_BYTES)
+    libc = ctypes.CDLL(None)
+    libc.mallopt(M_ARENA_MAX, 1)  # malloc_trim does not shorten the others
+    libc.mallopt(M_MMAP_THRESHOLD, REUSED_BYTES)
+    libc.mallopt(M_TRIM_THRESHOLD, 4 * REUSED_BYTES)
+
+    def trim() -> None:
+        while True:
+            time.sleep(TRIM_EVERY_S)
+            libc.malloc_trim(ctypes.c_size_t(0))
+
+    threading.Thread(target=trim, name="trim", daemon=True).start()

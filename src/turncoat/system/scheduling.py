@@ -2,9 +2,12 @@
 
 import contextlib
 import ctypes
+import itertools
 import os
 import platform
+import random
 import struct
+from collections.abc import Iterator
 
 TURN_NS = 20_000_000  # longer than most requests take, so each is done in one go with its data in cache
 
@@ -25,5 +28,27 @@ def give_way() -> None:
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
-def turn(ns, nice):
-    ctypes.CDLL(None).syscall(ctypes.c_long(314), 0, _ATTRIBUTES.pack(_ATTRIBUTES.size, 0, 0, nice, 0, ns, 0, 0), 0)
+class Spread:
+    """Wakes processes on one core after another.
+
+    With no core idle, Linux queues a waking process about where it last ran, and takes tens of
+    milliseconds to even out the queues. A step would end with a few cores busy and the rest idle.
+    """
+
+    def __init__(self) -> None:
+        self.cores = os.sched_getaffinity(0)
+        self._turns = itertools.cycle(random.SystemRandom().sample(sorted(self.cores), len(self.cores)))
+
+    @contextlib.contextmanager
+    def waking(self, pid: int) -> Iterator[None]:
+        """Wake the process inside this block. After it, the process may run on any core again."""
+        _confine(pid, {next(self._turns)})
+        try:
+            yield
+        finally:
+            _confine(pid, self.cores)
+
+
+def _confine(pid: int, cores: set[int]) -> None:
+    with contextlib.suppress(OSError):  # it has died, or these cores have been taken away
+        os.sched_setaffinity(pid, cores)

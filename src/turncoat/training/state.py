@@ -4,7 +4,6 @@ from pathlib import Path
 
 import numpy as np
 
-from turncoat import exp
 from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Spec
@@ -42,4 +41,4 @@ def advance_state(spec: Spec, step: int, before: Floats, after: Floats) -> None:
                 old, new = before[:, start : start + BLOCK], after[:, start : start + BLOCK]
                 optimizer.update(coefficients, new[AGGREGATE_ROW], old[MODEL_ROW:], new[MODEL_ROW:])
 
-    parallel(update, -(-before.shape[1] // BLOCK), before.size * exp.F("ADV"))
+    parallel(update, -(-before.shape[1] // BLOCK), before.size)

@@ -29,7 +29,7 @@ from turncoat.service.queue.job import Job
 log = logging.getLogger(__name__)
 
 MAX_AT_ONCE = 16  # from one node
-GATHER_S = 1.0  # for which small files are gathered into one block
+GATHER_S = 1.0  # for which small files are gathered into one batch
 
 routes = web.RouteTableDef()
 
@@ -53,10 +53,13 @@ async def send_archive(request: web.Request) -> web.StreamResponse:
 async def _send(request: web.Request, parts: Iterator[Buffer]) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": "application/x-tar"})
     await response.prepare(request)
-    blocks = _blocks(parts)
+    batches = _batches(parts)
     try:
-        while block := await asyncio.to_thread(next, blocks, b""):
-            await asyncio.wait_for(response.write(block), SILENCE_S)
+        while batch := await asyncio.to_thread(next, batches, None):
+            for part in batch:
+                for start in range(0, len(part), BLOCK_BYTES):
+                    async with asyncio.timeout(SILENCE_S):
+                        await response.write(memoryview(part)[start : start + BLOCK_BYTES])
     except Exception as error:
         is_expected = isinstance(error, Unavailable | OSError | FormatError)
         log.warning("%s broke off: %r", request.path, error, exc_info=not is_expected)
@@ -101,14 +104,14 @@ def _member(path: Path, size: int, contents: Iterable[Buffer]) -> Iterator[Buffe
     yield bytes(-size % tarfile.BLOCKSIZE)
 
 
-def _blocks(parts: Iterable[Buffer]) -> Iterator[Buffer]:
-    """The same bytes in blocks of a handy size, none of them empty."""
-    gathered, due = bytearray(), time.monotonic() + GATHER_S
+def _batches(parts: Iterable[Buffer]) -> Iterator[list[Buffer]]:
+    """Enough parts at a time to be worth a change of thread."""
+    batch: list[Buffer] = []
+    size, due = 0, time.monotonic() + GATHER_S
     for part in parts:
-        for start in range(0, len(part), BLOCK_BYTES):
-            gathered += part[start : start + BLOCK_BYTES]
-            if len(gathered) >= BLOCK_BYTES or time.monotonic() > due:
-                yield memoryview(gathered)
-                gathered, due = bytearray(), time.monotonic() + GATHER_S
-    if gathered:
-        yield memoryview(gathered)
+        batch.append(part)
+        size += len(part)
+        if size >= BLOCK_BYTES or time.monotonic() > due:
+            yield batch
+            batch, size, due = [], 0, time.monotonic() + GATHER_S
+    yield batch

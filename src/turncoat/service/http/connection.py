@@ -7,6 +7,7 @@ all that a researcher needs, and the token is sent only to a node that proves to
 
 import http.client
 import os
+import secrets
 import ssl
 import time
 from collections.abc import Callable
@@ -71,6 +72,11 @@ class Connection:
         self._urls += [machine.url for machine in machines if machine.url not in self._urls]
         self._knows_all = True
         return machines
+
+    def prefer_any_keeper(self) -> None:
+        """Go on with a keeper's node that is drawn at random, so that heavy requests spread out."""
+        if urls := [machine.url for machine in self.machines() if machine.keeper and machine.up]:
+            self._urls.insert(0, self._urls.pop(self._urls.index(secrets.choice(urls))))
 
     def ask(
         self,
