@@ -95,3 +95,18 @@ def test_a_float_sum_adds_row_after_row_and_leaves_out_those_without_weight(rows
         expected += weights[0, row] * values[0, row].astype(np.float64)
     result = Block(values, np.arange(rows), np.ones((1, rows))).float_sum(weights, None, None)
     assert result.tobytes() == expected.astype(np.float32).tobytes()
+
+
+@pytest.mark.parametrize("dtype", [np.int8, np.float32])
+@pytest.mark.parametrize("rows", [1, 9])
+def test_extremes_are_each_columns_lowest_and_highest_value(rows, dtype):
+    block = block_of(*random_pieces(rows, 4160, dtype))
+    values = np.stack([block.decode(index) for index in range(block.slices)])
+    np.testing.assert_array_equal(block.extremes(), [values.min(axis=1), values.max(axis=1)])
+
+
+def test_the_sign_of_an_extreme_zero_is_the_last_rows():
+    values = np.zeros((1, 2, 64), np.float32)
+    values[0, 0, ::2] = values[0, 1, 1::2] = -0.0
+    for extreme in Block(values, np.arange(2), np.ones((1, 2))).extremes():
+        assert extreme.tobytes() == values[0, 1].tobytes()

@@ -119,6 +119,10 @@ class LocalPieces(Pieces):
     def moments(self) -> tuple[Floats, Floats]:
         return self._block.float_moments() if self._block.is_float else super().moments()
 
+    def extremes(self) -> tuple[Floats, Floats]:
+        """Each coordinate's lowest and highest value."""
+        return self._block.extremes()
+
     def trimmed_mean(self, trim: int) -> Floats:
         """Each coordinate's mean without its `trim` lowest and `trim` highest values."""
         return self._middle_mean(len(self) - 2 * trim, by_value=False)

@@ -159,6 +159,11 @@ class Block:
         self._run(lib.float_moments, _pointer(mean), _pointer(deviation))
         return mean, deviation
 
+    def extremes(self) -> tuple[Floats, Floats]:
+        lowest, highest = self._vector(), self._vector()
+        self._run(lib.extremes, _pointer(lowest), _pointer(highest))
+        return lowest, highest
+
     def middle_mean(self, keep: int, by_value: bool, subsets: NDArray[np.uint32] | None = None) -> Floats:
         """In each column, the mean of the `keep` values nearest to the median in rank, or in value.
 

@@ -142,6 +142,10 @@ int middle_mean(const struct block *block, int64_t first, int64_t end, const uin
     return DISPATCH(middle_mean)(block, first, end, subsets ? &given : NULL, keep, by_value, out);
 }
 
+void extremes(const struct block *block, int64_t first, int64_t end, float *lowest, float *highest) {
+    DISPATCH(extremes)(block, first, end, lowest, highest);
+}
+
 int pair_distances(const struct block *block, int64_t first, int64_t end, double *pairs) {
     struct distinct distinct = find_distinct(block, first, end);
     if (!distinct.among) return -1;

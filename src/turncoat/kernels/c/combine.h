@@ -36,6 +36,9 @@ void finish_sum(int64_t first, int64_t end, int64_t width, const int32_t *sums, 
 void finish_moments(int64_t first, int64_t end, int64_t width, int64_t rows, const int32_t *sums,
                     const double *units, const double *square_units, float *mean, float *deviation);
 
+/* Each column's lowest and highest value. */
+void extremes(const struct block *block, int64_t first, int64_t end, float *lowest, float *highest);
+
 /* `count` subsets of the rows, as (slices, words, count) bits. A `stride` of 0 gives all slices the same. */
 int subset_means(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets,
                  int64_t stride, int64_t count, float *out);

@@ -142,3 +142,24 @@ static int PER_ISA(middle_mean)(const struct block *block, int64_t first, int64_
     close_source(&source);
     return 0;
 }
+
+/* Of two zeros with different signs, the later row's counts. */
+static void PER_ISA(extremes)(const struct block *block, int64_t first, int64_t end, float *lowest,
+                              float *highest) {
+    _Alignas(LINE_BYTES) float values[CHUNK];
+    for (int64_t slice = first; slice < end; slice++)
+        for (int64_t column = 0; column < block->width; column += CHUNK) {
+            int count = LEAST(CHUNK, block->width - column);
+            float *restrict low = lowest + slice * block->width + column;
+            float *restrict high = highest + slice * block->width + column;
+            for (int k = 0; k < count; k++) low[k] = INFINITY, high[k] = -INFINITY;
+            for (int64_t row = 0; row < block->rows; row++) {
+                prefetch_run(block, slice, LEAST(row + 1, block->rows - 1), column, count);
+                decode_run(block, slice, row, column, count, values);
+                for (int k = 0; k < count; k++) {
+                    low[k] = LEAST(low[k], values[k]);
+                    high[k] = high[k] > values[k] ? high[k] : values[k];
+                }
+            }
+        }
+}

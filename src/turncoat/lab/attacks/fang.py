@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Meta
 
 from turncoat.defenses import LocalPieces
+from turncoat.defenses.local import local
 from turncoat.defenses.pieces import Doubles, total
 from turncoat.lab.attacks.base import NO_LOSS, CraftedAttack, Turn
 from turncoat.lab.attacks.encoded import write_slices
@@ -31,7 +32,7 @@ class FangTrim(CraftedAttack, kw_only=True):
     vectors: ClassVar[int] = 2
 
     def craft(self, view: View) -> Floats:
-        lowest, highest = view.each_slice(lambda rows: np.stack([rows.min(0), rows.max(0)])).swapaxes(0, 1)
+        lowest, highest = local(view.pieces).extremes()
         rising = view.mean > 0
         near = np.where(rising, lowest, highest)
         inward = rising == (near > 0)  # beyond the extreme is nearer to zero
