@@ -96,9 +96,11 @@ class Block:
         tail = None if self.tail is None else self.tail[max(0, index - before) : max(0, end - before)]
         return Block(self.values[index:end], self.slots, self.scales[index:end], tail)
 
-    def _run(self, kernel: Callable[..., int | None], *arguments: Any) -> None:
-        values = self.slices * self.rows * self.width
-        parallel(lambda first, end: _call(kernel, self._struct, first, end, *arguments), self.slices, values)
+    def _run(self, kernel: Callable[..., int | None], *arguments: Any, long: bool = False) -> None:
+        def work(first: int, end: int) -> None:
+            _call(kernel, self._struct, first, end, *arguments)
+
+        parallel(work, self.slices, self.slices * self.rows * self.width, long or self.is_float)
 
     def _per_row(self, array: Array, dtype: DTypeLike) -> Any:
         return _input(array, dtype, self.slices, self.rows)
@@ -173,7 +175,7 @@ class Block:
         if not 1 <= keep <= rows:
             raise ValueError(f"cannot keep {keep} of {rows} rows")
         out = self._vector()
-        self._run(lib.middle_mean, *self._subsets(subsets), keep, by_value, _pointer(out))
+        self._run(lib.middle_mean, *self._subsets(subsets), keep, by_value, _pointer(out), long=True)
         return out
 
     def pair_distances(self, indexes: range) -> Doubles:
@@ -187,7 +189,7 @@ class Block:
         """(slices, count, width) means of the subsets that `pack_subsets` made, per slice or for all."""
         if out.shape != (self.slices, subsets.shape[2], self.width):
             raise ValueError(f"these means do not fill an array of shape {out.shape}")
-        self._run(lib.subset_means, *self._subsets(subsets), _pointer(out))
+        self._run(lib.subset_means, *self._subsets(subsets), _pointer(out), long=True)
 
     def _subsets(self, subsets: NDArray[np.uint32] | None) -> tuple[Any, int, int]:
         """The words, their stride from slice to slice, and the number of subsets."""

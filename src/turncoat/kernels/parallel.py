@@ -13,6 +13,7 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 VALUES_PER_THREAD = 1 << 20
+RUNS_OF_LONG_WORK = 8  # for each thread
 
 _calls: "queue.SimpleQueue[Callable[[], None]]" = queue.SimpleQueue()
 _threads = 1
@@ -29,16 +30,19 @@ def set_threads(threads: int) -> None:
         threading.Thread(target=_help, name="kernel", daemon=True).start()
 
 
-def parallel(work: Callable[[int, int], T], count: int, values: int | None = None) -> list[T]:
+def parallel(
+    work: Callable[[int, int], T], count: int, values: int | None = None, long: bool = False
+) -> list[T]:
     """Call `work(start, stop)` on consecutive runs that cover range(count), and return the results.
 
     `values` is how many values the whole work touches, if it is as light as a pass over them.
+    `long` work is cut finer, so that the other threads make up for one that has to share its core.
     A call from inside another call runs on the calling thread.
     """
     runs = min(_threads, count, count if values is None else values // VALUES_PER_THREAD)
     if runs < 2 or getattr(_local, "inside", False):
         return [work(0, count)]
-    batch = _Batch(work, count, runs)
+    batch = _Batch(work, count, min(count, RUNS_OF_LONG_WORK * runs) if long else runs)
     for _ in range(runs - 1):
         _calls.put(batch.take_runs)
     batch.take_runs()
