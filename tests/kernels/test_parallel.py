@@ -67,3 +67,9 @@ def test_a_forked_child_starts_with_one_thread():
     if (child := os.fork()) == 0:
         os._exit(parallel(range, 8) != [range(8)])
     assert os.waitpid(child, 0)[1] == 0
+
+
+def test_long_work_is_cut_into_more_runs_than_there_are_threads():
+    set_threads(2)
+    runs = parallel(range, 100, long=True)
+    assert len(runs) > 2 and [index for run in runs for index in run] == list(range(100))

@@ -178,5 +178,5 @@ def local(pieces: Pieces) -> LocalPieces:
 
 
 def _each(work: Callable[[Item], T], items: Sequence[Item]) -> list[T]:
-    runs = parallel(lambda first, end: [work(item) for item in items[first:end]], len(items), long=True)
+    runs = parallel(lambda first, end: [work(item) for item in items[first:end]], len(items))
     return [result for run in runs for result in run]
