@@ -78,22 +78,7 @@ static int PER_ISA(distances)(const struct block *block, int64_t first, int64_t 
         const float *from = point ? point + slice * width : zeros;
         int64_t point_squares = 0, squares, products;
         double unit = block->is_float ? 0 : PER_ISA(round_point)(from, width, rounded, &point_squares);
-        int64_t row = 0;
-#ifdef DR
-        for (; block->is_float && row + DR <= rows; row += DR) {
-            const float *v[DR], *n[DR]; double sc[DR], sums[DR][2 * LANES] = {{0}};
-            UNROLLED(r, DR) v[r] = piece_at(block, slice, row + r, 0), n[r] = piece_at(block, slice, LEAST(row + r + DR, rows - 1), 0), sc[r] = scale_at(block, slice, row + r);
-            for (int64_t column = 0; column < width; column += 2 * LANES) {
-                UNROLLED(r, DR) prefetch(n[r] + column, 2 * LANES * sizeof(float));
-                EACH_LANE(k, 2 * LANES) UNROLLED(r, DR) {
-                    double difference = sc[r] * v[r][column + k] - from[column + k];
-                    sums[r][k] += difference * difference;
-                }
-            }
-            for (int r = 0; r < DR; r++) { double total = 0; for (int k = 0; k < 2 * LANES; k++) total += sums[r][k]; out[slice * rows + row + r] = total; }
-        }
-#endif
-        for (; row < rows; row++) {
+        for (int64_t row = 0; row < rows; row++) {
             const void *values = piece_at(block, slice, row, 0);
             const void *next = piece_at(block, slice, LEAST(row + 1, rows - 1), 0);
             double scale = scale_at(block, slice, row), distance;

@@ -11,11 +11,9 @@
 #define BYTE_BITS 8
 #define WORD_BYTES (WORD_BITS / BYTE_BITS)
 #define PATTERNS (1 << BYTE_BITS)
-#ifndef G
-#define G 2
-#endif
-#define TABLE_ROWS (G * WORD_BITS)
-#define TABLE_SIZE (G * WORD_BYTES * PATTERNS) /* zero, the rows, and their sums */
+#define TABLE_WORDS 2 /* whose sums are in the table together. Those of more leave the first-level cache */
+#define TABLE_ROWS (TABLE_WORDS * WORD_BITS)
+#define TABLE_SIZE (TABLE_WORDS * WORD_BYTES * PATTERNS) /* zero, the rows, and their sums */
 
 /* Places in a table or a strip count 8 bytes, which an address scales for free. */
 typedef uint16_t place;
@@ -28,13 +26,13 @@ struct subsets {
     int64_t slice_stride, count;
 };
 
-/* What one word adds to one subset. */
+/* What one table adds to one subset. */
 struct __attribute__((packed)) term {
-    uint64_t places[G]; /* of its four bytes' sums. Loads are what limits mixing, and this takes one */
+    uint32_t pairs[TABLE_WORDS][2]; /* the places of its bytes' sums, two to a load, which limits mixing */
     place subset;
 };
 
-struct word_plan {
+struct table_plan {
     place additions[TABLE_SIZE][2]; /* each makes the next entry of the table */
     struct term *terms;
     int addition_count, term_count;
@@ -46,7 +44,7 @@ struct source {
     const struct subsets *subsets;
     struct strips decoded, result;
     const uint32_t *planned; /* the subsets that the following are for */
-    struct word_plan *words;
+    struct table_plan *plans;
     float *divisors, (*table)[LANES], shrink;
     int32_t *twins; /* for each subset, the first that equals it. Only those are added up */
     int64_t word_count;
@@ -63,21 +61,22 @@ static int open_source(struct source *source, const struct block *block, const s
     *source = (struct source){block, subsets, decoded, subsets ? allocate_strips(subsets->count) : decoded};
     if (!subsets) return decoded.values ? 0 : -1;
     int64_t count = subsets->count, words = source->word_count = (block->rows + WORD_BITS - 1) / WORD_BITS;
-    source->table = allocate(TABLE_SIZE * sizeof *source->table + words * sizeof *source->words +
-                             count * (sizeof(float) + sizeof(int32_t) + words * sizeof(struct term)));
+    int64_t tables = (words + TABLE_WORDS - 1) / TABLE_WORDS;
+    source->table = allocate(TABLE_SIZE * sizeof *source->table + tables * sizeof *source->plans +
+                             count * (sizeof(float) + sizeof(int32_t) + tables * sizeof(struct term)));
     if (!decoded.values || !source->result.values || !source->table) return close_source(source), -1;
-    source->words = (struct word_plan *)(source->table + TABLE_SIZE);
-    source->divisors = (float *)(source->words + words);
+    source->plans = (struct table_plan *)(source->table + TABLE_SIZE);
+    source->divisors = (float *)(source->plans + tables);
     source->twins = (int32_t *)(source->divisors + count);
-    for (int64_t word = 0; word < words; word++)
-        source->words[word].terms = (struct term *)(source->twins + count) + word * count;
+    for (int64_t k = 0; k < tables; k++)
+        source->plans[k].terms = (struct term *)(source->twins + count) + k * count;
     memset(source->table[0], 0, sizeof *source->table);
     for (source->shrink = 1; source->shrink * block->rows >= 1;) source->shrink /= 2;
     return 0;
 }
 
-/* The place of the sum of the rows in `pattern`, of one byte of a word. `known` has those planned so far. */
-static place plan_sum(struct word_plan *plan, int byte, unsigned pattern, place *known) {
+/* The place of the sum of the rows in `pattern`, of one byte of a table. `known` has those planned so far. */
+static place plan_sum(struct table_plan *plan, int byte, unsigned pattern, place *known) {
     if (!pattern || known[pattern]) return known[pattern];
     int top = WORD_BITS - 1 - __builtin_clz(pattern);
     if (pattern == 1u << top) return PLACE_OF(1 + byte * BYTE_BITS + top);
@@ -87,8 +86,9 @@ static place plan_sum(struct word_plan *plan, int byte, unsigned pattern, place 
     return known[pattern] = PLACE_OF(1 + TABLE_ROWS + plan->addition_count++);
 }
 
-static void plan_word(struct word_plan *plan, const uint32_t *bits, const int32_t *twins, int64_t count, int words) {
-    place known[G * WORD_BYTES][PATTERNS] = {{0}};
+static void plan_table(struct table_plan *plan, const uint32_t *bits, int words, const int32_t *twins,
+                       int64_t count) {
+    place known[TABLE_WORDS * WORD_BYTES][PATTERNS] = {{0}};
     plan->addition_count = plan->term_count = 0;
     for (int64_t i = 0; i < count; i++) {
         uint32_t any = 0;
@@ -98,8 +98,9 @@ static void plan_word(struct word_plan *plan, const uint32_t *bits, const int32_
         *term = (struct term){.subset = PLACE_OF(i)};
         for (int byte = 0; byte < words * WORD_BYTES; byte++) {
             int word = byte / WORD_BYTES, within = byte % WORD_BYTES;
-            uint64_t sum = plan_sum(plan, byte, bits[word * count + i] >> within * BYTE_BITS & (PATTERNS - 1), known[byte]);
-            term->places[word] |= sum << within * PLACE_BITS;
+            unsigned pattern = bits[word * count + i] >> within * BYTE_BITS & (PATTERNS - 1);
+            uint32_t sum = plan_sum(plan, byte, pattern, known[byte]);
+            term->pairs[word][within / 2] |= sum << within % 2 * PLACE_BITS;
         }
     }
 }
@@ -126,6 +127,7 @@ static void plan_slice(struct source *source, int64_t slice) {
         source->divisors[i] = source->shrink * members;
         source->twins[i] = first_equal_subset(bits, words, count, i);
     }
-    for (int64_t word = 0; word < words; word += G)
-        plan_word(source->words + word / G, bits + word * count, source->twins, count, LEAST(G, words - word));
+    for (int64_t word = 0; word < words; word += TABLE_WORDS)
+        plan_table(source->plans + word / TABLE_WORDS, bits + word * count, LEAST(TABLE_WORDS, words - word),
+                   source->twins, count);
 }

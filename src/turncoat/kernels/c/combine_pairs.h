@@ -1,8 +1,7 @@
 /* Squared distances between all pairs of pieces, in the manner of a matrix product.
  *
  * Rows are packed as 32-bit words. A panel of rows is turned so that each has a lane, and every later
- * row's words are multiplied into it. So no sum runs across lanes, and the panel stays in cache. The
- * packed rows fit no cache when all cores are busy, so each pass over them serves a band of panels.
+ * row's words are multiplied into it. So no sum runs across lanes, and the panel stays in cache.
  *
  * 8-bit pieces go through their exact integer dot products. float32 pieces are subtracted first,
  * because dot products cancel for close points far from zero. A sum that leaves the range in which
@@ -12,17 +11,9 @@
 #define PACKED_WORDS 2048 /* of one row: floats, or pairs of 16-bit values */
 #define PASSES LANES
 #define DEPTH (PACKED_WORDS / PASSES) /* words of a row in one pass */
-#ifndef BAND
-#define BAND 128 /* rows */
-#endif
-#ifndef T2
-#define T2 4
-#endif
-#ifndef PANEL_VECTORS
 #define PANEL_VECTORS 2
-#endif
 #define PANEL (PANEL_VECTORS * VECTOR_LANES)
-#define TILE (ISA == ISA_AVX512 ? 8 : T2) /* rows whose sums with a panel fit the registers */
+#define TILE (ISA == ISA_AVX512 ? 8 : ISA == ISA_AVX2 ? 6 : 4) /* rows whose sums fit the registers */
 #define LARGEST_PANEL (PANEL_VECTORS * LANES)
 #define TREE_LEVELS 4 /* that join the 16 sums of a pair of float32 rows */
 #define SMALLEST_ACCURATE_SUM 1e-30f
@@ -35,8 +26,8 @@ struct packed {
     const struct block *block;
     int64_t slice, column;
     int count; /* of columns */
-    int32_t (*words)[DEPTH]; /* (passes, room) */
-    void *sums; /* (panels of a band, levels, room, panel): of every row with those of a panel */
+    int32_t (*words)[DEPTH]; /* (passes, room), so that a pass reads memory in one run */
+    void *sums; /* (levels, room, panel): of every row with those of one panel */
     double *norms; /* squared */
     int32_t *totals; /* of each row's 8-bit values */
     int64_t room;
@@ -62,21 +53,18 @@ INLINE PER_ISA(integers) PER_ISA(add_word_pair)(PER_ISA(integers) sum, PER_ISA(i
     return sum + PER_ISA(multiply_shorts)(panel, row);
 }
 
-INLINE void *PER_ISA(sums_of)(const struct packed *packed, int64_t side, int level) {
-    return (int32_t *)packed->sums + (side % BAND * (TREE_LEVELS + 1) + level * PANEL) * packed->room;
-}
-
 /* Takes `depth` words of one pass, of the panel at `side` and all rows from there. It adds to the
  * earlier passes: integers all in one sum, and floats as in a binary counter.
  */
 INLINE void PER_ISA(multiply_panel)(const struct packed *packed, int64_t side, int depth, int pass,
                                     const enum form form) {
-    int32_t (*packed_rows)[DEPTH] = packed->words + pass * packed->room;
+    int64_t room = packed->room;
+    int32_t (*packed_rows)[DEPTH] = packed->words + pass * room;
     union {
         int32_t lanes[PANEL];
         PER_ISA(integers) vectors[PANEL_VECTORS];
     } panel[DEPTH];
-    PER_ISA(integers) (*stored)[packed->room][PANEL_VECTORS] = PER_ISA(sums_of)(packed, side, 0);
+    PER_ISA(integers) (*stored)[PANEL_VECTORS] = packed->sums;
     /* The byte instruction takes one side unsigned, so the panel is raised by 128. */
     for (int lane = 0; lane < PANEL; lane++)
         for (int k = 0; k < depth; k++)
@@ -84,49 +72,25 @@ INLINE void PER_ISA(multiply_panel)(const struct packed *packed, int64_t side, i
     int joined = form == AS_FLOATS ? __builtin_ctz(~pass) : pass > 0, level = form == AS_FLOATS ? joined : 0;
     for (int64_t top = side, rows = packed->block->rows; top < rows; top += TILE) {
         PER_ISA(integers) sums[TILE][PANEL_VECTORS] = {{{0}}};
-#ifdef WINO
-        if (form == AS_SHORTS) {
-        for (int k = 0; k < depth; k += 2)
+        for (int k = 0; k < depth; k++) {
+            __builtin_prefetch(packed_rows[top + TILE] + k * TILE);
             UNROLLED(i, TILE) {
-                PER_ISA(integers) r0 = packed_rows[top + i][k] + (PER_ISA(integers)){0}, r1 = packed_rows[top + i][k + 1] + (PER_ISA(integers)){0};
-                UNROLLED(j, PANEL_VECTORS)
-                    sums[i][j] += PER_ISA(multiply_shorts)((PER_ISA(integers))((PER_ISA(shorts))panel[k].vectors[j] + (PER_ISA(shorts))r1), (PER_ISA(integers))((PER_ISA(shorts))panel[k + 1].vectors[j] + (PER_ISA(shorts))r0));
-            }
-        } else
-#endif
-#ifdef UNR
-_Pragma("GCC unroll 2")
-#endif
-        for (int k = 0; k < depth; k++)
-            UNROLLED(i, TILE) {
-                
-#if defined(BSS) && ISA == ISA_AVX2
-                PER_ISA(integers) row; __asm__("vbroadcastss %1, %0" : "=x"(row) : "m"(packed_rows[top + i][k]));
-#else
                 PER_ISA(integers) row = packed_rows[top + i][k] + (PER_ISA(integers)){0};
-#endif
-#ifdef PF
-                if (i == 0) __builtin_prefetch((char *)packed_rows[top + TILE] + k * TILE * 4);
-#endif
                 UNROLLED(j, PANEL_VECTORS)
                     sums[i][j] = PER_ISA(add_word_pair)(sums[i][j], panel[k].vectors[j], row, form);
             }
+        }
         UNROLLED(i, TILE)
             UNROLLED(j, PANEL_VECTORS) {
                 PER_ISA(integers) sum = sums[i][j];
-                for (int earlier = 0; earlier < joined; earlier++)
-                    sum = form != AS_FLOATS ? sum + stored[earlier][top + i][j]
-                                            : (PER_ISA(integers))((PER_ISA(floats))sum +
-                                                                  (PER_ISA(floats))stored[earlier][top + i][j]);
-                stored[level][top + i][j] = sum;
+                for (int earlier = 0; earlier < joined; earlier++) {
+                    PER_ISA(integers) part = stored[earlier * room + top + i][j];
+                    sum = form != AS_FLOATS ? sum + part
+                                            : (PER_ISA(integers))((PER_ISA(floats))sum + (PER_ISA(floats))part);
+                }
+                stored[level * room + top + i][j] = sum;
             }
     }
-}
-
-INLINE void PER_ISA(multiply_band)(const struct packed *packed, int64_t first, int depth, int pass,
-                                   const enum form form) {
-    for (int64_t side = first; side < LEAST(first + BAND, packed->block->rows); side += PANEL)
-        PER_ISA(multiply_panel)(packed, side, depth, pass, form);
 }
 
 static double PER_ISA(distance_in_doubles)(const struct packed *packed, int64_t i, int64_t j) {
@@ -144,6 +108,7 @@ static double PER_ISA(distance_in_doubles)(const struct packed *packed, int64_t 
 static void PER_ISA(add_float_pairs)(const struct packed *packed, double *pairs) {
     int64_t rows = packed->block->rows;
     int depth = packed->count / LANES;
+    const float (*sums)[PANEL] = (const float (*)[PANEL])packed->sums + TREE_LEVELS * packed->room;
     for (int64_t row = 0; row < rows; row++) {
         _Alignas(LINE_BYTES) int32_t values[DEPTH][LANES], words[PASSES][DEPTH];
         prefetch_run(packed->block, packed->slice, LEAST(row + 1, rows - 1), packed->column, packed->count);
@@ -155,9 +120,7 @@ static void PER_ISA(add_float_pairs)(const struct packed *packed, double *pairs)
             memcpy(packed->words + pass * packed->room + row, words[pass], sizeof *words);
     }
     for (int64_t side = 0; side < rows; side += PANEL) {
-        const float (*sums)[PANEL] = PER_ISA(sums_of)(packed, side, TREE_LEVELS);
-        for (int pass = 0; side % BAND == 0 && pass < PASSES; pass++)
-            PER_ISA(multiply_band)(packed, side, depth, pass, AS_FLOATS);
+        for (int pass = 0; pass < PASSES; pass++) PER_ISA(multiply_panel)(packed, side, depth, pass, AS_FLOATS);
         for (int64_t i = side; i < rows; i++) {
             double *restrict row_pairs = pairs + pair_index(i, side);
             int count = LEAST(PANEL, i - side), inaccurate = 0;
@@ -197,11 +160,11 @@ INLINE void PER_ISA(add_integer_pairs)(const struct packed *packed, double *rest
     int64_t rows = packed->block->rows;
     int words = packed->count * (form == AS_BYTES ? sizeof(int8_t) : sizeof(int16_t)) / sizeof(int32_t);
     const double *scales = packed->block->scales + packed->slice * rows, *norms = packed->norms;
+    const int32_t (*dots)[PANEL] = packed->sums;
     for (int64_t row = 0; row < rows; row++) PER_ISA(pack_integers)(packed, row, form);
     for (int64_t side = 0; side < rows; side += PANEL) {
-        const int32_t (*dots)[PANEL] = PER_ISA(sums_of)(packed, side, 0);
-        for (int from = 0; side % BAND == 0 && from < words; from += DEPTH)
-            PER_ISA(multiply_band)(packed, side, LEAST(DEPTH, words - from), from / DEPTH, form);
+        for (int from = 0; from < words; from += DEPTH)
+            PER_ISA(multiply_panel)(packed, side, LEAST(DEPTH, words - from), from / DEPTH, form);
         for (int64_t i = side; i < rows; i++) {
             int32_t raised = form == AS_BYTES ? -INT8_MIN * packed->totals[i] : 0;
             for (int64_t j = side; j < LEAST(side + PANEL, i); j++) {
@@ -215,9 +178,10 @@ INLINE void PER_ISA(add_integer_pairs)(const struct packed *packed, double *rest
 static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first, int64_t end, double *pairs) {
     int64_t chunk = PACKED_WORDS * sizeof(int32_t) / (block->is_float ? sizeof(float) : sizeof(int16_t));
     int64_t room = block->rows + LARGEST_PANEL; /* the last panel and tile may reach past the rows */
-    size_t sums_bytes = (TREE_LEVELS + 1) * BAND * sizeof(int32_t);
+    size_t sums_bytes = (TREE_LEVELS + 1) * PANEL * sizeof(int32_t);
     struct packed packed = {block, .room = room};
-    packed.words = allocate(room * (PASSES * sizeof *packed.words + sums_bytes + sizeof(double) + sizeof(int32_t)));
+    size_t row_bytes = PASSES * sizeof *packed.words + sums_bytes + sizeof(double) + sizeof(int32_t);
+    packed.words = allocate(room * row_bytes);
     if (!packed.words) return -1;
     packed.sums = packed.words + PASSES * room;
     packed.norms = (double *)((char *)packed.sums + room * sums_bytes);

@@ -1,6 +1,7 @@
 /* Weighted sums and moments down the columns: exact integers for 8-bit pieces, doubles for float32. */
 
 #define ROWS_AT_ONCE 8
+#define FLOAT_ROWS_AT_ONCE 4
 
 typedef int16_t PER_ISA(shorts) __attribute__((vector_size(4 * VECTOR_LANES)));
 typedef uint32_t PER_ISA(words) __attribute__((vector_size(4 * VECTOR_LANES)));
@@ -96,17 +97,11 @@ static void PER_ISA(finish_moments)(int64_t first, int64_t end, int64_t width, i
     }
 }
 
-#ifndef FR
-#define FR 4
-#endif
+/* Adds `rows` rows in order between one load of the sums and their store, and fetches as many more. */
 INLINE void PER_ISA(add_floats)(const float **values, const double *weights, const int rows, int count,
                                 double *restrict sums) {
     for (int line = 0; line < count; line += LANES) {
-#if FPF == 1
         UNROLLED(r, rows) prefetch(values[rows + r] + line, LINE_BYTES);
-#elif FPF == 2
-        UNROLLED(r, rows) __builtin_prefetch(line + 128 < count ? values[r] + line + 128 : values[rows + r] + line + 128 - count);
-#endif
         EACH_LANE(k, LANES) {
             double sum = sums[line + k];
             UNROLLED(r, rows) sum += weights[r] * values[r][line + k];
@@ -115,20 +110,21 @@ INLINE void PER_ISA(add_floats)(const float **values, const double *weights, con
     }
 }
 
-/* Sets `sums` to the weighted sum of `count` columns, row after row. Without `weights`, it is their mean. */
+/* Sets `sums` to the weighted sum of `count` columns. Without `weights`, it is their mean. */
 static void PER_ISA(sum_floats)(const struct block *block, int64_t slice, int64_t column, int count,
                                 const double *weights, double *restrict sums) {
-    const float *values[block->rows + FR];
-    double factors[block->rows + 1];
+    const float *values[block->rows + FLOAT_ROWS_AT_ONCE];
+    double factors[block->rows + FLOAT_ROWS_AT_ONCE];
     int64_t used = 0, row;
     for (row = 0; row < block->rows; row++) {
         factors[used] = (weights ? weights[row] : 1.0 / block->rows) * scale_at(block, slice, row);
         values[used] = piece_at(block, slice, row, column);
         used += factors[used] != 0;
     }
-    for (row = used; used && row < used + FR; row++) values[row] = values[used - 1];
+    for (row = used; used && row < used + FLOAT_ROWS_AT_ONCE; row++) values[row] = values[used - 1];
     memset(sums, 0, count * sizeof *sums);
-    for (row = 0; row + FR <= used; row += FR) PER_ISA(add_floats)(values + row, factors + row, FR, count, sums);
+    for (row = 0; row + FLOAT_ROWS_AT_ONCE <= used; row += FLOAT_ROWS_AT_ONCE)
+        PER_ISA(add_floats)(values + row, factors + row, FLOAT_ROWS_AT_ONCE, count, sums);
     for (; row < used; row++) PER_ISA(add_floats)(values + row, factors + row, 1, count, sums);
 }
 
