@@ -27,7 +27,8 @@ def main(run: Path) -> None:
     honest = sorted(set(range(spec.workers)).difference(attackers))
     model = torch.tensor(task.initial_model[:size])
     widths = [PIXELS, *spec.model.settings["hidden"], CLASSES]
-    witness = Experiment(model, widths, len(honest), len(attackers), task.layout.width)
+    width = size if spec.defense.scope == "whole" else task.layout.width
+    witness = Experiment(model, widths, len(honest), len(attackers), width)
     assert spec.optimizer.rate is not None
     print("step relative_error shift")
     for step in range(1, spec.steps + 1):

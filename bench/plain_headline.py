@@ -3,8 +3,8 @@
     python bench/plain_headline.py [--steps 600] [--rate 0.3] [--z 1.5 --from-step 30 --iterations 3]
 
 Each honest worker keeps m <- 0.9 m + 0.1 g. A quarter of the workers send the honest mean minus z
-deviations. Each slice is clipped around the last aggregate, at the median distance from it, and SGD
-applies the result. There is no encoding, no audit and no second process.
+deviations. Each slice is clipped around the last aggregate, at the median distance from it, as with
+`scope = "slice"`, and SGD applies the result. There is no encoding, no audit and no second process.
 """
 
 import argparse

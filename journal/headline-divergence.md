@@ -48,6 +48,9 @@ step 900.
 Both average about 79% over steps 160 to 200, three points under the first measurement. That gap is not explained. It is
 within the swings of either curve, and the program behind that figure was not at hand.
 
+All of that was slice by slice. On whole vectors, the default since 0.3.0, the headline ends the same way: 83% at steps
+160 and 320, 74% at 400, and an overflow at step 491. The rates below were not tried again.
+
 ## A spec that lasts
 
 What matters most is the sum of the rates. Here is that sum when the test loss first passes 1 again:
