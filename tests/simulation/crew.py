@@ -60,7 +60,7 @@ class Crew:
         self._world, self._node, self._habits = world, node, world.scenario.habits
         self._started_at = {}  # of each worker placed here
         self._asked = {}  # each worker's live request for an input
-        self.held = {}
+        self.held, self.released = {}, set()
         self.patience_s = 0.0
 
     def place(self, workers):
@@ -74,6 +74,7 @@ class Crew:
             assert parent == NOTHING or self._node.inputs.has(worker, parent)
             claim = Statement("input", worker, standing.step + 1, standing.basis, worker, parent, NOTHING)
             request = Request(claim, honest_input(version, worker, parent), partial(self._on_input, worker))
+            self.released.discard(worker)
             if "held" in self._habits(worker, claim.step):
                 self.held[worker] = request
             else:
@@ -88,6 +89,7 @@ class Crew:
 
     def release(self, seen):
         held, self.held = self.held, {}
+        self.released.update(held)
         for worker, request in held.items():
             self._asked[worker] = request
             self.ask(request, derive(seen, worker))

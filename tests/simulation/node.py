@@ -133,8 +133,11 @@ class Node:
 
         self.work(3, finish)
 
-    def held(self):
-        return len(self._crew.held)
+    def held(self, workers):
+        return len(self._crew.held.keys() & workers)
+
+    def released(self, workers):
+        return len(self._crew.released.intersection(workers))
 
     # The work of one ticket
 

@@ -81,7 +81,7 @@ class Intake:
         self._layout = services.manifest.layout
         self._live: dict[int, Live] = {}  # the request that each worker is working on
         self.held: dict[int, Live] = {}  # requests not yet sent
-        self._seen: dict[int, Seen] = {}
+        self.released: dict[int, Seen] = {}  # and those sent since, with what the lab saw
         self.patience_s = 0.0  # as last asked with
         self._basis = b""
         self.drafts: dict[int, Bytes] = {}  # for the basis last asked on
@@ -131,7 +131,7 @@ class Intake:
         for worker, live in held.items():
             self._withdraw(worker)
             live.request, live.holds = replace(live.request, crafted=refs), (live.holds, crafted)
-            self._seen[worker] = seen
+            self.released[worker] = seen
             self._send(live)
 
     def _send(self, live: Live) -> None:
@@ -139,7 +139,7 @@ class Intake:
         self._services.crew.ask(live)
 
     def _withdraw(self, worker: int) -> None:
-        self._seen.pop(worker, None)
+        self.released.pop(worker, None)
         if live := self._live.pop(worker, None):
             self._services.crew.withdraw(live)
 
@@ -174,7 +174,7 @@ class Intake:
                 self.drafts[worker] = examined.data
             self.after_drafts(self._on_drafts)
             return
-        seen = self._seen.pop(worker, None)
+        seen = self.released.pop(worker, None)
         if examined:
             sent = Sent(worker, examined.digest, answer.loss, examined.data, seen)
             self._services.inputs.add(request.claim.step, sent)

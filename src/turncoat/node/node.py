@@ -294,8 +294,11 @@ class Node:
     def cancel_inputs(self, workers: Collection[int]) -> None:
         self._intake.cancel(workers)
 
-    def held(self) -> int:
-        return len(self._intake.held)
+    def held(self, workers: Collection[int]) -> int:
+        return len(self._intake.held.keys() & workers)
+
+    def released(self, workers: Collection[int]) -> int:
+        return len(self._intake.released.keys() & workers)
 
     # The work of one ticket
 

@@ -229,15 +229,13 @@ class Host:
             reset = round_.asked[worker] != round_.version.standing.parent(self._spec, worker)
             entry = Entry(worker, commitment.statement.result, commitment.signature, norm, reset)
         round_.on_answer(worker, entry)
-        if len(round_.owing) <= self._ports.held():  # otherwise the next tick is soon enough
+        if len(round_.owing) <= self._ports.held(round_.owing):  # otherwise the next tick is soon enough
             self._report()
 
     def _report(self) -> None:
         round_ = self._asking
         if self.begin and round_ and round_.changed:
-            arrived = round_.report(
-                self.begin.attempt, self._ports.held(), self._attendance, self._cold_steps > 0
-            )
+            arrived = round_.report(self.begin.attempt, self._ports, self._attendance, self._cold_steps > 0)
             self._ports.send(self._leader, arrived)
 
     # One step
@@ -254,7 +252,7 @@ class Host:
             and round_
             and (self.begin.attempt, round_.step) == (preview.ticket.attempt, preview.step)
         ):
-            round_.on_preview(self._ports.held(), self._attendance)
+            round_.previewing = True
             self._ports.preview(self.begin, round_.version, preview)
 
     def on_previewed(self) -> None:

@@ -98,8 +98,11 @@ class Ports(Protocol):
 
     def cancel_inputs(self, workers: Collection[int]) -> None: ...
 
-    def held(self) -> int:
-        """How many of the requested inputs the lab holds back until a preview."""
+    def held(self, workers: Collection[int]) -> int:
+        """How many of their requests the lab holds back. It does not say whose."""
+
+    def released(self, workers: Collection[int]) -> int:
+        """How many of their requests it has let go after a preview, and are still unanswered."""
 
     # The work of one ticket
 

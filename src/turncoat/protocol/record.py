@@ -91,9 +91,12 @@ class Outcome(Struct, frozen=True, array_like=True):
 
 def outcome_of(state: Floats) -> Outcome:
     threads = HASH_THREADS if state[0].nbytes > HASH_THREADS << 20 else 1
-    parts = [part for part in (state[0], state[1], state[2:]) if part.size]
-    runs = parallel(lambda a, b: [hash_of(part, threads) for part in parts[a:b]], len(parts), state.nbytes)
-    return Outcome(*[*chain(*runs), NOTHING][:3])
+    parts = state[0], state[1], state[2:]
+
+    def hash_parts(first: int, end: int) -> list[bytes]:
+        return [hash_of(part, threads) if part.size else NOTHING for part in parts[first:end]]
+
+    return Outcome(*chain(*parallel(hash_parts, len(parts), state.nbytes)))
 
 
 class Tally(Struct, frozen=True, array_like=True):

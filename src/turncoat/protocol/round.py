@@ -3,7 +3,7 @@
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import Subject
 from turncoat.protocol.messages import Arrived, Attempt
-from turncoat.protocol.ports import Version
+from turncoat.protocol.ports import Ports, Version
 from turncoat.protocol.record import Entry
 
 
@@ -21,8 +21,7 @@ class Round:
     def restart(self) -> None:
         """A new attempt has begun, whose leader knows nothing of this round yet."""
         self._unreported = [*self.entries, *self.malformed]
-        self._stragglers = 0
-        self.previewed = False
+        self.previewing = self.previewed = False
         self.changed = True
 
     def on_answer(self, worker: int, entry: Entry | None) -> None:
@@ -35,15 +34,11 @@ class Round:
         self._unreported.append(worker)
         self.changed = True
 
-    def on_preview(self, held: int, attendance: Attendance) -> None:
-        """Whoever is late now has missed the deadline, and the lab's extension is not for them."""
-        self._stragglers = self.awaited(held, attendance)
-
-    def awaited(self, held: int, attendance: Attendance) -> int:
-        count = sum(attendance.awaited(worker, self.step) for worker in self.owing)
-        return max(0, count - held - self._stragglers)
-
-    def report(self, attempt: Attempt, held: int, attendance: Attendance, cold: bool) -> Arrived:
+    def report(self, attempt: Attempt, ports: Ports, attendance: Attendance, cold: bool) -> Arrived:
+        """Whoever is late when the preview begins has missed the deadline. The extension is not for them."""
+        held = ports.held(self.owing)
+        awaited = [worker for worker in self.owing if attendance.awaited(worker, self.step)]
+        expected = [worker for worker in self.owing if attendance.expected(worker, self.step)]
         fresh, self._unreported, self.changed = self._unreported, [], False
         return Arrived(
             attempt,
@@ -52,8 +47,8 @@ class Round:
             entries=[self.entries[worker] for worker in fresh if worker in self.entries],
             malformed=[self.malformed[worker] for worker in fresh if worker in self.malformed],
             pending=len(self.owing) - held,
-            awaited=self.awaited(held, attendance),
-            expected=max(0, sum(attendance.expected(worker, self.step) for worker in self.owing) - held),
+            awaited=ports.released(awaited) if self.previewing else len(awaited) - ports.held(awaited),
+            expected=len(expected) - ports.held(expected),
             held=held,
             previewed=self.previewed,
             cold=cold,
