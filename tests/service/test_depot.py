@@ -50,6 +50,16 @@ def test_a_blob_stays_while_a_job_links_to_it(tmp_path):
     assert not blobs.has(unused)
 
 
+def test_a_blob_that_the_disk_damaged_is_never_used_and_can_be_replaced(depot, tmp_path):
+    earlier = Blobs(tmp_path / "node")
+    name = blob_of(earlier, b"a bundle")
+    earlier.path(name).write_bytes(b"")
+    with pytest.raises(NotNow, match="no keeper has"):
+        depot.need(name)
+    blob_of(depot.blobs, b"a bundle")
+    assert depot.need(name).read_bytes() == b"a bundle"
+
+
 def test_one_copy_of_three_is_not_enough(depot):
     with pytest.raises(NotNow, match="too few keepers"):
         depot.share([blob_of(depot.blobs, b"a submission")])

@@ -32,6 +32,7 @@ class Blobs:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / "blobs"
         self._scratch = folder / "scratch"
+        self._sound: dict[str, int] = {}  # the inode of each blob that this process has hashed
         shutil.rmtree(self._scratch, ignore_errors=True)
 
     def path(self, name: str) -> Path:
@@ -46,6 +47,17 @@ class Blobs:
         except FileNotFoundError:
             return False
         return True
+
+    def has_sound(self, name: str) -> bool:
+        """`has`, after hashing the blob once. One that a disk has damaged is removed."""
+        path = self.path(name)
+        with suppress(FileNotFoundError):
+            if self._sound.get(name) != (inode := path.stat().st_ino):
+                if name_of(path) == name:
+                    self._sound[name] = inode
+                else:
+                    path.unlink()
+        return self.has(name)
 
     @contextmanager
     def scratch(self) -> Iterator[Path]:
@@ -63,7 +75,7 @@ class Blobs:
         if expected not in (None, name):
             raise WrongBlob(f"the bytes sent as {expected} have another hash")
         make_folder(self._folder)
-        if not self.has(name):
+        if not self.has_sound(name):
             sync(file)
             with suppress(FileExistsError):
                 self.path(name).hardlink_to(file)
@@ -84,4 +96,5 @@ class Blobs:
         for path in self._folder.glob("*"):
             status = path.stat()
             if status.st_nlink == 1 and time.time() - status.st_mtime >= age_s:
-                path.unlink()
+                path.unlink(missing_ok=True)
+                self._sound.pop(path.name, None)

@@ -69,8 +69,8 @@ class Depot:
             raise NotNow(f"too few keepers can store the job's files ({'; '.join(problems)})")
 
     def need(self, name: str) -> Path:
-        """A blob's path, after getting it from a keeper if it is not here."""
-        if self.blobs.has(name):
+        """A blob's path, after getting it from a keeper if it is not here or is damaged."""
+        if self.blobs.has_sound(name):
             return self.blobs.path(name)
         problems = []
         for keeper in self._peers.keepers():
@@ -164,8 +164,7 @@ class Depot:
         return self._locks.setdefault(run, threading.RLock())
 
     def _link(self, files: Mapping[str, str], folder: Path) -> None:
-        lacking = [name for name in files.values() if not self.blobs.has(name)]
-        for name in lacking:
+        for name in files.values():
             self.need(name)
         for path, name in files.items():
             self.blobs.link(name, folder / path)
