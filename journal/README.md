@@ -12,6 +12,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [step-protocol](step-protocol.md) | Where does the protocol differ from the starting design, and why? |
 | [exchanges](exchanges.md) | Should pieces travel, or only their sums? |
 | [step-speed](step-speed.md) | Where does a step's time go? |
+| [step-order](step-order.md) | In which order should a step's work get the cores, and how can that be measured? |
 | **Training** | |
 | [worker-input](worker-input.md) | How can a worker's input cost less than a plain gradient? |
 | [repeatable-gradients](repeatable-gradients.md) | What makes an honest gradient the same everywhere? |

@@ -86,7 +86,9 @@ Together, on all 32 cores and nearly quiet: 197 ms against 236 ms.
   against 354, 292 and 329), going on when half of the owners had answered, 1 MB chunks with a short switch interval,
   and evaluation in the idle class (tried on Zen 5).
 
-## What is left
+## What was left in 0.2.0
+
+[The order of the work](step-order.md) has changed since, and the pacing and nice 19 are gone.
 
 One host's timeline in ms from the seal, on a step of about 200 ms:
 
