@@ -1,5 +1,6 @@
 """What the faults cost, and which steps lie around them."""
 
+import math
 import statistics
 from collections.abc import Iterator
 
@@ -9,11 +10,21 @@ AFTERMATH_S = 10.0  # a fault's return can cost as much as its start
 REASON_WIDTH = 100
 
 
+def next_start(evidence: Evidence, fault: Fault) -> float:
+    return min((other.start for other in evidence.faults if other.start > fault.end), default=math.inf)
+
+
 def gaps_around(evidence: Evidence, fault: Fault) -> list[tuple[Step, float]]:
     """Up to the end of the aftermath, or the next fault's start."""
-    later = [other.start for other in evidence.faults if other.start > fault.end]
-    until = min([fault.end + AFTERMATH_S, *later])
+    until = min(fault.end + AFTERMATH_S, next_start(evidence, fault))
     return [(step, end) for step, end in evidence.gaps() if end >= fault.start and step.time < until]
+
+
+def return_s(evidence: Evidence, fault: Fault) -> float | None:
+    """From a fault's end to the next commit with every worker's input, unless another fault came first."""
+    until = next_start(evidence, fault)
+    full = (step.time for step in evidence.recall.steps if step.inputs == evidence.workers)
+    return next((time - fault.end for time in full if fault.end < time < until), None)
 
 
 def steps_to_verify(evidence: Evidence) -> list[int]:
@@ -57,6 +68,8 @@ def describe(evidence: Evidence) -> Iterator[str]:
         text += f"longest gap {end - step.time:.2f} s, after step {step.step}"
         if fault.disabling:
             text += f", ending {end - fault.end:.1f} s after the fault"
+        elif (back_s := return_s(evidence, fault)) is not None:
+            text += f"; all inputs in {back_s:.1f} s after its end"
         told = [
             one for one in answers if one.state in ("stalled", "refused") and step.time < one.answered < end
         ]
