@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import os
 import signal
@@ -18,13 +17,13 @@ from turncoat.node.node import Config, Node
 from turncoat.node.threads import CRASHED, Latest
 from turncoat.protocol.lead import Lead
 from turncoat.system.files import write_atomically
+from turncoat.system.heap import keep_freed_memory
 from turncoat.system.processes import ProcessEntry, raise_open_files_limit, write_processes
 
 ENDED, TURNED_AWAY, STOPPED = 0, 3, 128 + signal.SIGTERM
 REFUSAL_FILE = "refused.txt"
 FAREWELL_S = 0.15  # for workers to log their last adoption
 CHORES_S = 0.1
-M_TRIM_THRESHOLD, M_MMAP_MAX, M_TOP_PAD = -1, -4, -2  # of mallopt(3)
 
 
 class Daemon:
@@ -113,21 +112,13 @@ def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     os._exit(CRASHED)
 
 
-def _keep_freed_memory() -> None:
-    """Every step allocates the same large arrays, and fresh pages would cost more than the work on them."""
-    mallopt = ctypes.CDLL(None).mallopt
-    mallopt(M_MMAP_MAX, 0)
-    mallopt(M_TRIM_THRESHOLD, 1 << 30)
-    mallopt(M_TOP_PAD, 1 << 26)
-
-
 def serve(config: Config) -> None:
     async def main() -> None:
         Daemon(config)
         gc.freeze()
         await asyncio.Event().wait()
 
-    _keep_freed_memory()
+    keep_freed_memory()
     raise_open_files_limit()
     set_threads(config.cores)
     uvloop.run(main())

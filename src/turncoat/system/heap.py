@@ -4,9 +4,17 @@ import ctypes
 import threading
 import time
 
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -2, -3, -4, -8
 REUSED_BYTES = 32 << 20  # the most that glibc accepts
 TRIM_EVERY_S = 5.0
+
+
+def keep_freed_memory() -> None:
+    """For a host: every step allocates the same large arrays, and fresh pages cost more than their use."""
+    libc = ctypes.CDLL(None)
+    libc.mallopt(M_MMAP_MAX, 0)
+    libc.mallopt(M_TRIM_THRESHOLD, 1 << 30)
+    libc.mallopt(M_TOP_PAD, 1 << 26)
 
 
 def return_freed_memory() -> None:
