@@ -124,6 +124,16 @@ def test_runs_that_differ_in_any_setting_or_in_their_plugins_code_are_never_aver
     assert [len(group.runs) for grid in contents.grids for group in grid.groups.values()] == [1] * 11
 
 
+def test_defenses_on_whole_vectors_share_a_table_whether_or_not_their_runs_say_so(tmp_path):
+    whole = [{"name": "centered_clip", "scope": "whole"}, {"name": "multi_krum"}, {"name": "mean"}]
+    sliced = [{"name": "centered_clip"}, {"name": "multi_krum", "scope": "slice"}]
+    grids = make_runs(tmp_path, *({"defense": table} for table in whole + sliced)).grids
+    assert {grid.variant: len(grid.groups) for grid in grids} == {
+        (("defense.scope", "whole"),): 3,
+        (("defense.scope", "slice"),): 2,
+    }
+
+
 def test_runs_whose_data_file_changed_between_them_are_never_averaged(tmp_path):
     files = [{"arrays/train_y.npy": bytes([edit]) * 32} for edit in (0, 0, 1)]
     data = {"name": "csv", "path": "table.csv"}

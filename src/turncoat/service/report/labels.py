@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from turncoat.defenses.defense import with_scope_to_store
 from turncoat.protocol.statements import hash_of
 from turncoat.service.report.runs import StoredRun
 from turncoat.spec import Spec, spec_to_dict
@@ -39,8 +40,8 @@ class Place:
 def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     attacks, defenses, others = zip(*map(_split, runs), strict=True)
     if _scope_is_an_axis(defenses):
-        for defense, other in zip(defenses, others, strict=True):
-            other["defense.scope"] = defense.pop("scope", UNSET)
+        for run, defense, other in zip(runs, defenses, others, strict=True):
+            other["defense.scope"] = defense.pop("scope", None) or _unwritten_scope(run)
     for defense in defenses:
         if defense.get("scope") == "whole":  # the default, which a run stores
             del defense["scope"]
@@ -127,6 +128,13 @@ def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> N
 def _scope_is_an_axis(defenses: Sequence[Settings]) -> bool:
     """Whether some defense appears under both scopes."""
     return len({_frozen({**table, "scope": ""}) for table in defenses}) < len(set(map(_frozen, defenses)))
+
+
+def _unwritten_scope(run: StoredRun) -> str:
+    """A run that a new one would store otherwise is from before `whole` was the default."""
+    if run.spec.defense.file:  # only its code could tell
+        return UNSET
+    return "slice" if with_scope_to_store(run.spec, run.folder).scope else "whole"
 
 
 def _labeller(tables: Sequence[Settings]) -> dict[Variant, str]:
