@@ -281,6 +281,7 @@ def test_a_promotion_after_its_members_removal_makes_no_voter(rig):
     rig.kill()
     with mock.patch.object(wal, "_members_after", wraps=wal._members_after) as spy:
         disk = read_disk(rig.disk(0) / "etcd")
+    assert len(disk.voters) == 3
     before, promotion = spy.call_args.args
     (learner,) = before.learners
     assert disk.voters == set(map(str, before.voters | {learner}))
