@@ -45,7 +45,8 @@ class Hosts:
         def on(rank):
             self.mailboxes[rank].open(ticket)
             group = Group(self.mesh(rank), self.mailboxes[rank], self.layout, rank, begin, ticket)
-            return self.stripes[rank].gather(group, {w: data for w, data in inputs.items() if w % 3 == rank})
+            here = {w: data for w, data in inputs.items() if w % 3 == rank}
+            return self.stripes[rank].gather(group, here, sealed=True)
 
         with ThreadPoolExecutor(len(MEMBERS)) as pool:
             return list(pool.map(on, range(len(MEMBERS)), timeout=60))

@@ -36,7 +36,7 @@ class Stripes:
         self._scales = np.empty((len(slices), layout.slices), np.float32)
         self._sent: dict[int, Bytes] = {}
 
-    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool = True) -> LocalPieces:
+    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> LocalPieces:
         layout, mine = self._layout, sorted(inputs)
         sources = self._sources({w: inputs[w] for w in mine if self._sent.get(w) is not inputs[w]})
         self._sent = dict(inputs)
