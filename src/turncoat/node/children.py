@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import os
 import select
 import signal
@@ -12,18 +11,16 @@ from collections.abc import Callable, Sequence
 
 from turncoat.node.frames import MAX_ANSWER_BYTES, MAX_ORDER_BYTES, Answer, Plan, Start, decode_answer, encode
 from turncoat.node.nursery import READY
+from turncoat.system.packets import PacketReader
 from turncoat.system.processes import spawn
 from turncoat.training.arithmetic import worker_environment
 
-JUNK_FRAMES = 32  # unasked frames that are read from one process in one window
-JUNK_WINDOW_S = 0.1
+JUNK_PAUSE_S = 0.008  # for which a process is not read after unasked frames
+JUNK_FRAME_S = 0.0002  # and for each of them
 RESTART_S = 0.02  # doubles while a process keeps dying young
 MAX_RESTART_S = 2.0
-DISCARD_FRAMES = 512  # more than a socket holds by default
-_MMSGHDR_BYTES = 64
 
-_recvmmsg = ctypes.CDLL(None).recvmmsg
-_nowhere = ctypes.create_string_buffer(DISCARD_FRAMES * _MMSGHDR_BYTES)  # headers without buffers
+_packets = PacketReader(MAX_ANSWER_BYTES + 1)
 
 
 def _socket_pair() -> tuple[socket.socket, socket.socket]:
@@ -117,7 +114,6 @@ class Child:
         self._socket: socket.socket | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._restart_s = RESTART_S
-        self._junk, self._window_end = 0, 0.0
         self._fork()
 
     @property
@@ -133,8 +129,8 @@ class Child:
         """Whether the frame went out. If not, `on_ready` will follow."""
         if self._socket is None or self.pid is None:
             return False
-        if self._muted:  # all that it has sent since is unasked, and one call throws it away
-            _recvmmsg(self._socket.fileno(), _nowhere, DISCARD_FRAMES, socket.MSG_DONTWAIT, None)
+        if self._muted:  # all that it has sent since is unasked
+            _packets.discard(self._socket)
             self._listen()
         try:
             self._socket.send(frame)
@@ -191,8 +187,8 @@ class Child:
             self.restart()
         elif self.pid is None:
             self._on_started(sock, int(frame))
-        elif not ((answer := decode_answer(frame)) and self._on_answer(answer)):
-            self._on_junk(sock)
+        elif not self._take(frame):
+            self._on_junk(sock, 1)
 
     def _on_started(self, sock: socket.socket, pid: int) -> None:
         """The first frame is sent before any conduct runs, so it can be believed."""
@@ -202,16 +198,25 @@ class Child:
         self._pidfd, self.pid = pidfd, pid
         self._on_ready(True)
 
-    def _on_junk(self, sock: socket.socket) -> None:
-        """Stop reading a process that owes nothing. Any other gets a budget: its answer may follow."""
-        if not self._owes():
-            self._loop.remove_reader(sock)
+    def _on_junk(self, sock: socket.socket, frames: int) -> None:
+        """Stop reading a process that owes nothing. Any other only waits a little: its answer may follow."""
+        self._loop.remove_reader(sock)
+        if self._owes():
+            self._timer = self._loop.call_later(JUNK_PAUSE_S + frames * JUNK_FRAME_S, self._sift, sock)
+        else:
             self._muted = True
+
+    def _sift(self, sock: socket.socket) -> None:
+        """Take the answers out of all that has queued up. Listening finds out whether the process died."""
+        frames = _packets.read(sock)
+        junk = sum(not self._take(frame) for frame in frames if frame and self._socket is sock)
+        if self._socket is not sock:
             return
-        now = self._loop.time()
-        if now >= self._window_end:
-            self._junk, self._window_end = 0, now + JUNK_WINDOW_S
-        self._junk += 1
-        if self._junk >= JUNK_FRAMES:
-            self._loop.remove_reader(sock)
-            self._timer = self._loop.call_at(self._window_end, self._listen)
+        if junk:
+            self._on_junk(sock, junk)
+        else:
+            self._listen()
+
+    def _take(self, frame: bytes) -> bool:
+        answer = decode_answer(frame)
+        return answer is not None and self._on_answer(answer)
