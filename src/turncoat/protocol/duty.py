@@ -23,9 +23,6 @@ from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
 from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
 
-LAST_FEW_SHARE = 0.035  # of a host's slices: with 64, what one worker owes as owner and as peer
-LAST_FEW_WAIT_SHARE = 0.25  # of the patience, for which they are awaited once all others have answered
-
 
 class Assignment(NamedTuple):
     machine: int
@@ -63,8 +60,6 @@ class Duty:
         self._disputes: dict[int, list[Signed]] = {}  # by slice, until a referee has recomputed it
         self._false_slices: list[tuple[Signed, bytes]] = []
         self._deadline = math.inf
-        self._last_few = 0.0  # answers
-        self._stand_in_at = math.inf
         self._built: Built | None = None
         self._note: bytes | None = None
         self._reported = False
@@ -84,8 +79,6 @@ class Duty:
             self._deadline = math.inf
             for worker in sorted(self._peers | {worker for worker, _ in self._owners}):
                 self._attendance.on_missed(worker, self.step)
-            self._give_up_on_workers()
-        elif now >= self._stand_in_at:  # sooner than the deadline, so it counts as no miss
             self._give_up_on_workers()
         for keeper in [keeper for keeper, time in self._retry_at.items() if now >= time]:
             del self._retry_at[keeper]
@@ -178,7 +171,6 @@ class Duty:
             self._ports.ask_owner(self.ticket, claim)
         if self._spec.exchange.late == "drop":  # owners repeat what took this host `took_s`
             self._deadline = self._ports.now() + self._seal.patience_s + Timing.deadline_factor * built.took_s
-            self._last_few = LAST_FEW_SHARE * len(built.slices)
 
     def _truth(self, index: int) -> bytes:
         assert self._built
@@ -207,20 +199,13 @@ class Duty:
         self._answers += [(worker, None) for worker in sorted(self._peers)]
         self._peers.clear()
         self._owners.clear()
-        self._stand_in_at = math.inf
         self._advance()
 
     def _awaits(self, workers: Iterable[int]) -> bool:
         waits_for_all = self._spec.exchange.late == "wait"
         return any(waits_for_all or self._attendance.awaited(worker, self.step) for worker in workers)
 
-    def _limit_wait_for_last_few(self) -> None:
-        """A stand-in costs nothing but a statistic, and one paused worker should not hold up the commit."""
-        if self._stand_in_at == math.inf and 0 < len(self._owners) + len(self._peers) <= self._last_few:
-            self._stand_in_at = self._ports.now() + LAST_FEW_WAIT_SHARE * self._seal.patience_s
-
     def _advance(self) -> None:
-        self._limit_wait_for_last_few()
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
