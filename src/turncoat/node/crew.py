@@ -5,6 +5,7 @@ to for that long. Any other frame is dropped here, so a worker who wakes over re
 nonsense in good faith is never heard.
 """
 
+import asyncio
 import itertools
 from collections import deque
 from collections.abc import Callable, Collection
@@ -53,6 +54,7 @@ class Crew:
         self._adoptions: deque[Adoption] = deque(maxlen=MAX_BACKLOG)
         self._adopted = 0
         self._spread = Spread()
+        self._due: dict[int, None] = {}  # workers with requests to send, in the order of asking
         self.numbers = itertools.count(1)
 
     @property
@@ -85,22 +87,33 @@ class Crew:
             self._send(member, None)
 
     def ask(self, live: Live) -> None:
+        """Sent on the loop's next turn, so that a worker is woken once for its check and its input."""
         member = self._members[live.worker]
         member.live[live.request.number] = live
         member.unsent.append(live.request.number)
-        self._flush(member)
+        if not self._due:
+            asyncio.get_running_loop().call_soon(self._flush_due)
+        self._due[live.worker] = None
 
     def withdraw(self, live: Live) -> None:
         live.withdrawn = True
         if member := self._members.get(live.worker):
             member.live.pop(live.request.number, None)
 
+    def _flush_due(self) -> None:
+        due, self._due = self._due, {}
+        for worker in due:
+            if member := self._members.get(worker):
+                self._flush(member)
+
     def _flush(self, member: _Member) -> None:
-        while member.unsent:
-            live = member.live.get(member.unsent[0])
-            if live and not self._send(member, live.request):
-                return
-            member.unsent.popleft()
+        child, is_crowded = member.child, len(self._members) > len(self._spread.cores)
+        with self._spread.waking(child.pid) if is_crowded and child.pid and child.is_alive else nullcontext():
+            while member.unsent:
+                live = member.live.get(member.unsent[0])
+                if live and not self._send(member, live.request):
+                    return
+                member.unsent.popleft()
 
     def _send(self, member: _Member, request: Request | None) -> bool:
         missed = None if member.told is None else self._adopted - member.told
@@ -108,9 +121,7 @@ class Crew:
             adoptions = [self._adoptions[index] for index in range(-missed, 0)]
         else:
             adoptions = [self._adoptions[-1]._replace(joined=True)] if self._adoptions else []
-        child, is_crowded = member.child, len(self._members) > len(self._spread.cores)
-        with self._spread.waking(child.pid) if is_crowded and child.pid and child.is_alive else nullcontext():
-            sent = child.send(encode(Order(adoptions, request)))
+        sent = member.child.send(encode(Order(adoptions, request)))
         if sent:
             member.told = self._adopted
         return sent
