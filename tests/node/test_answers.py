@@ -105,6 +105,18 @@ def test_junk_and_unasked_answers_are_dropped_and_a_good_answer_still_counts(pla
     play(scene)
 
 
+def test_a_worker_who_dies_behind_its_junk_is_replaced_and_asked_again(play):
+    async def scene(rig):
+        request = await rig.ask()
+        await rig.say(*[b"junk"] * 50)
+        rig.socket.close()
+        await until(lambda: len(rig.bodies) == 2)
+        assert await rig.request() == request
+        await assert_only_the_next_is_heard(rig, request)
+
+    play(scene)
+
+
 @pytest.mark.parametrize("flaw", ["another's key", "another step", "other bytes", "no finite scale"])
 def test_a_flawed_answer_is_absence_and_no_statement(play, flaw):
     async def scene(rig):

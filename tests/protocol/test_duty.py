@@ -1,4 +1,4 @@
-"""A host stands in early for its last few owners, but not for many, and holds that against nobody."""
+"""When a host asks its owners and peers, and how long it waits for them."""
 
 from unittest.mock import Mock
 
@@ -17,7 +17,7 @@ WORKERS = 64
 
 @pytest.mark.parametrize(
     ("late", "silent", "reported_at", "missed"),
-    [("drop", 0, 0, 0), ("drop", 2, 25, 0), ("drop", 3, 100, 3), ("wait", 1, None, 0)],
+    [("drop", 0, 0, 0), ("drop", 2, 100, 2), ("drop", 3, 100, 3), ("wait", 1, None, 0)],
 )
 def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, reported_at, missed):
     spec = spec_from_dict({"workers": WORKERS, "steps": 9, "exchange": {"late": late}}, tmp_path)
