@@ -169,8 +169,10 @@ class Duty:
             self._owners.add((worker, index))
             claim = Statement("slice", worker, self.step, standing.basis, index, contents, NOTHING)
             self._ports.ask_owner(self.ticket, claim)
-        if self._spec.exchange.late == "drop":  # owners repeat what took this host `took_s`
-            self._deadline = self._ports.now() + self._seal.patience_s + Timing.deadline_factor * built.took_s
+        if self._spec.exchange.late == "drop":
+            # Owners repeat what took this host `took_s`, which the last inputs have also waited behind.
+            wait_s = max(self._seal.patience_s, Timing.deadline_factor * built.took_s)
+            self._deadline = self._ports.now() + wait_s
 
     def _truth(self, index: int) -> bytes:
         assert self._built
