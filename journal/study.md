@@ -2,15 +2,16 @@
 
 ## The problem
 
-Two of our choices are not in the papers: inputs travel as 8-bit integers, and defenses that measure
-distances work on each slice by itself. The first trials had compared 8-bit inputs with float32 only without
+Two of our first defaults were not in the papers: inputs travel as 8-bit integers, and defenses that measure
+distances worked on each slice by itself. The first trials had compared 8-bit inputs with float32 only without
 an attack. A testbed whose shortcuts move its results is worse than a slow one, so the study measures both
 under attack, with nobody expelled. Its tables are in docs/study.md.
 
 ## The size
 
 One cell of 40 workers, a 784-32-10 network and 300 steps takes about 10 s of one core, of which the steps are
-a little over half. That allows 324 cells in 9 minutes on 8 cores. The rate follows a cosine schedule, so that
+a little over half. That allowed 324 cells in 9 minutes on 8 shared cores, and now in 81 s on 32 of Zen 5.
+The rate follows a cosine schedule, so that
 the last step's accuracy says more about the defense than about the last few batches; a constant rate was not
 compared. Differences are paired by seed. Two runs of the whole study gave the same `table.csv`, byte for byte.
 
@@ -59,7 +60,8 @@ Centered clipping meets the same test for a change, but 0.2.0 kept its slices: `
 a fixed `radius` means √n times less on the whole vector. That left a default known to distort results, with a warning
 in the manual for a fix. Now every defense that measures lengths works on whole vectors unless told. Norm clipping,
 `arc`, bucketing and plug-ins of distances were not measured. They are published on whole vectors, and one default is
-simpler than a table. The price is one more exchange for each decision, and an upgrade step for a fixed `radius`.
+simpler than a table. The price is an upgrade step for a fixed `radius`, and on the stripes exchange one more round of
+messages for each decision. On the sums exchange the totals travel with the distances.
 
 A stored run without a scope must stay sliced. Two ways were weighed:
 
@@ -70,3 +72,17 @@ A stored run without a scope must stay sliced. Two ways were weighed:
 
 A waiting job has no manifest yet, only the spec as it was sent. So a job now records that it was queued under the new
 default, and one without that mark is prepared as 0.2.0 would have.
+
+## The study on the new default
+
+After the default changed, `examples/study.toml` still pinned `slice` in three of its four cases. So its main tables, and
+the comparison of 8 bits with float32, described a setting that users no longer get. It now runs on whole vectors and
+compares slices.
+
+The 8-bit verdict held. None of the 15 attacked cells of the three rules that measure distances exceeds the spread. The
+largest is 0.46 points against 1.60, for centered clipping under ALIE. The same two cells of the mean exceed it, as they
+must, since the mean has no scope. Over 20 seeds they are −0.02 against a spread of 3.84, and 0.22 against 0.31 between
+diverged models. Every slicing figure in docs/study.md came out as before, to the last digit shown.
+
+One oddity is the rule's own. Under IPM and sign flips Multi-Krum ends at 83.0 when the attackers are expelled, and at
+83.7 when they stay. It assumes 13 attackers either way, so it discards 13 honest inputs of 30 in place of 3.
