@@ -1,7 +1,8 @@
 """Copies a machine's logs, as they grow, to a disk that the faults spare.
 
 A copy is never cut short or written over. Each start of the mirror, and each log that shrinks or is
-replaced, begins a new one, so what a power loss or a new disk erased stays in the evidence.
+replaced, begins a new one, so what a power loss or a new disk erased stays in the evidence. A worker cuts
+off a torn entry and writes on at once, so a log may have shrunk and grown again between two looks.
 """
 
 import os
@@ -12,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 POLL_S = 0.1
+TAIL_BYTES = 64  # more than a torn entry
 
 
 @dataclass
@@ -19,6 +21,19 @@ class _Copy:
     path: Path
     inode: int
     size: int = 0
+    tail: bytes = b""
+
+    def extend(self, log: Path) -> bool:
+        """Append what is new, unless the log no longer goes on from where this copy ends."""
+        with log.open("rb") as source:
+            source.seek(self.size - len(self.tail))
+            data = source.read()
+        if not data.startswith(self.tail):
+            return False
+        with self.path.open("ab") as target:
+            self.size += target.write(data[len(self.tail) :])
+        self.tail = data[-TAIL_BYTES:]
+        return True
 
 
 class Mirror:
@@ -35,13 +50,11 @@ class Mirror:
 
     def _follow(self, log: Path, status: os.stat_result, fresh: Path) -> None:
         copy = self._copies.get(log)
-        if copy is None or copy.inode != status.st_ino or copy.size > status.st_size:
-            fresh.parent.mkdir(parents=True, exist_ok=True)
-            copy = self._copies[log] = _Copy(fresh, status.st_ino)
-        if status.st_size > copy.size:
-            with log.open("rb") as source, copy.path.open("ab") as target:
-                source.seek(copy.size)
-                copy.size += target.write(source.read())
+        if copy and copy.inode == status.st_ino and (copy.size == status.st_size or copy.extend(log)):
+            return
+        fresh.parent.mkdir(parents=True, exist_ok=True)
+        copy = self._copies[log] = _Copy(fresh, status.st_ino)
+        copy.extend(log)
 
     def run(self, stop: threading.Event) -> None:
         while not stop.wait(POLL_S):

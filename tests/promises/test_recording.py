@@ -30,6 +30,20 @@ def test_a_mirror_keeps_what_a_fault_erases(tmp_path):
     assert [copy.read_text() for copy in sorted(tmp_path.glob("copies/*/*"))] == ["one two", "on again"]
 
 
+def test_a_mirror_sees_a_torn_entry_cut_off_between_two_looks(tmp_path):
+    log = tmp_path / "disk" / "0.log"
+    log.parent.mkdir()
+    mirror = Mirror(log.parent, tmp_path / "copies", "1")
+    before, after = (Adoption(step, b"r" * 8, b"m" * 8, True) for step in (7, 9))
+    AdoptionLog(log).append([before])
+    with log.open("ab") as file:
+        file.write(bytes(9))
+    mirror.catch_up()
+    AdoptionLog(log).append([after])
+    mirror.catch_up()
+    assert [read_log(copy) for copy in sorted(tmp_path.glob("copies/*/*"))] == [[before], [before, after]]
+
+
 def test_zeros_that_a_power_loss_left_are_no_adoption(tmp_path):
     log, adoption = tmp_path / "0.log", Adoption(7, b"r" * 8, b"m" * 8, True)
     log.write_bytes(bytes(40))
