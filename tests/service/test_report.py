@@ -16,7 +16,7 @@ from turncoat.lab.events import Event
 from turncoat.lab.results import read_metrics
 from turncoat.service.curves import MAX_POINTS, Trace, thin
 from turncoat.service.report import export, render_report, timeline
-from turncoat.service.report.compare import ACCURACY
+from turncoat.service.report.compare import ACCURACY, baseline_of
 from turncoat.service.report.contents import gather
 from turncoat.service.report.tables import grid_rows, to_csv
 from turncoat.service.stalls import find_stalls
@@ -132,6 +132,18 @@ def test_defenses_on_whole_vectors_share_a_table_whether_or_not_their_runs_say_s
         (("defense.scope", "whole"),): 3,
         (("defense.scope", "slice"),): 2,
     }
+
+
+def test_slices_are_compared_with_whole_vectors_beside_other_variants(tmp_path):
+    cases = [(True, "whole"), (False, "whole"), (False, "slice")]
+    tables = (
+        {"audit": {"expel": expel}, "defense": {"name": name, "scope": scope}}
+        for expel, scope in cases
+        for name in ("centered_clip", "multi_krum")
+    )
+    grids = make_runs(tmp_path, *tables).grids
+    assert grids[-1].title == "audit.expel=false, defense.scope=slice"
+    assert baseline_of(grids[-1], grids).title == "audit.expel=false, defense.scope=whole"
 
 
 def test_runs_whose_data_file_changed_between_them_are_never_averaged(tmp_path):

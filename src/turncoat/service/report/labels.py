@@ -65,7 +65,7 @@ def variant_label(variant: Variant) -> str:
 
 def variant_order(variant: Variant) -> tuple[int, list[str | float]]:
     """Variants nearest to the defaults come first."""
-    defaults = flatten(spec_to_dict(Spec(workers=0, steps=0)))
+    defaults = flatten(spec_to_dict(Spec(workers=0, steps=0))) | {"defense.scope": "whole"}
     return sum(defaults.get(key, UNSET) != value for key, value in variant), _natural(variant_label(variant))
 
 
