@@ -102,6 +102,7 @@ def live(evidence: Evidence) -> Iterator[str]:
 
 
 def visible(evidence: Evidence) -> Iterator[str]:
+    """An answer that announces the next step came after the stall, whatever the two clocks say."""
     for step, end in evidence.gaps():
         if end - step.time <= VISIBLE_S:
             continue
@@ -110,6 +111,7 @@ def visible(evidence: Evidence) -> Iterator[str]:
                 answer
                 for answer in answers
                 if step.time + VISIBLE_S < answer.asked <= answer.answered < end
+                and not any(told.step > step.step for told in answer.steps)
                 and answer.state not in WITHOUT_WORD
                 and (answer.state == "running" or not answer.reason)
             ]

@@ -130,6 +130,14 @@ def test_a_doctored_record_fails(evidence, promise, name):
     assert broken(evidence) == {promise}
 
 
+def test_an_answer_with_the_next_step_is_after_the_stall_even_if_the_leaders_clock_is_ahead(evidence):
+    steps, answers = evidence.recall.steps, evidence.answers["client"]
+    answers[3] = Answer(43.8, 43.9, "running", steps=steps[2:4])
+    assert broken(evidence) == set()
+    change(answers, 3, steps=steps[2:3])
+    assert broken(evidence) == {"Stalls are visible"}
+
+
 def test_a_history_with_a_hole_fails(evidence):
     del evidence.recall.steps[2]
     assert {"Durable", "Ordered"} <= broken(evidence)
