@@ -16,10 +16,16 @@ WORKERS = 64
 
 
 @pytest.mark.parametrize(
-    ("late", "silent", "reported_at", "missed"),
-    [("drop", 0, 0, 0), ("drop", 2, 100, 2), ("drop", 3, 100, 3), ("wait", 1, None, 0)],
+    ("late", "silent", "took_s", "reported_at", "missed"),
+    [
+        ("drop", 0, 0, 0, 0),
+        ("drop", 2, 0, 100, 2),
+        ("drop", 3, 20, 100, 3),
+        ("drop", 3, 60, 150, 3),
+        ("wait", 1, 0, None, 0),
+    ],
 )
-def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, reported_at, missed):
+def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, took_s, reported_at, missed):
     spec = spec_from_dict({"workers": WORKERS, "steps": 9, "exchange": {"late": late}}, tmp_path)
     ports, attendance, attempt = Mock(**{"now.return_value": 0}), Attendance(), Attempt(1, 1)
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, WORKERS)], [0] * WORKERS)
@@ -28,7 +34,8 @@ def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, repor
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
     storing = Mock(**{"due.return_value": {}})
     duty = Duty(Setting(spec, WORKERS, [1], [0]), ports, attendance, storing, assignment, lambda: None)
-    duty.on_built(Built(None, Outcome(NOTHING, NOTHING, NOTHING), range(WORKERS), lambda _: NOTHING, 0, 0.0))
+    outcome = Outcome(NOTHING, NOTHING, NOTHING)
+    duty.on_built(Built(None, outcome, range(WORKERS), lambda _: NOTHING, 0, took_s))
     duty.on_noted(b"")
     for _, claim in (call.args for call in ports.ask_owner.call_args_list[silent:]):
         duty.on_owner(claim.signer, claim.subject, Signed(claim, bytes(64)))
