@@ -40,6 +40,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [fault-checks](fault-checks.md) | Did the promises hold on real machines, as clients saw them? |
 | [fault-checks-repeated](fault-checks-repeated.md) | Do they hold there after the last fixes, with real power losses and an old disk? |
 | [returning](returning.md) | How does a machine come back quickly, without holding up the others? |
+| [fault-checks-third](fault-checks-third.md) | Do the promises hold on 16 machines after that, and where was the checker itself wrong? |
 | [long-run](long-run.md) | Does a whole experiment of 20,000 steps under faults stay flat, fit its disk and verify? |
 | [assumptions](assumptions.md) | Do etcd, PyTorch and Linux do what the code takes on trust? |
 | [releases](releases.md) | How is a new version held to what a release stored, and to input that nobody tried? |
