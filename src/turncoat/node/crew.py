@@ -7,6 +7,7 @@ nonsense in good faith is never heard.
 
 import asyncio
 import itertools
+import trial_options as tr
 from collections import deque
 from collections.abc import Callable, Collection
 from contextlib import nullcontext
@@ -91,6 +92,8 @@ class Crew:
         member = self._members[live.worker]
         member.live[live.request.number] = live
         member.unsent.append(live.request.number)
+        if tr.on("apart"):
+            return self._flush(member)
         if not self._due:
             asyncio.get_running_loop().call_soon(self._flush_due)
         self._due[live.worker] = None
@@ -108,6 +111,8 @@ class Crew:
 
     def _flush(self, member: _Member) -> None:
         child, is_crowded = member.child, len(self._members) > len(self._spread.cores)
+        if tr.on("light") and not any(type(l.request).__name__ == "AuditRequest" or (type(l.request).__name__ == "InputRequest" and not l.request.crafted) for l in member.live.values()):
+            is_crowded = False
         with self._spread.waking(child.pid) if is_crowded and child.pid and child.is_alive else nullcontext():
             while member.unsent:
                 live = member.live.get(member.unsent[0])

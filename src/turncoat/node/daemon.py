@@ -118,6 +118,7 @@ def serve(config: Config) -> None:
         gc.freeze()
         await asyncio.Event().wait()
 
+    import trial_options; trial_options.install()
     keep_freed_memory()
     raise_open_files_limit()
     set_threads(config.cores)
