@@ -23,7 +23,8 @@ Workers run in the idle scheduling class, so any other program takes their time 
 the other load is steady. The 79% was probably that, but its phases were not kept, so it is unexplained.
 
 The early stand-in counts as no miss, since a merely slow owner would otherwise stop being awaited for its inputs. The
-headline still had all its slices signed by owners and all its audits answered by peers.
+headline still had all its slices signed by owners and all its audits answered by peers. The rule was
+[removed](step-order.md#what-the-new-order-broke) once checks and inputs came to be asked for together.
 
 ## Two referees on one machine are one opinion
 

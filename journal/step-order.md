@@ -81,3 +81,49 @@ The record now comes as the next gradients end, not in their middle, so the keep
 5 ms. In steps with a new conviction the second recomputation delays the preview by about 10 ms. A commit that takes longer
 than the craft and the extension, about 60 ms, is on the critical path. Sending the aggregate to the keepers before the
 record exists would remove most of that, and is the next thing to build.
+
+## What the new order broke
+
+The trials had fitted step times only. Running every benchmark on the result showed two targets that had held in 0.2.0 and
+no longer did. Both came from a worker now owing its check and its next input at once.
+
+| Miss | Cause | Change | After |
+| --- | --- | --- | --- |
+| Peers answered 98.2% of their audits, against 99% | A peer whose parent must travel is asked last, and queues behind a core's gradients. The [early stand-in](faults-from-outside.md) for the last few took it for paused | That rule is gone. A paused worker misses its check and its input in the same wait | 99.8 to 100% |
+| Under a flood, 78% of calm speed on Zen 3 and 43% on Zen 5, against 85% | The junk after a check came while the input was owed. It used up the budget of 32 frames, and the input waited 100 ms | A short pause, and then one `recvmmsg` for all that has queued | 89.5% and 99% |
+
+Without the early stand-in, a paused worker's longest step was 2.73 medians on Zen 5, against 2.5. The owners' deadline
+added 2.5 times the defense's time to the inputs' deadline, which already holds the owners' work. The longer of the two gives 2.25.
+
+A larger budget of frames would have passed the benchmark, and failed for a script that sends a few more. Lending parents at the
+seal brought the last peer 13 ms forward, but puts 4 MB on each real link ahead of the partial sums. That, and referees at normal
+priority, were seen in single runs and not kept.
+
+## The third trial
+
+A trace showed a host still sending requests 30 ms into a step of 110. It woke each worker twice, and the second time had to move a
+process that was already queued. Options were drawn anew for every step (07a739c). Changes in ms, with errors of about 1 on Zen 5 and 2 on Zen 3:
+
+| Option | Zen 5: headline, no attack | Zen 3: headline twice, no attack | Kept |
+| --- | --- | --- | --- |
+| The step | 108, 114 | 282, 269, 285 | |
+| **One waking for a worker's check and input** | −3.5, −3.5 | −0.7, +0.7, +4.2 | Yes: also −9.5 of 182 with uneven machines on Zen 5 |
+| No choice of core for requests that need no gradient | −0.9, −0.5 | −1.4, −3.4, −3.3 | No: 1%, for another special case |
+| The lab's measurements 10 ms later | 0, +1.6 | | No |
+
+## What is left
+
+One step of the headline on Zen 3, from the moment that its state is built, in ms. Bare gradients take about 180 there.
+
+| Part | Ends at | Why it cannot overlap |
+| --- | --- | --- |
+| 384 gradients with their checks, and the audits of the step before | 155 | All cores are busy |
+| The attack: a pass over 770 MB, moments between hosts, one crafted input | 213 | ALIE needs every honest input |
+| The attackers sign, and the seal | 225 | It needs the crafted input |
+| The combine, a second pass, and the next state | 269 | It needs the seal |
+
+The gradients are already cheaper than the bare ones. The rest is two passes at the speed of memory and the exchanges between
+them, in series. Each further clipping iteration adds two passes and four exchanges, 60 ms, where the target of 1.3 allows 45.
+
+With uneven machines the host of 24 cores serves 384 workers from one event loop. Its samples are spread over reads, sends and waits
+for the GIL, with no part to remove. The faster the cores, the more that shows. Several hosts on a large machine would avoid it, and were not built.
