@@ -20,7 +20,7 @@ one three times, about every ten minutes. Each pause or absence lasted 3 to 12 s
 Memory is the proportional set size of all the cluster's processes. It, the open files and the disk were sampled about once
 a minute, so a brief peak, as while inputs are stored, would be missed. A tenth's figure is the median of 5 to 7 samples.
 
-## Results
+## Results on 0.2.0
 
 | Figure | Value |
 | --- | --- |
@@ -85,3 +85,34 @@ One `turncoat verify --steps 100,9000,20000` on all 32 cores, on the fetched cop
 
 The last step is also the worst, since no replay is longer than `inputs_every`. Alone it would take about 8.5 minutes
 with the chain.
+
+## Again, on 0.3.0
+
+The same command, once, on f8d259e and 32 Zen 5 cores. It dealt 22 pauses and 25 kills to workers, and three kills and two pauses to machines.
+
+| Figure | Value |
+| --- | --- |
+| From the first commit to the last | 46.9 minutes, 7.11 steps/s |
+| Median and p99 step | 139 ms, 238 ms |
+| Longest gap | 1.62 s. The four steps that store inputs took 1.2 to 1.6 s, and no other over 0.65 s |
+| Disk over all machines: largest, final | 18.7 GB, 18.1 GB |
+| The checker's seven rules | All hold, over 106,750 announcements and 10,188,519 adoptions |
+| Convicted; honest inputs admitted; largest distance | Exactly the 128 attackers; 99.48%; 31% of its bound |
+| Steps marked "attack not delivered" | 548 |
+| Final test accuracy | 81.9% |
+| Memory, second tenth and last | 11.55 and 11.91 GB, +3.1%. Keepers: 136 and 148 MB |
+| Open files | 10,834 and 10,882 |
+| Median step | 118 and 148 ms, **+25%** |
+| `verify --steps 100,9000,20000`, while a test suite shared the cores | All match. The chain took 45 s, and everything 12.5 minutes |
+
+**Step time is outside 10% again, now on the slow side.** The tenths' medians were 110, 118, 122, 130, 140, 140, 148, 164, 156 and
+148 ms, which looks like ageing. Three things point to the machine's other tenants instead:
+
+- Fresh runs on the idle machine took 112 ms before the long one and 172 to 177 ms after it, and bare gradients 76 and 118 to 126 ms.
+- Every phase grew by about the same factor, the native passes and the keepers' writes among them. All fell together after step 17,000,
+  when nothing was restarted.
+- A run of 6,100 steps without faults was timed beside a yardstick: the processor time of a fixed sum in NumPy and of a fixed Python
+  loop, once a second. In blocks of 500 steps it stayed between 159 and 184 ms up to step 5,100, ending lower than it began. Then it rose
+  to 214 and 245 ms, as the yardsticks rose by about 20% and 12%. The correlations were 0.71 and 0.83.
+
+That is evidence and no proof. A drift of a few percent would still be hidden, and only a machine without other tenants can settle it.
