@@ -46,6 +46,7 @@ STAGES: dict[str, type[Stage]] = {
     "arc": AdaptiveClipping,
     "norm_clip": NormClipping,
 }
+DEFAULT_SCOPE: Scope = "whole"  # of a new run
 MAX_STAGES = 8
 STORED_AT_ONCE_BYTES = 1 << 25  # by one thread. With fewer, Python's share of the work sets the pace
 
@@ -100,7 +101,7 @@ def with_scope_to_store(spec: Spec, folder: Path) -> DefenseSpec:
     unwritten = make_defense(spec, folder)
     if spec.defense.scope or unwritten.scope == "whole" or not _has_scopes(unwritten.rule, unwritten.stages):
         return spec.defense
-    return structs.replace(spec.defense, scope="whole")
+    return structs.replace(spec.defense, scope=DEFAULT_SCOPE)
 
 
 def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:

@@ -13,7 +13,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from turncoat.defenses import make_defense
-from turncoat.defenses.defense import with_scope_to_store
+from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.apart import Apart, run_apart, watched
 from turncoat.lab.faults import check_faults
@@ -74,7 +74,7 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     manifest, _ = read_manifest(folder)
     stored_scope, scope = manifest.spec.defense.scope, spec.defense.scope
     if stored_scope and not scope:
-        spec = replace(spec, defense=replace(spec.defense, scope="whole"))
+        spec = replace(spec, defense=replace(spec.defense, scope=DEFAULT_SCOPE))
     elif scope and not stored_scope and scope == make_defense(manifest.spec, folder).scope:
         spec = replace(spec, defense=replace(spec.defense, scope=None))
     advice = "To resume it, give the same spec. For a new experiment, name another folder."

@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from turncoat.defenses.defense import with_scope_to_store
+from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
 from turncoat.protocol.statements import hash_of
 from turncoat.service.report.runs import StoredRun
 from turncoat.spec import Spec, spec_to_dict
@@ -43,7 +43,7 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
         for run, defense, other in zip(runs, defenses, others, strict=True):
             other["defense.scope"] = defense.pop("scope", None) or _unwritten_scope(run)
     for defense in defenses:
-        if defense.get("scope") == "whole":  # the default, which a run stores
+        if defense.get("scope") == DEFAULT_SCOPE:  # which a run stores
             del defense["scope"]
     _tell_data_apart(runs, others)
     attack_label = _labeller([table for tables in attacks for table in tables])
@@ -65,7 +65,7 @@ def variant_label(variant: Variant) -> str:
 
 def variant_order(variant: Variant) -> tuple[int, list[str | float]]:
     """Variants nearest to the defaults come first."""
-    defaults = flatten(spec_to_dict(Spec(workers=0, steps=0))) | {"defense.scope": "whole"}
+    defaults = flatten(spec_to_dict(Spec(workers=0, steps=0))) | {"defense.scope": DEFAULT_SCOPE}
     return sum(defaults.get(key, UNSET) != value for key, value in variant), _natural(variant_label(variant))
 
 
@@ -134,7 +134,7 @@ def _unwritten_scope(run: StoredRun) -> str:
     """A run that a new one would store otherwise is from before `whole` was the default."""
     if run.spec.defense.file:  # only its code could tell
         return UNSET
-    return "slice" if with_scope_to_store(run.spec, run.folder).scope else "whole"
+    return "slice" if with_scope_to_store(run.spec, run.folder).scope else DEFAULT_SCOPE
 
 
 def _labeller(tables: Sequence[Settings]) -> dict[Variant, str]:
