@@ -122,6 +122,8 @@ for the stall's end. Of 579 and 733 such answers later than 5 s, none said `runn
    undisturbed took 2.0 s, so the storing is the cost. The other 108 faults of a minority cost at most 1.24 s.
 2. **Once, workers were back only after 12.9 s.** A keeper had returned with an empty disk, 4,340 steps into the run. The same
    machine later took 8.9 s with its own disk. The cause was not found. Its etcd member voted after 5.8 s, like every other.
+   Its node answered clients after 1.8 s, and the others kept their pace, so the time went into starting its host. A host logs no
+   times for fetching the job's files, starting its workers and catching up. Those are needed to find the cause.
 3. **While the machines were split eight against eight, the side with two keepers changed its leader every 1.5 s.** That cost
    nothing measurable: commits resumed 0.8 to 1.6 s after the split healed.
 
