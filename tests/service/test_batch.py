@@ -5,9 +5,11 @@ import signal
 import subprocess
 
 import numpy as np
+import pytest
 
 from tests.command import COMMAND
 from tests.support import eventually
+from turncoat.system.files import lock_folder
 
 FAILS_LATE = """
 import torch
@@ -53,6 +55,34 @@ def test_one_bad_cell_refuses_the_sweep_before_anything_starts(experiment):
     experiment.add('[sweep]\ndefense = ["mean", "medain"]\n')
     said = sweep(experiment, code=2)
     assert 'Did you mean "median"' in said and "defense=medain" in said
+    assert not experiment.out.exists()
+
+
+@pytest.mark.parametrize(
+    ("axis", "words"),
+    [
+        ('optimizer.schedule = ["cosine", "cosin"]', "optimizer.schedule"),
+        ('data.path = ["blobs.npz", "absent.npz"]', "absent.npz"),
+    ],
+)
+def test_a_dry_run_refuses_a_bad_cell_in_the_words_of_the_real_one(experiment, axis, words):
+    experiment.add(f"[sweep]\n{axis}\n")
+    said = sweep(experiment, "--dry-run", code=2)
+    assert words in said and said == sweep(experiment, code=2)
+
+
+def test_a_dry_run_refuses_a_folder_that_the_real_one_could_not_use(experiment):
+    with lock_folder(experiment.spec.parent):
+        experiment.out = experiment.spec.parent
+        assert "in use" in sweep(experiment, "--dry-run", code=2)
+    experiment.out = experiment.spec / "below"
+    assert f"{experiment.spec} is a file" in sweep(experiment, "--dry-run", code=2)
+
+
+def test_a_dry_run_lists_the_cells_and_writes_nothing(experiment):
+    experiment.add("[sweep]\nseed = [1, 2]\n")
+    names = [line.split(" ", 1)[1] for line in sweep(experiment, "--dry-run").splitlines()]
+    assert names == ["experiment: seed=1", "experiment: seed=2"]
     assert not experiment.out.exists()
 
 

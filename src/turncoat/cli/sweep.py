@@ -13,7 +13,6 @@ from turncoat.cli import flags
 from turncoat.cli.display import duration, plain
 from turncoat.cli.report import REPORT_FILE
 from turncoat.service.sweep import load_sweep
-from turncoat.spec import SpecError
 
 EXPORT_FOLDER = "export"
 
@@ -24,17 +23,18 @@ def sweep(
     cores: flags.Cores = None,
     sets: flags.Sets = None,
     export: Annotated[bool, typer.Option("--export", help="Also write CSV, SVG and PDF files.")] = False,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="List the cells and run nothing.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only check and list the cells.")] = False,
 ) -> None:
     """Simulate every cell of a sweep with no cluster, and write one report. The same command resumes."""
-    cells = load_sweep(spec_file, sets or ())
+    cells, base = load_sweep(spec_file, sets or ()), spec_file.resolve().parent
+
+    from turncoat.service.batch import Ending, check_sweep, simulate_all
+
     if dry_run:
+        with flags.stoppable():
+            check_sweep(cells, base, out)
         print(plain("\n".join(f"{cell.key} {cell.spec.name}" for cell in cells)))
         return
-    if out.exists() and not out.is_dir():
-        raise SpecError("--out", f"accepts a folder, and {out} is a file.")
-
-    from turncoat.service.batch import Ending, simulate_all
 
     began, numbers = time.monotonic(), itertools.count(1)
 
@@ -46,7 +46,7 @@ def sweep(
         print(plain(f"{line}  {ending.cell.spec.name}\n{reason}".rstrip()), file=sys.stderr)
 
     with flags.stoppable():
-        endings = simulate_all(cells, spec_file.resolve().parent, out, cores, show)
+        endings = simulate_all(cells, base, out, cores, show)
 
     from turncoat.service import report
 

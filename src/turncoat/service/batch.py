@@ -59,11 +59,9 @@ def simulate_all(
     ended: Callable[[Ending], None] = lambda ending: None,
 ) -> list[Ending]:
     """Run or resume every cell below `out`. The calling thread hears of each as it ends."""
-    if (out / BUNDLE).exists():
-        raise SpecError("--out", f"{out} holds a single run. Name another folder for the sweep.")
+    largest_bytes = check_sweep(cells, base, out)
     cores = usable_cores(cores)
-    folders = [out / RUNS / cell.key for cell in cells]
-    largest_bytes = _check(cells, folders, base)
+    folders = [_folder_of(cell, out) for cell in cells]
     pending = sum(not (folder / SUMMARY_FILE).exists() for folder in folders)
     at_once = max(1, min(cores, pending, int(MEMORY_SHARE * free_memory_bytes() / largest_bytes)))
     abandoned = threading.Event()
@@ -94,18 +92,33 @@ def simulate_all(
     return [future.result() for future in futures]
 
 
-def _check(cells: Sequence[Cell], folders: Sequence[Path], base: Path) -> int:
-    """Refuse the sweep if a cell is wrong. Returns the memory that the largest needs."""
-    for cell, folder in zip(cells, folders, strict=True):
+def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
+    """Refuse the sweep if `out` or a cell is wrong. Returns the memory that the largest cell needs."""
+    _check_out(out)
+    for cell in cells:
         with _naming(cell):
             check_settings(cell.spec, base)
-            open_bundle(cell.spec, base, folder / BUNDLE)
+            open_bundle(cell.spec, base, _folder_of(cell, out) / BUNDLE)
     sizes = {}
     with Apart() as process:  # checking a task loads its data, so each is checked once
         for task, cell in {_task_of(cell): cell for cell in cells}.items():
             with _naming(cell):
                 sizes[task] = check_spec(cell.spec, base, process)
     return max(estimate(cell.spec, sizes[_task_of(cell)], machines=1).memory_bytes for cell in cells)
+
+
+def _check_out(out: Path) -> None:
+    if file := next((path for path in (out, *out.parents) if path.exists() and not path.is_dir()), None):
+        raise SpecError("--out", f"accepts a folder, and {file} is a file.")
+    if (out / BUNDLE).exists():
+        raise SpecError("--out", f"{out} holds a single run. Name another folder for the sweep.")
+    if out.exists():
+        with lock_folder(out):  # refuses one that is in use
+            pass
+
+
+def _folder_of(cell: Cell, out: Path) -> Path:
+    return out / RUNS / cell.key
 
 
 def _task_of(cell: Cell) -> bytes:
