@@ -141,3 +141,34 @@ def test_nodes_with_addresses_of_their_own_speak_https_and_a_token_names_its_clu
         for node in nodes:
             node.terminate()
         assert [node.wait() for node in nodes] == [0, 0]
+
+
+def test_nodes_name_a_replaced_keepers_new_address_and_its_old_node_is_shut_out(tmp_path):
+    cluster = Lasting(tmp_path)
+    file = write_local_cluster(cluster.out, 3, 3)
+    old_file = shutil.copytree(cluster.out, tmp_path / "old") / file.name
+    port = load_cluster(write_local_cluster(tmp_path / "spare", 1)).machines[0].port
+
+    def node(file, machine, disk):
+        return ["node", "--cluster", file, "--machine", str(machine), "--folder", tmp_path / disk]
+
+    nodes = [subprocess.Popen([*COMMAND, *node(file, k, str(k))]) for k in range(3)]
+    try:
+        [job] = cluster.admin.submit(cluster.spec, [ENDLESS])
+        cluster.await_job(job, lambda job: job.step > 0)
+        nodes[1].terminate()
+        nodes[1].wait()
+        cluster.turncoat("replace-keeper", file, 1, "--port", port)
+        nodes[1] = subprocess.Popen([*COMMAND, *node(file, 1, "new")])
+        eventually(lambda: subprocess.run([*COMMAND, "keepers", file]).returncode == 0)
+        assert Client(cluster.url(0), cluster.admin.add_token("ann")).machines()[1].url == cluster.url(1)
+
+        shutil.rmtree(tmp_path / "1" / "runs")
+        assert "turncoat: keeper 1 has been replaced" in cluster.turncoat(*node(old_file, 1, "1"), code=2)
+        assert not (tmp_path / "1" / "runs").exists()
+        step = cluster.admin.job(job).step
+        cluster.await_job(job, lambda job: job.step > step + 5)
+    finally:
+        for each in nodes:
+            each.terminate()
+        assert [each.wait() for each in nodes] == [0, 0, 0]

@@ -8,7 +8,7 @@ import os
 import random
 import socket
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -110,9 +110,14 @@ class Cluster:
 
     def current(self, index: int) -> Machine:
         """A machine as the file has it now, so that running processes find a replaced keeper."""
-        with contextlib.suppress(ClusterError, IndexError):
-            return read_machines(self.path)[index]
-        return self.machines[index]
+        return self.reread().machines[index]
+
+    def reread(self) -> "Cluster":
+        """The same machines, each as the file has it now, if it can be read."""
+        with contextlib.suppress(ClusterError):
+            listed = read_machines(self.path)[: len(self.machines)]
+            return replace(self, machines=listed + self.machines[len(listed) :])
+        return self
 
 
 def read_machines(path: Path) -> list[Machine]:

@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Condition, Entry, version_is
 from turncoat.protocol.statements import Hash
 from turncoat.spec.schema import StorageSpec
@@ -64,6 +65,14 @@ def incarnation_key(keeper: int) -> str:
 def replaced_key(keeper: int) -> str:
     """The highest `replaced` of any machine that has been this keeper."""
     return f"{KEEPERS}{keeper}/replaced"
+
+
+def check_place(keeper: int, mine: int, entry: Entry | None) -> int:
+    """The number under `replaced_key`. Raises `ClusterError` if it is above this machine's."""
+    highest = unpack(entry, int) if entry else 0
+    if highest > mine:
+        raise ClusterError(f"keeper {keeper} has been replaced, and this cluster file is out of date")
+    return highest
 
 
 def still_incarnate(acks: dict[int, int]) -> list[Condition]:

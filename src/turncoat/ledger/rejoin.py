@@ -22,10 +22,10 @@ from pathlib import Path
 
 from turncoat.ledger.calls import Keepers
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.errors import ClusterError, Unavailable
+from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd, Member, put, version_is
 from turncoat.ledger.files import require_room
-from turncoat.ledger.keyspace import pack, replaced_key, unpack
+from turncoat.ledger.keyspace import check_place, pack, replaced_key
 from turncoat.ledger.member import MemberProcess, member_name
 from turncoat.ledger.messages import Report, Role, Start
 from turncoat.ledger.restart import restart_all
@@ -95,11 +95,7 @@ class Membership:
         """Shut out any machine that this one replaces. Raises `ClusterError` if it was itself replaced."""
         key, mine = replaced_key(self._keeper), self._cluster.machines[self._keeper].replaced
         entry = self._etcd.get(key, timeout_s)
-        version, highest = (entry.version, unpack(entry, int)) if entry else (0, 0)
-        if highest > mine:
-            raise ClusterError(
-                f"keeper {self._keeper} has been replaced, and this cluster file is out of date"
-            )
+        version, highest = entry.version if entry else 0, check_place(self._keeper, mine, entry)
         if (
             highest < mine
             and not self._etcd.txn([version_is(key, version)], [put(key, pack(mine))]).succeeded

@@ -23,7 +23,7 @@ import uvloop
 
 from turncoat.lab.events import Event
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.service.errors import NotNow
 from turncoat.service.http.context import Desk
@@ -35,7 +35,7 @@ from turncoat.service.queue.errands import Errands
 from turncoat.service.queue.hosts import Hosts
 from turncoat.service.queue.job import KEEP_DAYS, NODE_FOLDER, Health
 from turncoat.service.queue.scheduler import Scheduler
-from turncoat.service.queue.table import Table
+from turncoat.service.queue.table import Replaced, Table
 from turncoat.system.files import lock_folder, make_folder
 from turncoat.system.heap import return_freed_memory
 from turncoat.system.processes import PROCESSES_FILE, ProcessEntry, raise_open_files_limit, write_processes
@@ -59,19 +59,20 @@ class Node:
         self._index = machine.index
         self._keeper = cluster.machines[machine.index].keeper
         self._keep_days = keep_days
-        self._table = Table(Etcd(cluster, self._index))
+        self._table = Table(Etcd(cluster, self._index), (self._index, cluster.machines[self._index].replaced))
         self._depot = Depot(cluster, self._index, machine.folder / NODE_FOLDER)
         self._hosts = Hosts(cluster, self._table, machine, self._depot)
         self._errands = Errands(cluster, self._index, self._table, self._depot)
         self._scheduler = Scheduler(cluster, self._table, machine, self._errands)
         self._desk = Desk(cluster, self._index, self._table, self._depot)
         self._stopping = threading.Event()
+        self._replaced: Replaced | None = None
         self._reported: tuple[float, list[str]] = (0.0, [])
         self._listed: list[ProcessEntry] = []
         self._tidy_at = 0.0
 
     async def serve(self) -> None:
-        """Until SIGTERM or Ctrl-C."""
+        """Until SIGTERM or Ctrl-C, or until it finds that another machine has its place."""
         stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -92,6 +93,8 @@ class Node:
         self._scheduler.close()
         self._hosts.close()
         self._desk.close()
+        if self._replaced:
+            raise ClusterError(self._replaced.reason)
 
     def _repeat(self, duty: Callable[[], None], every_s: float) -> None:
         told = ""
@@ -99,6 +102,10 @@ class Node:
             try:
                 duty()
                 told = ""
+            except Replaced as error:
+                self._replaced = error
+                self._stopping.set()
+                os.kill(os.getpid(), signal.SIGTERM)
             except Exception as error:
                 if type(error).__name__ != told:
                     expected = isinstance(error, Unavailable | NotNow | OSError)
@@ -116,6 +123,8 @@ class Node:
     def _report(self) -> None:
         """At once when a host has come or gone, because the scheduler may be waiting for its room."""
         hosted, (then, before) = self._hosts.hosted(), self._reported
+        if not then:
+            self._table.refresh()  # a machine that was replaced must not speak for the new one
         if hosted != before or time.monotonic() - then >= HEALTH_EVERY_S:
             self._table.write_health(self._index, self._health(hosted))
             self._reported = (time.monotonic(), hosted)

@@ -55,12 +55,12 @@ def view_jobs(cluster: Cluster, table: Table, jobs: Iterable[Job]) -> list[JobVi
 
 
 def view_machines(cluster: Cluster, table: Table) -> list[MachineView]:
-    up = table.up()
+    up, listed = table.up(), cluster.reread()
     return [
         MachineView(
             **asdict(up.get(index) or replace(table.healths.get(index, Health()), jobs=[], load=0.0)),
             machine=index,
-            url=url_of(cluster, index),
+            url=url_of(listed, index),
             up=index in up,
             keeper=machine.keeper,
             scheduler=index == table.board.machine and index in up,

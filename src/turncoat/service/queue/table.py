@@ -22,8 +22,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger import etcd
+from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Entry, Etcd
-from turncoat.ledger.keyspace import Head, RunKeys, unpack_head
+from turncoat.ledger.keyspace import Head, RunKeys, check_place, replaced_key, unpack_head
 from turncoat.protocol.manifest import FormatError
 from turncoat.service.http.access import Grant, hash_of_text
 from turncoat.service.queue.job import FORMAT, Board, Health, Job, Outcome
@@ -40,6 +41,10 @@ READ_S = 2.0
 STALL_S = 3.0
 STALL_STEPS = 3  # for a job whose steps are slow
 MAX_REASON_LENGTH = 4000
+
+
+class Replaced(Unavailable):
+    """Another machine has this one's place. Its clients are sent on to other nodes."""
 
 
 class Receipt(Struct, frozen=True):
@@ -72,8 +77,9 @@ class _Versioned(Struct):
 class Table:
     """Any thread may use it. Its dictionaries are replaced and never changed, so reading needs no lock."""
 
-    def __init__(self, store: Etcd) -> None:
-        self._etcd = store
+    def __init__(self, store: Etcd, place: tuple[int, int] | None = None) -> None:
+        """A node's `place` is its machine's number and `replaced`. One that has lost it learns of no job."""
+        self._etcd, self._place = store, place
         self._lock = threading.Lock()
         self._submitting = threading.Lock()
         self._now_revision = self._kept_revision = 0
@@ -91,7 +97,13 @@ class Table:
         """Make the copy at least as new as etcd was at this call. Raises `Unavailable`."""
         running = [job for job in self.jobs.values() if job.phase == "running"]
         heads = [etcd.get(RunKeys(job.run).head) for job in running]
-        result = self._etcd.read(etcd.get_prefix(NOW), *heads, timeout_s=READ_S)
+        holder = [etcd.get(replaced_key(self._place[0]))] if self._place else []
+        result = self._etcd.read(etcd.get_prefix(NOW), *heads, *holder, timeout_s=READ_S)
+        if self._place:
+            try:
+                check_place(*self._place, next(iter(result.found.pop().entries), None))
+            except ClusterError as error:
+                raise Replaced(str(error)) from error
         entries = result.found[0].entries
         changed = any(entry.key == CHANGE and entry.mod_revision > self._kept_revision for entry in entries)
         if changed and not self._read_kept(self._kept_revision + 1):
