@@ -4,7 +4,7 @@
 #     sbatch experiment.sbatch SPEC DIR
 #
 # DIR must be on a file system that every node sees. The result lands in DIR/result. If the time runs
-# out, the same command on the same nodes (--nodelist) resumes the job.
+# out, the same command on the same nodes (--nodelist) resumes the job. It exits 1 unless the job finishes.
 #SBATCH --job-name=turncoat
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=1
@@ -29,8 +29,10 @@ turncoat keys "$cluster"
 srun --kill-on-bad-exit=0 --cpus-per-task="$SLURM_CPUS_ON_NODE" bash -c \
     'exec turncoat node --cluster "$0" --machine "$SLURM_PROCID" --folder "$1/machines/$SLURM_PROCID"' \
     "$cluster" "$folder" &
-trap 'kill $!; wait' EXIT
+# Not `kill`: srun would answer SIGTERM by killing the nodes outright.
+trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
 
 job=$(turncoat submit "$spec" --cluster "$cluster" --key only | tail -n 1)
-turncoat follow "$job" --cluster "$cluster" || true
+turncoat follow "$job" --cluster "$cluster" && ending=0 || ending=$?
 turncoat fetch "$job" --cluster "$cluster" --out "$folder/result"
+exit "$ending"
