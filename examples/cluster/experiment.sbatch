@@ -29,8 +29,8 @@ turncoat keys "$cluster"
 srun --kill-on-bad-exit=0 --cpus-per-task="$SLURM_CPUS_ON_NODE" bash -c \
     'exec turncoat node --cluster "$0" --machine "$SLURM_PROCID" --folder "$1/machines/$SLURM_PROCID"' \
     "$cluster" "$folder" &
-# Not `kill`: srun would answer SIGTERM by killing the nodes outright.
-trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait' EXIT
+# Not `kill`: srun would answer SIGTERM by killing the nodes outright. They get a minute to stop.
+trap 'scancel --signal=TERM "$SLURM_JOB_ID"; timeout 60 tail --pid=$! -f /dev/null' EXIT
 
 job=$(turncoat submit "$spec" --cluster "$cluster" --key only | tail -n 1)
 turncoat follow "$job" --cluster "$cluster" && ending=0 || ending=$?
