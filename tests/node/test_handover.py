@@ -43,7 +43,7 @@ class Pair:
         self._handover = Handover(self, arena, NOW, BRIEF, lambda step: [1] * (step <= HEAD))
         self.restoring = Restoring(None, NOTHING, None, arena, self, self._handover)
 
-    def send(self, machine, kind, header, parts=()):
+    def send_bulk(self, machine, header, parts=()):
         if not parts:
             self.asked += 1
             self._handover.on_wanted(0, self._offered)

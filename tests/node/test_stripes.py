@@ -29,14 +29,14 @@ class Hosts:
         ]
 
     def mesh(self, sender):
-        def send(machine, kind, header, parts):
+        def send_bulk(machine, header, parts):
             part = msgspec.msgpack.decode(header, type=Part)
             target = self.mailboxes[machine].allocate(sender, part)
             target[...] = np.reshape(parts, part.shape)
             self.pieces_sent += len(part.shape) == 3 and (sender, machine) == (0, 1) and len(parts)
             self.mailboxes[machine].put(sender, part, target)
 
-        return SimpleNamespace(send=send)
+        return SimpleNamespace(send_bulk=send_bulk)
 
     def gather(self, inputs):
         self.tickets += 1

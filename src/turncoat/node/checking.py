@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from turncoat.node.crew import Live
 from turncoat.node.frames import Answer, AuditRequest, SliceRequest, Work
 from turncoat.node.intake import Services, signed_answer
-from turncoat.node.mesh import BULK, Mesh
+from turncoat.node.mesh import Mesh
 from turncoat.node.referees import Referees
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.messages import Ticket
@@ -27,6 +27,14 @@ class Lent(Struct, frozen=True, tag=True, array_like=True):
     worker: int
 
 
+class _Combined(NamedTuple):
+    """What this host computed for a seal, against which its owners are checked."""
+
+    work: Work
+    holds: Any  # the blocks that `work` refers to
+    built: Built
+
+
 class Checking:
     def __init__(self, services: Services, referees: Referees, mesh: Mesh) -> None:
         self._services, self._referees, self._mesh = services, referees, mesh
@@ -35,7 +43,7 @@ class Checking:
         self._lent: dict[Lent, Bytes] = {}  # may arrive before their seal
         self._borrowers: dict[Lent, Callable[[Bytes], None]] = {}
         self._borrowed: dict[int, Bytes] = {}  # by worker, for a referee who checks the peer
-        self._work: tuple[Work, Any, Built] | None = None  # with the blocks that it refers to, and its result
+        self._combined: _Combined | None = None
 
     def asked(self, kind: str) -> list[int]:
         """The workers who owe this seal a statement of this kind, even if they still await a parent."""
@@ -44,17 +52,17 @@ class Checking:
     def abandon(self) -> None:
         for live in self._live:
             self._services.crew.withdraw(live)
-        self._live, self._claims, self._borrowers, self._borrowed, self._work = [], [], {}, {}, None
+        self._live, self._claims, self._borrowers, self._borrowed, self._combined = [], [], {}, {}, None
 
     def on_ticket(self, ticket: Ticket) -> None:
         self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
 
     def on_work(self, work: Work, holds: Any, built: Built) -> None:
-        self._work = work, holds, built
+        self._combined = _Combined(work, holds, built)
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         header = msgspec.msgpack.encode(Lent(ticket, worker))
-        self._mesh.send(machine, BULK, header, [self._services.inputs.find(worker, digest)])
+        self._mesh.send_bulk(machine, header, [self._services.inputs.find(worker, digest)])
 
     def on_lent(self, lent: Lent, data: Bytes) -> None:
         if borrower := self._borrowers.pop(lent, None):
@@ -123,18 +131,16 @@ class Checking:
         return self._live[-1]
 
     def _slice(self, claim: Statement, on_answer: Callable[[Live, Answer], None]) -> Live:
-        assert self._work
-        work, holds, _ = self._work
-        self._live.append(
-            Live(SliceRequest(next(self._services.crew.numbers), claim, work), holds, on_answer)
-        )
+        assert self._combined
+        request = SliceRequest(next(self._services.crew.numbers), claim, self._combined.work)
+        self._live.append(Live(request, self._combined.holds, on_answer))
         return self._live[-1]
 
     def _on_owner(self, then: Callable[[Signed | None], None], live: Live, answer: Answer) -> None:
         """A right result on the owner's own socket is never evidence, so its signature needs no check."""
-        assert self._work
+        assert self._combined
         claim = live.request.claim
-        if answer.result == self._work[2].truth(claim.subject):
+        if answer.result == self._combined.built.truth(claim.subject):
             then(Signed(replace(claim, result=answer.result), answer.signature))
         else:
             self._on_answer(then, live, answer)

@@ -177,6 +177,7 @@ class Child:
         self._on_ready(False)
 
     def _on_readable(self, sock: socket.socket) -> None:
+        """One plain `recv`, the cheapest way to one frame. Only junk is read in batches, by `_sift`."""
         try:
             frame = sock.recv(MAX_ANSWER_BYTES + 1)
         except BlockingIOError:

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from turncoat.defenses.pieces import Array, Doubles, add_in_order
-from turncoat.node.mesh import BULK, Mesh
+from turncoat.node.mesh import Mesh
 from turncoat.protocol.messages import Begin, Ticket
 from turncoat.spec.layout import Layout
 
@@ -110,7 +110,7 @@ class Group:
     def send(self, rank: int, call: int, parts: Sequence[Array], shape: tuple[int, ...]) -> None:
         """Send contiguous arrays, which arrive joined as one of this shape."""
         header = msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape))
-        self._mesh.send(self._machines[rank], BULK, header, parts)
+        self._mesh.send_bulk(self._machines[rank], header, parts)
 
     def expect(self, rank: int, call: int, target: Array) -> None:
         self._mailbox.expect(self._ticket, call, self._machines[rank], target)

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Struct
 
 from turncoat.node.arena import Arena
-from turncoat.node.mesh import BULK, Mesh
+from turncoat.node.mesh import Mesh
 from turncoat.node.threads import Inbox
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
@@ -59,7 +59,7 @@ class Handover:
             threading.Event(),
             queue.SimpleQueue[Version](),
         )
-        self._mesh.send(donor, BULK, msgspec.msgpack.encode(Wanted()))
+        self._mesh.send_bulk(donor, msgspec.msgpack.encode(Wanted()))
         try:
             with suppress(queue.Empty):
                 if begun.wait(self._timing.silence_s):
@@ -77,7 +77,7 @@ class Handover:
     def on_wanted(self, machine: int, version: Version | None) -> None:
         if version:
             header = Handed(version.standing, version.record_hash, version.state.shape)
-            self._mesh.send(machine, BULK, msgspec.msgpack.encode(header), [version.state])
+            self._mesh.send_bulk(machine, msgspec.msgpack.encode(header), [version.state])
 
     def allocate(self, machine: int, handed: Handed) -> Any:
         if (awaited := self._awaited) and awaited[0] == machine:

@@ -1,7 +1,9 @@
 """The connections between the hosts of a run.
 
-Each ordered pair has two one-way lanes, so that no message or small array queues behind large
-data. A lane that breaks drops what it holds and reconnects, and its sender is told. An idle lane sends empty
+A frame is a control message, or bulk: a header with arrays. Each ordered pair has two one-way lanes, and only
+large bulk takes the second, so that nothing small queues behind it.
+
+A lane that breaks drops what it holds and reconnects, and its sender is told. An idle lane sends empty
 frames, because TCP reports a lost write only to a later one.
 """
 
@@ -25,7 +27,8 @@ RECONNECT_S = 0.2
 UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than TCP's backoff
 SILENT_S = 30  # before the receiving end of a lane is given up
 MAX_STRANGERS = 256  # connections that have not yet proved that they hold the cluster's secret
-CONTROL, BULK = 0, 1
+MAIN_LANE, LARGE_LANE = 0, 1
+CONTROL, BULK = b"\0", b"\1"  # the first byte of a frame
 
 
 class Receiver(Protocol):
@@ -95,15 +98,23 @@ class Mesh:
         self._receiver, self._locate = receiver, locate
         start_thread("accept", self._accept)
         for peer in self._lanes:
-            for kind in (CONTROL, BULK):
-                start_thread(f"send-{peer}-{kind}", self._keep_sending, peer, kind)
+            for number in (MAIN_LANE, LARGE_LANE):
+                start_thread(f"send-{peer}-{number}", self._keep_sending, peer, number)
 
-    def send(self, machine: int, kind: int, header: bytes, parts: Sequence[Any] = ()) -> None:
-        """Queue a frame. The parts must not change afterwards. Only CONTROL frames keep their order."""
+    def send_control(self, machine: int, message: bytes) -> None:
+        """Queue a message. Messages keep their order."""
+        self._send(self._lanes[machine][MAIN_LANE], CONTROL + message, (), len(message))
+
+    def send_bulk(self, machine: int, header: bytes, parts: Sequence[Any] = ()) -> None:
+        """Queue arrays, which must not change afterwards. Later frames may pass them."""
         size = len(header) + sum(part.nbytes for part in parts)
-        if lane := self._lanes[machine][kind if size > SMALL_BYTES else CONTROL]:
+        lane = self._lanes[machine][LARGE_LANE if size > SMALL_BYTES else MAIN_LANE]
+        self._send(lane, BULK + header, parts, size)
+
+    def _send(self, lane: _Lane | None, header: bytes, parts: Sequence[Any], size: int) -> None:
+        if lane:
             self.bytes_sent += size
-            lane.send(bytes([kind]) + header, parts, size)
+            lane.send(header, parts, size)
 
     def _listen(self) -> tuple[socket.socket, int]:
         machine = self._cluster.machines[self._machine]
@@ -115,24 +126,24 @@ class Mesh:
     def _purpose(self, machine: int) -> str:
         return f"host {machine} of run {self._run}"
 
-    def _keep_sending(self, peer: int, kind: int) -> None:
+    def _keep_sending(self, peer: int, number: int) -> None:
         lanes = self._lanes[peer]
         while True:
-            lane = _Lane(self._connect(peer, kind))
+            lane = _Lane(self._connect(peer, number))
             with self._lock:
-                lanes[kind] = lane
+                lanes[number] = lane
                 if all(lanes):
                     self._receiver.on_link(peer, True)
             lane.serve()
             with self._lock:
-                lanes[kind] = None
+                lanes[number] = None
                 self._receiver.on_link(peer, False)
             del lane  # what it still holds may be blocks of the arena
 
-    def _connect(self, peer: int, kind: int) -> Channel:
+    def _connect(self, peer: int, number: int) -> Channel:
         while True:
             address, secret = self._cluster.current(peer).address, self._cluster.secret
-            if kind == CONTROL and (port := self._locate(peer)) is not None:
+            if number == MAIN_LANE and (port := self._locate(peer)) is not None:
                 self._ports[peer] = port
             if peer in self._ports:
                 with contextlib.suppress(OSError):
@@ -141,9 +152,9 @@ class Mesh:
                     )
                     channel.socket.settimeout(None)
                     channel.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
-                    channel.send(bytes([self._machine, kind]))
+                    channel.send(bytes([self._machine, number]))
                     return channel
-            time.sleep(RECONNECT_S if kind == CONTROL else RECONNECT_S / 4)
+            time.sleep(RECONNECT_S if number == MAIN_LANE else RECONNECT_S / 4)
 
     def _accept(self) -> None:
         while self._strangers.acquire():
@@ -164,9 +175,9 @@ class Mesh:
             self._strangers.release()
         ended = threading.Event()
         try:
-            peer, kind = channel.receive()[0]
+            peer, number = channel.receive()[0]
             with self._lock:
-                earlier, self._incoming[peer, kind] = self._incoming.get((peer, kind)), (channel, ended)
+                earlier, self._incoming[peer, number] = self._incoming.get((peer, number)), (channel, ended)
             if earlier:  # frames of a lane that its sender gave up must not follow those of the new one
                 with contextlib.suppress(OSError):
                     earlier[0].socket.shutdown(socket.SHUT_RDWR)
@@ -182,7 +193,7 @@ class Mesh:
         header, payload = channel.receive(
             lambda header, size: self._receiver.allocate(peer, header[1:], size)
         )
-        if header and header[0] == CONTROL:
+        if header.startswith(CONTROL):
             self._receiver.on_control(peer, header[1:])
         elif header:
             self._receiver.on_bulk(peer, header[1:], payload)

@@ -29,7 +29,7 @@ from turncoat.node.inputs import Inputs
 from turncoat.node.intake import Intake, Outboxes, Services
 from turncoat.node.jobs import Jobs
 from turncoat.node.keeping import Keeping
-from turncoat.node.mesh import CONTROL, Mesh
+from turncoat.node.mesh import Mesh
 from turncoat.node.phases import Phases
 from turncoat.node.referees import Referees
 from turncoat.node.restoring import ArithmeticDiffers, Restoring
@@ -173,7 +173,7 @@ class Node:
         if machine == self._machine:
             self._inbox.post(self._on_message, machine, message)
         else:
-            self._mesh.send(machine, CONTROL, msgspec.msgpack.encode(message))
+            self._mesh.send_control(machine, msgspec.msgpack.encode(message))
 
     def on_control(self, machine: int, header: bytes) -> None:
         self._inbox.post(self._on_message, machine, _messages.decode(header))
