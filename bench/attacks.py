@@ -55,7 +55,10 @@ def time_case(task, folder, inputs, attack, defense):
     size = {} if "count" in attack else {"share": 0.25}
     tables = {"workers": WORKERS, "steps": 1, "defense": defense, "attack": [{**attack, **size}]}
     spec, layout = spec_from_dict(tables, folder), task.layout
-    lab, pieces = make_lab(spec, folder), LocalPieces.of_inputs(layout, inputs)
+    lab, pieces = (
+        make_lab(spec, folder),
+        LocalPieces.of_inputs(layout, inputs, range(WORKERS), range(WORKERS)),
+    )
     start = np.zeros((layout.slices, layout.width), np.float32)
     craft_ms = median_ms(partial(lab.craft, 1, pieces, start))
     vectors = lab.craft(1, pieces, start)

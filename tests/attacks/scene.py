@@ -6,9 +6,10 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.decoding import decode_input
 from turncoat.defenses import LocalPieces
 from turncoat.defenses.pieces import add_in_order
-from turncoat.kernels.codec import decode_input, encode_input
+from turncoat.kernels.codec import encode_input
 from turncoat.lab.adversary import make_lab
 from turncoat.spec import spec_from_dict
 from turncoat.spec.layout import Layout

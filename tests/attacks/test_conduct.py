@@ -10,7 +10,8 @@ from numpy.linalg import norm
 from numpy.testing import assert_allclose
 
 from tests.attacks.scene import make_spec
-from turncoat.kernels.codec import check_input, decode_input, encode_input
+from tests.decoding import decode_input
+from turncoat.kernels.codec import check_input, encode_input
 from turncoat.lab.adversary import make_conduct, make_lab
 from turncoat.lab.attacks.poison import Backdoor
 from turncoat.node.hooks import Conduct, InputJob, Reply

@@ -4,8 +4,9 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.decoding import decode_input
 from turncoat.defenses import RULES, STAGES, LocalPieces, make_defense
-from turncoat.kernels.codec import decode_input, encode_input
+from turncoat.kernels.codec import encode_input
 from turncoat.spec import spec_from_dict
 from turncoat.spec.layout import Layout
 from turncoat.spec.seeds import derive
@@ -52,7 +53,11 @@ def pieces_of(rows, encoding, slices=None):
     """The pieces, and the padded rows that they stand for."""
     layout, inputs = encoded(rows, encoding, slices)
     values = np.stack([decode_input(layout, buffer) for buffer in inputs]).astype(np.float64)
-    return LocalPieces.of_inputs(layout, inputs), values
+    return all_of(layout, inputs), values
+
+
+def all_of(layout, inputs):
+    return LocalPieces.of_inputs(layout, inputs, range(len(inputs)), range(len(inputs)))
 
 
 def holding(layout, inputs, slices, link=None):

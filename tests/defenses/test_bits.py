@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.defenses.made import TABLES, defense_of, encoded, gaussian_rows, holding, label, padded
+from tests.defenses.made import TABLES, all_of, defense_of, encoded, gaussian_rows, holding, label, padded
 from turncoat.defenses import LocalPieces, Pieces, combine
 from turncoat.defenses.pieces import add_in_order
 from turncoat.kernels import isa
@@ -55,7 +55,7 @@ def test_owner_host_and_simulation_get_the_same_bits(table, encoding, scope):
     layout, inputs = encoded(rows, encoding, SLICES)
     start = padded(layout, rows[0] / 3)
     defense = defense_of(WORKERS, scope=scope, f=7, **table)
-    expected = combine(defense, LocalPieces.of_inputs(layout, inputs), start).aggregate
+    expected = combine(defense, all_of(layout, inputs), start).aggregate
     assert np.isfinite(expected).all()
     assert not expected.ravel()[layout.size :].any()
 
@@ -97,7 +97,7 @@ class Halves(Pieces):
 @pytest.mark.parametrize("name", ["mean", "centered_clip", "norm_clip"])
 def test_weighted_means_get_the_same_bits_from_partial_sums(name, scope):
     layout, inputs = encoded(gaussian_rows(WORKERS, 3000), "int8")
-    pieces, start = LocalPieces.of_inputs(layout, inputs), padded(layout, 0.3)
+    pieces, start = all_of(layout, inputs), padded(layout, 0.3)
     defense = defense_of(WORKERS, name=name, scope=scope)
     assert defense.weighted_mean
     direct, summed = (combine(defense, source, start).aggregate for source in (pieces, Halves(pieces)))
@@ -107,7 +107,7 @@ def test_weighted_means_get_the_same_bits_from_partial_sums(name, scope):
 @pytest.mark.parametrize("encoding", ["int8", "float32"])
 def test_moments_match_numpy_with_the_same_bits_everywhere(encoding):
     layout, inputs = encoded(gaussian_rows(300, 9000), encoding, slices=2)
-    pieces = LocalPieces.of_inputs(layout, inputs)
+    pieces = all_of(layout, inputs)
     values = np.stack([pieces.decode(index) for index in range(2)]).astype(float)
     mean, deviation = pieces.moments()
     np.testing.assert_allclose(mean, values.mean(axis=1), atol=1e-4)
@@ -159,7 +159,7 @@ def test_a_slot_outside_the_values_is_refused():
 @pytest.mark.parametrize("name", ["mean", "centered_clip", "geometric_median", "bulyan"])
 def test_how_many_slices_are_mixed_at_once_changes_nothing(name, monkeypatch):
     layout, inputs = encoded(gaussian_rows(WORKERS, 3000), "int8", slices=7)
-    pieces, start = LocalPieces.of_inputs(layout, inputs), padded(layout, 0.3)
+    pieces, start = all_of(layout, inputs), padded(layout, 0.3)
     defense = defense_of(WORKERS, name=name, before=["bucketing"], scope="slice")
     together = combine(defense, pieces, start)
     for count in (1, 3):

@@ -4,8 +4,18 @@ import numpy as np
 import pytest
 
 from tests.defenses import plain
-from tests.defenses.made import ROBUST, defense_of, encoded, gaussian_rows, holding, label, padded, pieces_of
-from turncoat.defenses import Deviation, LocalPieces, combine, from_honest_mean, from_honest_only
+from tests.defenses.made import (
+    ROBUST,
+    all_of,
+    defense_of,
+    encoded,
+    gaussian_rows,
+    holding,
+    label,
+    padded,
+    pieces_of,
+)
+from turncoat.defenses import Deviation, combine, from_honest_mean, from_honest_only
 from turncoat.kernels.codec import check_input
 
 WORKERS, F = 24, 5
@@ -90,6 +100,6 @@ def test_a_huge_scale_on_tiny_values_cannot_round_the_honest_weights_away():
     layout.pieces(inputs)[0], layout.scales(inputs)[0] = 0, 1e30
     admitted = inputs[[not np.isnan(check_input(layout, buffer)) for buffer in inputs]]
     start = padded(layout, 0)
-    result = combine(defense_of(16), LocalPieces.of_inputs(layout, admitted), start).aggregate
-    honest = combine(defense_of(16), LocalPieces.of_inputs(layout, inputs[1:]), start).aggregate
+    result = combine(defense_of(16), all_of(layout, admitted), start).aggregate
+    honest = combine(defense_of(16), all_of(layout, inputs[1:]), start).aggregate
     assert np.linalg.norm(result - honest) < np.linalg.norm(honest) / 4

@@ -6,12 +6,12 @@ import mmap
 import numpy as np
 import pytest
 
+from tests.decoding import decode_input
 from turncoat.kernels import isa
 from turncoat.kernels.codec import (
     Factors,
     Parts,
     check_input,
-    decode_input,
     encode,
     encode_input,
     encode_parts,

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from turncoat.kernels.codec import decode_input
+from tests.decoding import decode_input
 from turncoat.spec import spec_from_dict
 from turncoat.training.prepare import prepare_task
 from turncoat.training.state import advance_state, initial_state

@@ -5,10 +5,10 @@ import pytest
 import torch
 from torch.nn import functional
 
+from tests.decoding import decode_input
 from tests.training import zoo
 from tests.training.bundles import ZOO, make_task, new_input
 from turncoat.kernels import isa, linear
-from turncoat.kernels.codec import decode_input
 from turncoat.spec import PluginError
 from turncoat.training.randomness import seeded
 

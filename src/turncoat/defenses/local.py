@@ -44,11 +44,10 @@ class LocalPieces(Pieces):
         self._block = Block(values, slots, self.scales, tail)
 
     @classmethod
-    def of_inputs(cls, layout: Layout, inputs: Bytes, workers: Array | Sequence[int] | None = None) -> Self:
-        """All slices of (m, input_bytes) encoded inputs."""
-        rows = np.arange(len(inputs))
+    def of_inputs(cls, layout: Layout, inputs: Bytes, rows: Sequence[int], workers: Sequence[int]) -> Self:
+        """All slices of the inputs of `workers`, which lie at `rows` of (slots, input_bytes) `inputs`."""
         values, scales = layout.pieces(inputs).swapaxes(0, 1), layout.scales(inputs).T
-        return cls(layout, range(layout.slices), values, scales, rows, rows if workers is None else workers)
+        return cls(layout, range(layout.slices), values, scales, rows, workers)
 
     def _with(self, block: Block) -> Self:
         pieces = copy.copy(self)

@@ -100,13 +100,6 @@ def encode_input(layout: Layout, vector: Floats, out: Bytes, seed: bytes) -> Non
     encode_parts(layout, Parts([np.ascontiguousarray(vector, np.float32)]), out, seed)
 
 
-def decode_input(layout: Layout, buffer: Bytes) -> Floats:
-    """The padded vector that an encoded input stands for."""
-    with np.errstate(invalid="ignore", over="ignore"):
-        values: Floats = layout.pieces(buffer) * layout.scales(buffer)[:, None]
-    return values.reshape(-1)
-
-
 def check_input(layout: Layout, source: Bytes, copy: Bytes | None = None) -> float:
     """Copy an input, and return the Euclidean norm of the copy, or NaN if it is malformed.
 

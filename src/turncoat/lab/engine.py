@@ -163,15 +163,7 @@ class Engine:
         rows = [
             self._draft_slot(worker) if worker in drafts else self._next_slot(worker) for worker in workers
         ]
-        layout = self.layout
-        return LocalPieces(
-            layout,
-            range(layout.slices),
-            layout.pieces(self._readable).transpose(1, 0, 2),
-            layout.scales(self._readable).T,
-            np.array(rows, np.int64),
-            np.array(workers, np.int64),
-        )
+        return LocalPieces.of_inputs(self.layout, self._readable, rows, workers)
 
     def craft(self, seen: Sequence[int], drafts: Collection[int]) -> int:
         """Show the lab these inputs, and return how many vectors it crafted."""
