@@ -42,6 +42,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [returning](returning.md) | How does a machine come back quickly, without holding up the others? |
 | [fault-checks-third](fault-checks-third.md) | Do the promises hold on 16 machines after that, and where was the checker itself wrong? |
 | [long-run](long-run.md) | Does a whole experiment of 20,000 steps under faults stay flat, fit its disk and verify? |
+| [operating](operating.md) | Do the examples for Slurm, systemd and Prometheus, and replacing a keeper, work as written? |
 | [assumptions](assumptions.md) | Do etcd, PyTorch and Linux do what the code takes on trust? |
 | [releases](releases.md) | How is a new version held to what a release stored, and to input that nobody tried? |
 | [simulate](simulate.md) | How does `simulate` get the bits of `run`? |

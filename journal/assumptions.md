@@ -2,8 +2,8 @@
 
 The tests pass on one kernel, one etcd and one processor, so they cannot show an assumption that merely holds there.
 The code was read for everything that it takes on trust, and each item was looked up: in the source of etcd 3.4.23
-(Debian's `golang-etcd-server-dev`), the installed PyTorch 2.13.0, man-pages 6.03, and the projects' issue trackers.
-Where it was cheap, a few lines tried it.
+(Debian's `golang-etcd-server-dev`), Linux 6.12, glibc 2.36, the installed PyTorch 2.13.0 and aiohttp 3.14, in
+man-pages 6.03, and in the projects' issue trackers. Where it was cheap, a few lines tried it.
 
 ## The ones that were wrong
 
@@ -63,6 +63,7 @@ the first fix, did not: a snapshot's list of members leaves them out.
 | A rename replaces at once, or leaves the old file | rename(2) |
 | Writes into space from `posix_fallocate` do not fail for lack of room | posix_fallocate(3) |
 | `POSIX_FADV_DONTNEED` starts the write-back | posix_fadvise(2) says only that it may. Nothing but speed rests on it |
+| `POSIX_FADV_DONTNEED` frees a file's pages once they are synced | `generic_fadvise`: it drops only clean pages. Nothing but memory rests on it |
 | A lock ends with its last descriptor, and a fork shares it | flock(2) |
 
 ## Memory and processes
@@ -74,12 +75,44 @@ the first fix, did not: a snapshot's list of members leaves them out.
 | Huge pages can be asked for whatever the system's setting, where one page of each is present | madvise(2), `MADV_COLLAPSE`, since Linux 6.1. An older kernel declines |
 | The signal at a parent's death follows the thread that forked, and a fork clears it | prctl(2) |
 | Ignoring SIGCHLD leaves no zombies | wait(2) |
-| Hosts and keepers come before workers at nice 19 | sched(7): each step of niceness is a factor of 1.25, but only within one scheduling group. Other programs come first too, so a run on a busy computer crawls |
 | `SOCK_SEQPACKET` keeps frames apart, and one of 128 KiB fits | unix(7); the default buffer is 208 KiB. An empty frame reads as the end (recv(2)), which restarts only its sender |
-| One `recvmmsg` of 512 headers of 64 bytes empties a worker's socket | `sizeof(struct mmsghdr)`; a socket held 278 one-byte frames |
-| Setting glibc's threshold for mapping stops it from moving | glibc's manual, Malloc Tunable Parameters |
-| `POSIX_FADV_DONTNEED` frees a file's pages once they are synced | posix_fadvise(2) |
-| glibc accepts 32 MiB as its threshold for mapping | mallopt(3): exactly the upper limit on 64 bits |
+| One `recvmmsg` of 512 headers of 64 bytes empties a worker's socket | `sizeof(struct mmsghdr)`; a socket held 278 one-byte frames. `do_recvmmsg` reports a pending reset before any frame, which reads as none, and the plain `recv` that follows meets the end |
+| Signal 0 through a pidfd tells whether the pid is still that process's | pidfd_send_signal(2): ESRCH once it is reaped. It may die just afterwards, and at worst a stranger's cores are then set |
+| A state that is being handed to another host is not overwritten | The arena frees a block when its last view goes (`weakref.finalize`), and the lane's queue holds one. The receiver checks it against the record's hashes all the same |
+
+## The scheduler
+
+Only speed rests on these.
+
+| Assumed | Where it is so |
+| --- | --- |
+| A host or keeper that wakes takes the core from a worker, which is in the idle class | `check_preempt_wakeup_fair` preempts an idle task at once, whatever its turn. `sched_idle_cpu` offers such a core to the waker |
+| Workers get only what others leave | Nearly: `WEIGHT_IDLEPRIO` is 3, against 1,024 at nice 0 and 15 at nice 19. Other programs come first too, so a run on a busy computer crawls |
+| The class holds between the processes of one machine | Only within one scheduling group: a cgroup with the CPU controller, or else a session (sched(7), `task_wants_autogroup`). So a node's children stay in its session. The nodes of `up` have a session each, so one's workers compete with another's host |
+| Entering the class needs no privilege | `user_check_sched_setscheduler` guards only leaving it. Seen as an ordinary user |
+| `sched_setattr` is call 314 on x86-64 and 274 on Arm, and takes 48 bytes | `syscall_64.tbl`, `asm-generic/unistd.h`, sched_setattr(2). Arm was not tried |
+| A turn of 20 ms that is asked for in the normal class is kept in the idle class | `__setscheduler_params` takes 0.1 to 100 ms, only for the normal and batch classes, and leaves it alone afterwards. `sched_getattr` then gave the idle class and 20 ms. No manual promises this |
+| If the idle class is refused, a worker still gives way | The same call has set nice 19 |
+| These calls cover a whole worker | They act on one thread (sched_setaffinity(2)), and a worker has one. Threads that a plug-in starts later inherit the class |
+| Confining a sleeping worker to one core makes it wake there, and freeing it does not move it | `affine_move_task` returns at once if the task's core is in the new mask. It waits only for a task that is running or waking elsewhere |
+| A core that has been taken away fails the call, and nothing else | `__sched_setaffinity` intersects the mask with the cpuset, and an empty one is EINVAL |
+| `sched_yield` lets other workers go first | `yield_task_fair` gives up the rest of the turn, among the tasks of that core only |
+
+## glibc's heap
+
+| Assumed | Where it is so |
+| --- | --- |
+| Setting the threshold for mapping or for trimming stops both from moving | `do_set_mmap_threshold`, `do_set_trim_threshold` |
+| 32 MiB is accepted as the threshold for mapping | mallopt(3) gives exactly that limit on 64 bits. 2.36 checks none |
+| `malloc_trim` gives back free pages anywhere, but shortens only the main heap | `mtrim`: `MADV_DONTNEED` for whole pages of free blocks, and `systrim` only for `main_arena` |
+| `M_ARENA_MAX = 1` keeps every later thread on the main heap | `arena_get2` fixes its limit at its first use, and goes on using heaps that exist, so the call comes before any thread. A node with 20 threads and a keeper with 12 had no other heap |
+
+## A run as a stream
+
+| Assumed | Where it is so |
+| --- | --- |
+| A slow client holds up the stream, and costs the node no memory | aiohttp's `StreamWriter.write` awaits `drain` after each 64 KiB |
+| A stream that breaks off is never taken for a whole run | `tarfile` alone cannot tell, but the body is chunked, and `http.client` raises `IncompleteRead` without the last chunk. A body of 4,150 bytes was cut at each of them, and only cuts within the closing line ends were accepted |
 
 ## TCP
 
