@@ -22,7 +22,7 @@ from turncoat.lab.pool import usable_cores
 from turncoat.lab.results import BUNDLE, SUMMARY_FILE, Progress
 from turncoat.lab.simulate import simulate
 from turncoat.protocol.manifest import FormatError, read_manifest
-from turncoat.service.needs import estimate
+from turncoat.service.needs import check_folder, estimate
 from turncoat.service.sweep import Cell
 from turncoat.spec import PluginError, SpecError
 from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
@@ -108,8 +108,7 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
 
 
 def _check_out(out: Path) -> None:
-    if file := next((path for path in (out, *out.parents) if path.exists() and not path.is_dir()), None):
-        raise SpecError("--out", f"accepts a folder, and {file} is a file.")
+    check_folder(out)
     if (out / BUNDLE).exists():
         raise SpecError("--out", f"{out} holds a single run. Name another folder for the sweep.")
     if out.exists():

@@ -42,7 +42,7 @@ from turncoat.ledger.moving import refresh_local_cluster
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError
 from turncoat.service.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
-from turncoat.service.needs import check_room
+from turncoat.service.needs import check_folder, check_room
 from turncoat.spec import Spec, SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, write_atomically
 from turncoat.system.processes import PROCESSES_FILE
@@ -68,8 +68,7 @@ def run(
     out = out.resolve()
     cpus = _share_cpus(cores, machines)
     machines = len(cpus) or machines
-    if out.exists() and not out.is_dir():
-        raise SpecError("--out", f"accepts a folder, and {out} is a file.")
+    check_folder(out)
     if (out / BUNDLE).exists():
         return _resume(spec, base, out, machines, cpus, watch)
     return _begin(spec, base, out, DEFAULT_MACHINES if machines is None else machines, cpus, watch)

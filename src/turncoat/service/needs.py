@@ -47,6 +47,12 @@ def estimate(spec: Spec, size: int, machines: int) -> Needs:
     return Needs(memory_bytes, disk_bytes, FILES_PER_WORKER * -(-spec.workers // machines) + FILES_PER_HOST)
 
 
+def check_folder(out: Path) -> None:
+    """Refuse an `--out` that no folder can be made at."""
+    if file := next((path for path in (out, *out.parents) if path.exists() and not path.is_dir()), None):
+        raise SpecError("--out", f"accepts a folder, and {file} is a file.")
+
+
 def check_room(spec: Spec, size: int, machines: int, folder: Path | None) -> None:
     """Refuse a run that this computer cannot hold. Without a `folder`, disk is not checked."""
     needs = estimate(spec, size, machines)
