@@ -17,7 +17,8 @@ from turncoat.node.crew import Crew
 from turncoat.node.frames import MAX_ORDER_BYTES, Answer, Start, decode_order, encode
 from turncoat.node.hooks import Lab
 from turncoat.node.inputs import Inputs
-from turncoat.node.intake import Intake, Outboxes, Services
+from turncoat.node.intake import Intake, Outboxes
+from turncoat.node.services import Services
 from turncoat.node.threads import Inbox
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from turncoat.node.crew import Live
 from turncoat.node.frames import Answer, AuditRequest, SliceRequest, Work
-from turncoat.node.intake import Services, signed_answer
+from turncoat.node.intake import signed_answer
 from turncoat.node.mesh import Mesh
 from turncoat.node.referees import Referees
+from turncoat.node.services import Services
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.messages import Ticket
 from turncoat.protocol.ports import Built, Version

@@ -11,14 +11,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from turncoat.kernels.codec import check_input
-from turncoat.node.arena import Arena, outbox_bytes
-from turncoat.node.crew import Crew, Live
+from turncoat.node.arena import outbox_bytes
+from turncoat.node.crew import Live
 from turncoat.node.frames import Answer, InputRequest
-from turncoat.node.hooks import Lab, Seen, Sent
-from turncoat.node.inputs import Inputs
+from turncoat.node.hooks import Seen, Sent
 from turncoat.node.memory import map_shared, shared_file
-from turncoat.node.threads import Inbox, Pool
-from turncoat.protocol.manifest import Manifest
+from turncoat.node.services import Services
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of, is_authentic
 from turncoat.spec.layout import Bytes, Layout
@@ -48,26 +46,6 @@ def signed_answer(claim: Statement, answer: Answer, public_keys: Sequence[bytes]
     """The statement that an answer makes, if its signature fits the claim that was asked."""
     signed = Signed(replace(claim, result=answer.result), answer.signature)
     return signed if not answer.error and is_authentic(signed, public_keys) else None
-
-
-@dataclass
-class Services:
-    """What the parts of a node share."""
-
-    manifest: Manifest
-    lab: Lab
-    arena: Arena
-    inputs: Inputs
-    crew: Crew
-    inbox: Inbox
-    checks: Pool
-    fail: Callable[[str], None]
-
-    def report_script_error(self, live: Live, answer: Answer) -> None:
-        """An error in a scripted worker is the lab's own. Any other worker's is only its absence."""
-        if answer.error and self.lab.script(live.worker):
-            step = live.request.claim.step
-            self.fail(f"the script of worker {live.worker} raised at step {step}:\n{answer.error}")
 
 
 class Intake:

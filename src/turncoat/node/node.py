@@ -26,13 +26,14 @@ from turncoat.node.group import Part
 from turncoat.node.handover import Handed, Handover, Wanted
 from turncoat.node.hooks import Lab, Phase, PhaseHook, Roles
 from turncoat.node.inputs import Inputs
-from turncoat.node.intake import Intake, Outboxes, Services
+from turncoat.node.intake import Intake, Outboxes
 from turncoat.node.jobs import Jobs
 from turncoat.node.keeping import Keeping
 from turncoat.node.mesh import Mesh
 from turncoat.node.phases import Phases
 from turncoat.node.referees import Referees
 from turncoat.node.restoring import ArithmeticDiffers, Restoring
+from turncoat.node.services import Services
 from turncoat.node.teamwork import Teamwork
 from turncoat.node.threads import Inbox, Pool, start_thread
 from turncoat.protocol.agent import Agent

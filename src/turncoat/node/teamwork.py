@@ -10,10 +10,11 @@ from turncoat.node.combining import Combining, Progress
 from turncoat.node.frames import Work
 from turncoat.node.group import Group, Mailbox
 from turncoat.node.hooks import Phase, Seen
-from turncoat.node.intake import Examined, Intake, Services
+from turncoat.node.intake import Examined, Intake
 from turncoat.node.jobs import Jobs
 from turncoat.node.mesh import Mesh
 from turncoat.node.phases import Phases
+from turncoat.node.services import Services
 from turncoat.protocol.duty import Duty
 from turncoat.protocol.messages import Begin, Preview, Seal, Ticket
 from turncoat.protocol.ports import Built, Version
