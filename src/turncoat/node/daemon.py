@@ -18,6 +18,7 @@ from turncoat.node.threads import CRASHED, Latest
 from turncoat.protocol.lead import Lead
 from turncoat.system.files import write_atomically
 from turncoat.system.heap import keep_freed_memory
+from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import ProcessEntry, raise_open_files_limit, write_processes
 
 ENDED, TURNED_AWAY, STOPPED = 0, 3, 128 + signal.SIGTERM
@@ -67,8 +68,11 @@ class Daemon:
             ProcessEntry(role="worker", machine=machine, pid=p, worker=w) for w, p in node.crew.pids.items()
         ]
         spent = node.agent.host.duty is not None and node.agent.host.duty.proposed is not None
+        milestones = self._milestones()
 
         def chores() -> None:
+            for milestone in milestones:
+                reached(milestone)
             node.phases.flush()
             if entries != self._listed:
                 with contextlib.suppress(OSError):
@@ -79,6 +83,17 @@ class Daemon:
                 node.inputs.discard_saved()
 
         self._chores.submit(chores)
+
+    def _milestones(self) -> list[str]:
+        agent = self._node.agent
+        parts = {
+            "has read the ledger": agent.lead is not None,
+            "has caught up": agent.lead is not None and agent.host.step >= agent.lead.step,
+            "has started its workers": self._node.crew.started,
+            "is admitted": agent.host.begin is not None,
+            "has worked on a step": agent.host.duty is not None,
+        }
+        return [f"the host {part}" for part, is_done in parts.items() if is_done]
 
     def _end(self) -> NoReturn:
         self._node.inputs.discard_saved()
@@ -118,6 +133,8 @@ def serve(config: Config) -> None:
         gc.freeze()
         await asyncio.Event().wait()
 
+    start_log()
+    reached("the host has loaded its code")
     keep_freed_memory()
     raise_open_files_limit()
     set_threads(config.cores)

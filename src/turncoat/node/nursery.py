@@ -22,6 +22,7 @@ from turncoat.node.arena import ArenaView
 from turncoat.node.frames import MAX_ORDER_BYTES, Plan
 from turncoat.node.hooks import Conduct
 from turncoat.node.worker import Kit, Worker
+from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import die_with_parent
 from turncoat.training import arithmetic
 
@@ -35,9 +36,11 @@ def serve(make_conduct: Callable[[bytes, "Task", Path], Conduct]) -> None:
     """Serve the host on the socket whose descriptor is the first argument."""
     host = socket.socket(fileno=int(sys.argv[1]))
     plan = msgspec.msgpack.decode(host.recv(MAX_ORDER_BYTES), type=Plan)
+    start_log()
     arithmetic.pin()
     from turncoat.training.task import Task
 
+    reached("the nursery has loaded PyTorch")
     bundle = Path(plan.bundle)
     task = Task(bundle)
     if refusal := _why_refused(plan, task):
@@ -50,6 +53,7 @@ def serve(make_conduct: Callable[[bytes, "Task", Path], Conduct]) -> None:
     )  # the kernel reaps them, and the host sees their sockets close
     gc.collect()
     gc.freeze()  # or the children's collections would copy every page of objects that they share
+    reached("the nursery has passed the probe")
     host.send(READY)
     nursery = os.getpid()
     while descriptors := socket.recv_fds(host, 1, 1)[1]:

@@ -13,6 +13,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing, decode_record, decode_snapshot, outcome_of
 from turncoat.protocol.statements import hash_of
+from turncoat.system.milestones import reached
 from turncoat.training.state import advance_state, initial_state
 
 GAIN = 8  # a whole state is fetched only if it saves more steps than this
@@ -55,6 +56,7 @@ class Restoring:
     def _handed_over(self, step: int) -> Version | None:
         if (version := self._handover.fetch(step + GAIN + 1)) is None:
             return None
+        reached("the host has another host's state")
         data = self._history.record(version.standing.step)
         outcome = decode_record(data).outcome
         if (version.record_hash, outcome_of(version.state)) != (hash_of(data), outcome):
@@ -70,6 +72,7 @@ class Restoring:
         snapshot, data = history.snapshot(newest), history.record(newest)
         if snapshot is None:
             raise Unavailable(f"the snapshot of step {newest} has just been thinned")
+        reached("the host has a snapshot")
         standing, state = decode_snapshot(snapshot)
         return Version(standing, self._arena.share(state), hash_of(data), decode_record(data).outcome.model)
 

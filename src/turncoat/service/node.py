@@ -38,6 +38,7 @@ from turncoat.service.queue.scheduler import Scheduler
 from turncoat.service.queue.table import Replaced, Table
 from turncoat.system.files import lock_folder, make_folder
 from turncoat.system.heap import return_freed_memory
+from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import PROCESSES_FILE, ProcessEntry, raise_open_files_limit, write_processes
 from turncoat.system.room import free_memory_bytes
 
@@ -115,6 +116,7 @@ class Node:
 
     def _follow_queue(self) -> None:
         self._table.refresh()
+        reached("the node has read the queue")
         if self._keeper and not self._stopping.is_set():
             self._scheduler.tick()
         if not self._stopping.is_set():
@@ -190,7 +192,7 @@ def machines_here(cluster: Cluster) -> list[int]:
 
 
 def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float = KEEP_DAYS) -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    start_log()
     raise_open_files_limit()
     return_freed_memory()
     make_folder(folder)

@@ -10,6 +10,7 @@ evaluations. `ended/RUN` holds links to a closed job's blobs, and is never writt
 """
 
 import http
+import logging
 import shutil
 import threading
 import time
@@ -38,6 +39,8 @@ GUEST_S = 600.0  # how long a node that is no keeper holds an ended job that som
 KEEPER_GARBAGE_S = 900.0  # a blob arrives at a keeper before the job that names it
 CACHE_S = 60.0  # other nodes hold one that no job uses only in case the next job does
 SENDERS = 16
+
+log = logging.getLogger(__name__)
 
 
 class Depot:
@@ -107,11 +110,14 @@ class Depot:
             if job.bundle is None:
                 self._link({PACKAGE_FILE: job.package} if job.live else {}, folder)
             elif not self.holds(job):
+                began = time.monotonic()
                 listed = msgspec.json.decode(self.need(job.bundle).read_bytes(), type=manifest.Manifest).files
                 bundle = {f"{BUNDLE}/{path}": digest.hex() for path, digest in listed.items()}
                 self._link({**job.results, **bundle, f"{BUNDLE}/{manifest.FILE_NAME}": job.bundle}, folder)
                 (folder / PACKAGE_FILE).unlink(missing_ok=True)
                 self._whole[folder] = self.blobs.path(job.bundle).stat().st_ino
+                if job.live:
+                    log.info("run %s: getting its files took %.1f s", job.run, time.monotonic() - began)
         return folder
 
     def copy_logs(self, job: Job, sources: Iterable[int], fresh_s: float = 0.0) -> None:
