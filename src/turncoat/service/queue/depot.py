@@ -1,6 +1,6 @@
 """The files of jobs on one node, and how they get there.
 
-Before etcd names a blob, a majority of keepers has synced it. Any node then gets it from a keeper by
+Before etcd names a blob, a majority of keepers has synced it. Any node then gets it from others by
 its hash, so one with an empty disk needs nothing but the cluster file. Keepers hold every job's blobs,
 and restore what they lack. Other nodes hold only what they use.
 
@@ -14,7 +14,7 @@ import logging
 import shutil
 import threading
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from pathlib import Path
@@ -28,8 +28,9 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.protocol import manifest
 from turncoat.service.errors import NotNow
 from turncoat.service.queue.blobs import Blobs, WrongBlob
+from turncoat.service.queue.download import Download
 from turncoat.service.queue.job import Job
-from turncoat.service.queue.peers import BLOCK_BYTES, Peers, Silent
+from turncoat.service.queue.peers import Peers, Silent
 from turncoat.system.files import write_atomically
 
 LOGS = (STEPS_FILE, METRICS_FILE, events.FILE_NAME)
@@ -39,6 +40,7 @@ GUEST_S = 600.0  # how long a node that is no keeper holds an ended job that som
 KEEPER_GARBAGE_S = 900.0  # a blob arrives at a keeper before the job that names it
 CACHE_S = 60.0  # other nodes hold one that no job uses only in case the next job does
 SENDERS = 16
+PLAIN_SOURCES = 4  # nodes that are no keepers, and are asked too for a live job's files
 
 log = logging.getLogger(__name__)
 
@@ -71,23 +73,10 @@ class Depot:
         if lacking:
             raise NotNow(f"too few keepers can store the job's files ({'; '.join(problems)})")
 
-    def need(self, name: str) -> Path:
-        """A blob's path, after getting it from a keeper if it is not here or is damaged."""
-        if self.blobs.has_sound(name):
-            return self.blobs.path(name)
-        problems = []
-        for keeper in self._peers.keepers():
-            with self.blobs.scratch() as scratch:
-                try:
-                    with self._peers.ask(keeper, "GET", f"blobs/{name}") as answer:
-                        if answer.status != http.HTTPStatus.OK:
-                            continue
-                        with (scratch / name).open("wb") as file:
-                            shutil.copyfileobj(answer, file, BLOCK_BYTES)
-                    return self.blobs.path(self.blobs.adopt(scratch / name, name))
-                except (Silent, WrongBlob) as error:
-                    problems.append(str(error))
-        raise NotNow(f"no keeper has a file of the job just now ({'; '.join(problems) or name})")
+    def need(self, name: str, plain: Sequence[int] = ()) -> Path:
+        """A blob's path, after getting it from other nodes if it is not here or is damaged."""
+        self._get([name], plain)
+        return self.blobs.path(name)
 
     def live_folder(self, run: str) -> Path:
         return self._folder / "live" / run
@@ -110,10 +99,12 @@ class Depot:
             if job.bundle is None:
                 self._link({PACKAGE_FILE: job.package} if job.live else {}, folder)
             elif not self.holds(job):
-                began = time.monotonic()
-                listed = msgspec.json.decode(self.need(job.bundle).read_bytes(), type=manifest.Manifest).files
+                began, plain = time.monotonic(), self._peers.plain(PLAIN_SOURCES) if job.live else []
+                path = self.need(job.bundle, plain)
+                listed = msgspec.json.decode(path.read_bytes(), type=manifest.Manifest).files
                 bundle = {f"{BUNDLE}/{path}": digest.hex() for path, digest in listed.items()}
-                self._link({**job.results, **bundle, f"{BUNDLE}/{manifest.FILE_NAME}": job.bundle}, folder)
+                files = {**job.results, **bundle, f"{BUNDLE}/{manifest.FILE_NAME}": job.bundle}
+                self._link(files, folder, plain)
                 (folder / PACKAGE_FILE).unlink(missing_ok=True)
                 self._whole[folder] = self.blobs.path(job.bundle).stat().st_ino
                 if job.live:
@@ -169,9 +160,27 @@ class Depot:
     def _lock_of(self, run: str) -> threading.RLock:
         return self._locks.setdefault(run, threading.RLock())
 
-    def _link(self, files: Mapping[str, str], folder: Path) -> None:
-        for name in files.values():
-            self.need(name)
+    def _get(self, names: Collection[str], plain: Sequence[int]) -> None:
+        """From all at once, and then from one keeper at a time, since a damaged copy spoils the whole."""
+        lacking = [name for name in dict.fromkeys(names) if not self.blobs.has_sound(name)]
+        keepers, problems = self._peers.keepers(), []
+        for sources in [self._peers.ordered([*plain, *keepers]), *([keeper] for keeper in keepers)]:
+            if not lacking:
+                return
+            with self.blobs.scratch() as scratch:
+                download = Download(self._peers, sources, lacking, scratch)
+                for file in download.run():
+                    try:
+                        lacking.remove(self.blobs.adopt(file, file.name))
+                    except WrongBlob as error:
+                        problems.append(str(error))
+            problems += download.problems
+        if lacking:
+            why = "; ".join(dict.fromkeys(problems)) or lacking[0]
+            raise NotNow(f"no keeper has a file of the job just now ({why})")
+
+    def _link(self, files: Mapping[str, str], folder: Path, plain: Sequence[int] = ()) -> None:
+        self._get(files.values(), plain)
         for path, name in files.items():
             self.blobs.link(name, folder / path)
 

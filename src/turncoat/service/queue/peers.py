@@ -32,6 +32,12 @@ class Peers:
         """The other keepers, in the order in which to ask them."""
         return self.ordered(self._cluster.keepers_from(self._index))
 
+    def plain(self, count: int) -> list[int]:
+        """The next machines after this one that are no keepers."""
+        machines = range(len(self._cluster.machines))
+        following = [*machines[self._index + 1 :], *machines[: self._index]]
+        return [machine for machine in following if machine not in self._cluster.keepers][:count]
+
     def ordered(self, machines: Iterable[int]) -> list[int]:
         return sorted((machine for machine in machines if machine != self._index), key=self.shunned)
 
@@ -40,7 +46,7 @@ class Peers:
 
     @contextmanager
     def ask(
-        self, machine: int, method: str, path: str, file: Path | None = None
+        self, machine: int, method: str, path: str, file: Path | None = None, span: range | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """The answer, unless it is a node's error. The block may read it, and must not do much else."""
         peer = self._cluster.current(machine)
@@ -52,6 +58,8 @@ class Peers:
         )
         link.blocksize = BLOCK_BYTES
         headers = {"Authorization": f"Bearer {self._token}"}
+        if span:
+            headers["Range"] = f"bytes={span[0]}-{span[-1]}"
         try:
             if file is None:
                 link.request(method, f"/peer/{path}", headers=headers)
