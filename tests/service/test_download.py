@@ -1,0 +1,114 @@
+"""A node with an empty disk gets a job's files from whichever nodes can send them."""
+
+import asyncio
+import random
+import socket
+import threading
+from contextlib import AsyncExitStack
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.service.test_depot import blob_of, ended_job
+from turncoat.lab.results import BUNDLE
+from turncoat.ledger.cluster import load_cluster, write_local_cluster
+from turncoat.protocol.manifest import Manifest
+from turncoat.protocol.statements import NOTHING, hash_of
+from turncoat.service.errors import NotNow
+from turncoat.service.http.server import serving
+from turncoat.service.queue import peers
+from turncoat.service.queue.depot import Depot
+from turncoat.service.queue.download import PIECE_BYTES
+from turncoat.spec import Spec
+
+KEEPERS, PLAIN, RETURNING = [0, 1], [3, 4], 2
+SIZES = {"empty": 0, "small": 10, "one piece": PIECE_BYTES, "large": 7 * PIECE_BYTES + 1}
+FILES = {path: random.Random(size).randbytes(size) for path, size in SIZES.items()}
+MANIFEST = Manifest(
+    run="1-0",
+    spec=Spec(workers=4, steps=1),
+    size=1,
+    arithmetic=1,
+    probe=NOTHING,
+    model=NOTHING,
+    public_keys=[],
+    files={path: hash_of(data) for path, data in FILES.items()},
+).encode()
+JOB = replace(ended_job(1), phase="running", outcome=None, bundle=hash_of(MANIFEST).hex())
+
+
+class Nodes:
+    """Five machines' depots. Only those that are told to serve answer."""
+
+    def __init__(self, folder, loop, servers):
+        self._loop, self._servers = loop, servers
+        self.cluster = load_cluster(write_local_cluster(folder, 5))
+        self.depots = [Depot(self.cluster, index, folder / str(index)) for index in range(5)]
+
+    def serve(self, index, paths=FILES):
+        for data in (MANIFEST, *(FILES[path] for path in paths)):
+            blob_of(self.depots[index].blobs, data)
+        desk = SimpleNamespace(cluster=self.cluster, index=index, depot=self.depots[index])
+        started = self._servers.enter_async_context(serving(desk))
+        asyncio.run_coroutine_threadsafe(started, self._loop).result()
+
+    def fetched(self):
+        folder = self.depots[RETURNING].complete(JOB) / BUNDLE
+        return {path: (folder / path).read_bytes() for path in FILES}
+
+
+@pytest.fixture
+def nodes(tmp_path, monkeypatch):
+    monkeypatch.setattr(peers, "ANSWER_S", 3600)
+    loop, servers = asyncio.new_event_loop(), AsyncExitStack()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    yield Nodes(tmp_path, loop, servers)
+    asyncio.run_coroutine_threadsafe(servers.aclose(), loop).result()
+    loop.call_soon_threadsafe(loop.stop)
+
+
+def test_a_large_file_comes_from_every_node_that_has_it(nodes, monkeypatch):
+    asked, ask = set(), peers.Peers.ask
+
+    def noting(self, machine, *request, span):
+        asked.update([machine] if span[0] else [])
+        return ask(self, machine, *request, span=span)
+
+    monkeypatch.setattr(peers.Peers, "ask", noting)
+    for index in KEEPERS + PLAIN:
+        nodes.serve(index)
+    assert nodes.fetched() == FILES
+    assert asked == {*KEEPERS, *PLAIN}
+
+
+@pytest.mark.parametrize("sender", [KEEPERS[1], PLAIN[1]])
+def test_nodes_that_never_answer_are_not_waited_for(nodes, sender):
+    nodes.serve(sender)
+    machines = [nodes.cluster.machines[index] for index in {*KEEPERS, *PLAIN} - {sender}]
+    silent = [socket.create_server((machine.address, machine.http_port)) for machine in machines]
+    try:
+        assert nodes.fetched() == FILES
+    finally:
+        for each in silent:
+            each.close()
+
+
+def test_nodes_that_each_lack_some_files_make_up_for_each_other(nodes):
+    nodes.serve(KEEPERS[0], ["small"])
+    nodes.serve(PLAIN[0], ["one piece"])
+    with pytest.raises(NotNow, match="no keeper has"):
+        nodes.fetched()
+    assert not nodes.depots[RETURNING].holds(JOB)
+    nodes.serve(KEEPERS[1], ["large"])
+    assert nodes.fetched() == FILES
+
+
+@pytest.mark.parametrize("damage", [lambda data: data[::-1], lambda data: data[: len(data) // 2]])
+def test_one_sound_copy_on_a_keeper_is_enough(nodes, damage):
+    for index in KEEPERS + PLAIN:
+        nodes.serve(index)
+    for index in (KEEPERS[0], *PLAIN):
+        for data in (MANIFEST, *FILES.values()):
+            nodes.depots[index].blobs.path(hash_of(data).hex()).write_bytes(damage(data))
+    assert nodes.fetched() == FILES
