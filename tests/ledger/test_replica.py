@@ -7,6 +7,7 @@ from turncoat.ledger import replica as module
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.items import Commit
 from turncoat.ledger.keyspace import Setup
+from turncoat.ledger.precedence import Deference
 from turncoat.ledger.replica import Replica
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
@@ -38,7 +39,7 @@ def peers():
 @pytest.fixture
 def replica(tmp_path, peers, monkeypatch):
     monkeypatch.setattr(module, "QUIET_S", 3600)
-    return Replica("run", tmp_path, Setup(GENESIS, STORAGE), None, peers)
+    return Replica("run", tmp_path, Setup(GENESIS, STORAGE), None, peers, Deference(tmp_path))
 
 
 def test_it_fetches_only_once_the_hosts_have_gone_quiet(replica, peers, monkeypatch):

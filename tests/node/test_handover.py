@@ -11,7 +11,7 @@ from turncoat.node.arena import Arena
 from turncoat.node.handover import Handed, Handover
 from turncoat.node.restoring import GAIN, Restoring
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing, decode_record, encode_record, outcome_of
+from turncoat.protocol.record import Standing, decode_record, encode_record, encode_snapshot, outcome_of
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.protocol.timing import Timing
 from turncoat.spec.layout import Layout
@@ -37,10 +37,10 @@ def version_at(step):
 class Pair:
     """The mesh between a host and its donor, and a ledger that gives nothing but records."""
 
-    def __init__(self, offered):
+    def __init__(self, offered, donors=lambda step: [1] * (step <= HEAD), timing=BRIEF):
         self.asked, self._offered = 0, offered
         arena = Arena(LAYOUT)
-        self._handover = Handover(self, arena, NOW, BRIEF, lambda step: [1] * (step <= HEAD))
+        self._handover = Handover(self, arena, NOW, timing, donors)
         self.restoring = Restoring(None, NOTHING, None, arena, self, self._handover)
 
     def send_bulk(self, machine, header, parts=()):
@@ -62,12 +62,31 @@ class Pair:
     def snapshots(self):
         raise AskedTheKeepers
 
+    def aggregate(self, step):
+        raise AskedTheKeepers
+
 
 def test_a_host_far_behind_gets_the_head_in_one_piece():
     head, _ = version_at(HEAD)
     (got,) = Pair(head).restoring.versions_after(version_at(HEAD - GAIN - 1)[0])
     assert got._replace(state=None) == head._replace(state=None)
     assert np.array_equal(got.state, head.state)
+
+
+def test_a_host_that_starts_waits_to_hear_of_a_donor():
+    heard = iter([[], []])
+    patient = SimpleNamespace(silence_s=3600, handover_s=3600)
+    pair = Pair(version_at(HEAD)[0], lambda step: next(heard, [1]), patient)
+    assert [got.standing.step for got in pair.restoring.versions_after(None)] == [HEAD]
+
+
+def test_a_host_that_is_near_takes_a_snapshot_if_its_next_step_is_thinned():
+    head, _ = version_at(HEAD)
+    pair = Pair(None)
+    pair.aggregate, pair.snapshots = lambda step: None, lambda: [HEAD]
+    pair.snapshot = lambda step: encode_snapshot(head.standing, head.state)
+    (got,) = pair.restoring.versions_after(version_at(HEAD - 2)[0])
+    assert got._replace(state=None) == head._replace(state=None)
 
 
 def test_a_host_that_is_near_applies_every_step():

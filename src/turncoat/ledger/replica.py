@@ -25,6 +25,7 @@ from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.items import Commit, Item, Outline, StepFiles, outline_of
 from turncoat.ledger.keyspace import MAX_UNLOGGED, Head, RunKeys, Setup, unpack, unpack_head
 from turncoat.ledger.messages import MAX_COMMITS, GetCommits
+from turncoat.ledger.precedence import Deference
 from turncoat.ledger.shelf import LABEL_NAME
 from turncoat.ledger.store import Store
 from turncoat.protocol.manifest import FormatError
@@ -38,17 +39,21 @@ IN_FLIGHT_S = 0.5  # how long a committed step may still be on its way from the 
 QUIET_S = 2.0  # without an input from a host, before those of its step are fetched
 AWAIT_S = 0.5
 POLL_S = 0.02
+FEW_FILES = 4  # a keeper that lacks no more has missed a step or two, and lets no host go first
 BATCH_STEPS = 32
 BATCH_BYTES = 32 << 20
 
 
 class Replica:
-    def __init__(self, run: str, folder: Path, setup: Setup, client: Etcd, peers: Keepers) -> None:
+    def __init__(
+        self, run: str, folder: Path, setup: Setup, client: Etcd, peers: Keepers, deference: Deference
+    ) -> None:
         self.run = run
         self.store = Store(folder, setup.genesis, setup.storage)
         self.ended = False  # as of the last time it asked etcd
         self.used_at = time.monotonic()
         self._keys, self._etcd, self._peers = RunKeys(run), client, peers
+        self._pace = deference.pace
         self._sound = {setup.genesis: 0}  # record hashes, and their steps
         self._secured = 0  # a committed step whose record is sound
         self._put_at = 0.0
@@ -149,7 +154,8 @@ class Replica:
                 missing += [item for item in outline.replay_items if self.store.read(item) is None]
                 folders.add(self.store.path(outline.item("lab")).parent)
                 step = 0 if outline.has_snapshot else step - 1
-            if self._restore(missing[::-1]):
+            missing.reverse()
+            if self._restore(self._pace(missing) if len(missing) > FEW_FILES else missing):
                 raise Unavailable("catching up: the checkpoint has moved on")
             for folder in folders | {folder.parent for folder in folders}:
                 sync(folder)  # the process that named these files may have died before it did
@@ -181,7 +187,8 @@ class Replica:
         outlines = [self._outline(record) for record in records]
         if patient:
             outlines = list(takewhile(lambda outline: not self._awaits_hosts(outline), outlines))
-        thinned = self._restore(self._missing(item for each in outlines for item in self.store.wanted(each)))
+        wanted = (item for each in outlines for item in self.store.wanted(each))
+        thinned = self._restore(self._pace(self._missing(wanted)))
         with self._checkpoint(), self._ledger_lock:
             self._require_kept()
             if thinned:

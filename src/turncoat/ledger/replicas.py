@@ -25,6 +25,7 @@ from turncoat.ledger.files import names_in, remove_folder
 from turncoat.ledger.items import Item
 from turncoat.ledger.keyspace import HEADS, Head, RunKeys, Setup, Tombstone, unpack, unpack_head
 from turncoat.ledger.messages import GetCommits
+from turncoat.ledger.precedence import Deference
 from turncoat.ledger.replica import Replica
 from turncoat.ledger.shelf import ENTRY_BYTES, Shelf, read_label
 from turncoat.ledger.store import store_folder
@@ -57,6 +58,7 @@ class Replicas:
         self._cluster, self._folder = cluster, folder
         self._etcd = Etcd(cluster, keeper)
         self._peers = Keepers(cluster, keeper, others_only=True)
+        self._deference = Deference(folder)
         self._lock = threading.Lock()  # for opening and removing, and for changing `_owed`
         self._open: dict[str, Replica] = {}
         self._revision = 0  # heads are swept up to here
@@ -111,8 +113,8 @@ class Replicas:
                 log.warning("run %s: its folder has changed under this keeper", run)
                 replica.drop()
                 self._owed.setdefault(run, deque()).appendleft(Owed(replica.store.logged, -math.inf))
-            folder = self.shelf(run).folder
-            self._open[run] = opened = Replica(run, folder, unpack(entry, Setup), self._etcd, self._peers)
+            folder, setup = self.shelf(run).folder, unpack(entry, Setup)
+            self._open[run] = opened = Replica(run, folder, setup, self._etcd, self._peers, self._deference)
             if not opened.store.label.ended:
                 self._behind.setdefault(run, 0.0)
             return opened

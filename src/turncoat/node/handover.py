@@ -46,13 +46,17 @@ class Handover:
         self._tries = 0
         self._next_try_at = 0.0
 
+    def await_donor(self, step: int) -> None:
+        """A host that has just started may read the ledger a moment before it hears the others."""
+        until = time.monotonic() + self._timing.silence_s
+        while not self._list_donors(step) and time.monotonic() < until:
+            time.sleep(Timing.tick_s)
+
     def fetch(self, step: int) -> Version | None:
         """Another host's version, if one has reached `step` and answers in time. Blocks."""
         if time.monotonic() < self._next_try_at:
             return None
-        listed: queue.SimpleQueue[list[int]] = queue.SimpleQueue()
-        self._inbox.post(lambda: listed.put(self._donors(step)))
-        if not (donors := listed.get()):
+        if not (donors := self._list_donors(step)):
             return None
         self._awaited = donor, begun, arrived = (
             donors[self._tries % len(donors)],
@@ -73,6 +77,11 @@ class Handover:
         """Leave the link to the keepers for a while, and then ask another host."""
         self._tries += 1
         self._next_try_at = time.monotonic() + self._timing.handover_s
+
+    def _list_donors(self, step: int) -> list[int]:
+        listed: queue.SimpleQueue[list[int]] = queue.SimpleQueue()
+        self._inbox.post(lambda: listed.put(self._donors(step)))
+        return listed.get()
 
     def on_wanted(self, machine: int, version: Version | None) -> None:
         if version:

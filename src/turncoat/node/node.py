@@ -16,6 +16,7 @@ import msgspec
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.precedence import precedence
 from turncoat.node.arena import Arena
 from turncoat.node.checking import Checking, Lent
 from turncoat.node.children import Nursery
@@ -242,8 +243,9 @@ class Node:
         """The version comes in a list, so that the thread's arguments do not keep its memory."""
         host = self.agent.host
         try:
-            for version in self._restoring.versions_after(start.pop()):
-                self._inbox.post(host.on_restored, version)
+            with precedence(self._config.folder.parent.parent):
+                for version in self._restoring.versions_after(start.pop()):
+                    self._inbox.post(host.on_restored, version)
         except (Unavailable, LookupError):
             pass  # the host asks again after its next read of etcd
         except ArithmeticDiffers as error:

@@ -42,7 +42,9 @@ class Restoring:
         """Yield later versions, up to the ledger's head at least."""
         head, _ = self._history.head()
         step = version.standing.step if version else 0
-        if start := self._handed_over(step) or self._snapshot(step, head):
+        if version is None and head > GAIN:
+            self._handover.await_donor(GAIN + 1)
+        if start := self._handed_over(step) or self._snapshot(step + GAIN, head):
             version = start
             yield version
         elif version is None:
@@ -50,7 +52,10 @@ class Restoring:
             yield version
         del start  # it would keep its memory
         while version.standing.step < head:
-            version = self._handed_over(version.standing.step) or self._next(version)
+            step = version.standing.step
+            version = self._handed_over(step) or self._next(version) or self._snapshot(step, head)
+            if version is None:
+                raise Unavailable(f"the aggregate of step {step + 1} has just been thinned")
             yield version
 
     def _handed_over(self, step: int) -> Version | None:
@@ -65,9 +70,10 @@ class Restoring:
         return version._replace(model_hash=outcome.model) if version.standing.step > step + GAIN else None
 
     def _snapshot(self, step: int, head: int) -> Version | None:
+        """The newest one, if it is later than `step`."""
         history = self._history
         newest = max((each for each in history.snapshots() if each <= head), default=0) if head > step else 0
-        if newest <= step or (newest <= step + GAIN and history.aggregate(step + 1) is not None):
+        if newest <= step:
             return None
         snapshot, data = history.snapshot(newest), history.record(newest)
         if snapshot is None:
@@ -81,11 +87,11 @@ class Restoring:
         state = self._arena.share(initial_state(manifest.spec, self._bundle))
         return Version(Standing.initial(manifest, genesis), state, genesis, manifest.model)
 
-    def _next(self, version: Version) -> Version:
+    def _next(self, version: Version) -> Version | None:
         step = version.standing.step + 1
         data, aggregate = self._history.record(step), self._history.aggregate(step)
         if aggregate is None:
-            raise Unavailable(f"the aggregate of step {step} has just been thinned")
+            return None
         record = decode_record(data)
         state = self._arena.take(version.state.shape, np.float32)
         state[0] = np.frombuffer(aggregate, np.float32)

@@ -14,6 +14,7 @@ from functools import partial
 
 from turncoat.lab.results import BUNDLE
 from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.precedence import precedence
 from turncoat.service.errors import NotNow
 from turncoat.service.machine import Machine
 from turncoat.service.queue.depot import Depot
@@ -47,7 +48,7 @@ class Hosts:
             if job.phase != "running":
                 self._machine.stop_host(run)
             elif not self._depot.holds(job):
-                self._do(run, partial(self._depot.complete, job))
+                self._do(run, partial(self._get_files, job))
             else:
                 self._ids[run] = job.id
                 self._machine.start_host(run, self._depot.folder_of(job) / BUNDLE, self._cores_for(job))
@@ -76,6 +77,10 @@ class Hosts:
 
     def close(self) -> None:
         self._pool.shutdown(wait=False, cancel_futures=True)
+
+    def _get_files(self, job: Job) -> None:
+        with precedence(self._machine.folder):
+            self._depot.complete(job)
 
     def _cores_for(self, job: Job) -> int:
         share = min(1.0, job.need.cores / sum(machine.cores for machine in self._cluster.machines))
