@@ -87,6 +87,13 @@ def test_code_that_does_not_repeat_itself_ends_the_run_and_convicts_nobody(exper
     assert "does not repeat itself" in printed
 
 
+def test_verify_names_the_cause_when_a_model_that_does_not_repeat_itself_gave_other_values(experiment):
+    model = plug_in(experiment, "model", MODEL.format(factor=UNREPEATABLE["unseeded"]))
+    experiment.run(model, code=1)
+    printed = experiment.turncoat("verify", experiment.out, "--cores", 2, code=1)
+    assert "because the run failed: the model does not repeat itself" in printed
+
+
 def test_one_worker_too_few_stalls_the_run_until_it_is_back(experiment):
     experiment.add('[[attack]]\nname = "silent"\nids = [1, 4]\n')
     experiment.launch(ENDLESS)
