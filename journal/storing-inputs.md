@@ -28,21 +28,41 @@ The diagnosis held: the bytes came nearly twice, and up to four times once the s
   a fetch fails. The same holds for the keeper that the commit did not wait for.
 - Each batch is reported to the leader and restarts its clock.
 
-It has not been measured again on real machines. At 2.2 Gbit/s the headline's 0.8 to 1 GB should take 3 to 4 s.
+On [16 real machines](fault-checks-third.md) the headline's mark then took 2.0 s.
 
 ## Why the bytes stay on the commit's path
 
-Two ways to take them off were thought through, and neither was built.
+A mark alone takes longer than the 1.5 s within which commits should resume after a machine is lost. So a fault that hits
+one misses that target, although it adds next to nothing. Three ways to take the bytes off the path were weighed.
 
-- **Spread the workers over a window of steps**, each storing its current input. The window's aggregates must then be kept.
+- **Spread the workers over a window of steps**, each storing its current input. Not built. The window's aggregates must then be kept.
   Worse, an ALIE input depends on every honest input of its step. An attacker who is stored early in the window needs, one
   step later, the parents of workers who are stored late, and so the whole period before. The protocol may not know who
   attacks, so it cannot put them last.
-- **Hold the mark's parents back and trickle them**, with later records naming what has arrived. A machine that dies
-  meanwhile takes parents with it on which committed steps already depend, so the bound would hold only usually. It also
-  keeps one more copy of every input in memory.
+- **Hold the mark's parents in memory, and store a sixteenth with each later step.** Built in d87243a, and measured below.
+- **The same, with the parents first synced to their host's disk.** Not built. It would survive a kill or a power loss, but not
+  a lost disk or a machine that stays away, and the mark would still wait for a third of today's writes.
 
-A stall of a few seconds in 4,000 steps costs about 0.3% of a run, and buys a bound that survives the loss of a machine.
+The headline ran for 270 steps on 8 machines that shared 32 Zen 3 cores and a disk, with a mark every 80 steps. Each commit ran
+three times, in turns. A usual step took 0.30 to 0.34 s.
+
+| Seconds | All at once, 28aac35 | Spread, d87243a |
+| --- | --- | --- |
+| Longest step at a calm mark | 2.05, 2.25, 2.57 | 0.64, 0.51, 0.54 |
+| ... with a machine paused in the mark's commit | 2.07, 2.06, 2.05 | 0.89, 1.12, 0.78 |
+| ... with a machine killed one step later | 2.21, 2.34, 2.27 | 0.87, 0.47, 0.62 |
+| The 20 steps around a calm mark | 8.8, 7.9, 8.5 | 8.7, 7.8, 8.3 |
+| Steps that `verify` replayed for the last step, after that kill | 87 | **167** |
+
+Spreading meets the 1.5 s and saves no time. It also loses the bound: the killed machine took parents with it on which committed
+steps depended, and the replay went back a whole period. At the default period that is 8,000 steps, or about 27 minutes on these
+cores, against a target of 20. It keeps one more copy of every input in memory, too.
+
+Marking again after such a loss would restore the bound. It needs a lasting snapshot at a step that nobody can name in advance,
+so new rules for thinning and a new stored format.
+
+**All at once stays.** It costs 2 s in 4,000 steps, and misses the 1.5 s when a fault falls into those. A researcher loses
+nothing by that, and would lose minutes in every check of the other design's bad periods.
 
 ## A machine that is away at a mark
 
