@@ -41,10 +41,8 @@ def record_problems(manifest: Manifest, before: Standing, record: Record, assume
         yield "it counts more checks than there were"
     if (record.snapshot != NOTHING) != stores_snapshot(spec, record.step):
         yield "it must have a snapshot exactly if the spec asks for one"
-    if record.stored_inputs:
-        parents = {*before.parents, *(entry.digest for entry in record.entries)}
-        if record.step < spec.storage.inputs_every or not parents.issuperset(record.stored_inputs):
-            yield "it stores inputs that are not the workers' parents, or before the spec asks for any"
+    if record.stored_inputs and record.step < spec.storage.inputs_every:
+        yield "it stores inputs before the spec asks for any"
 
     convicted = [conviction.worker for conviction in record.convictions]
     if convicted != sorted(set(record.caught).difference(before.convicted)):

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -37,14 +38,15 @@ class Inputs:
         by_step = self._steps.get(worker, {})
         return min((step for step, sent in by_step.items() if sent.digest == digest), default=None)
 
-    def prune(self, standing: Standing) -> None:
+    def prune(self, standing: Standing, is_owed: Callable[[bytes], bool]) -> None:
         """Keep only what is a parent at this committed step, or may become one."""
         for worker, by_step in self._steps.items():
-            for step in sorted(by_step, reverse=True):
+            free = [step for step, sent in by_step.items() if not is_owed(sent.digest)]
+            for step in sorted(free, reverse=True):
                 if step <= standing.step and by_step[step].digest != standing.parents[worker]:
                     del by_step[step]
             # A worker who repeats one input must not pile up copies of it.
-            for step in sorted(step for step in by_step if step <= standing.step)[:-1]:
+            for step in sorted(step for step in by_step if step <= standing.step and step in free)[:-1]:
                 del by_step[step]
 
     def read(self, path: Path, worker: int, digest: bytes) -> Sent | None:

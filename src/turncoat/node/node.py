@@ -260,7 +260,7 @@ class Node:
         if self.agent.host.begin:
             self._at(step, "apply")
         self.crew.adopt(version)
-        self.inputs.prune(version.standing)
+        self.inputs.prune(version.standing, self.agent.host.storing.owes)
         self.referees.forget(step)
         self.phases.close(step, self._mesh.bytes_sent)
 

@@ -11,27 +11,40 @@ from turncoat.protocol.ports import Ports
 from turncoat.protocol.record import Standing, last_mark, stores_inputs
 from turncoat.spec.schema import Spec
 
+SPREAD_STEPS = 16  # over which a mark's parents are stored
+
 
 class Storing:
     def __init__(self, spec: Spec, ports: Ports) -> None:
         self._spec, self._ports = spec, ports
         self._stored: set[bytes] = set()  # those that this host saw committed, since its last mark
+        self._owed: dict[bytes, int] = {}  # the last mark's parents that are not stored yet, and whose
+        self._held_back: dict[bytes, int] = {}  # the same for a mark that has not committed
 
     def due(self, before: Standing, after: Standing, workers: Iterable[int]) -> dict[bytes, int]:
         """The digests to store with the step between these standings, each with a worker who sent it."""
         spec, step_of = self._spec, self._ports.step_of_input
         is_mark = stores_inputs(spec, after.step)
         mark = last_mark(spec, after.step) if spec.optimizer.worker_momentum else 0
-        due = {}
+        due, self._held_back = {}, {}
+        for digest, worker in self._owed.items():
+            if is_mark or digest[0] % SPREAD_STEPS <= after.step - mark:
+                due[digest] = worker
         for worker in sorted(set(workers) - before.expelled(spec)) if is_mark or mark else ():
             old, new = before.parents[worker], after.parents[worker]
             if (step_of(worker, old) or mark) < mark and old not in self._stored:
                 due[old] = worker
             if is_mark and step_of(worker, new):
-                due[new] = worker
+                is_held = spec.storage.inputs_every > 1 and new[0] % SPREAD_STEPS
+                (self._held_back if is_held else due)[new] = worker
         return due
 
     def on_committed(self, step: int, digests: Iterable[bytes]) -> None:
         if stores_inputs(self._spec, step):
             self._stored.clear()
         self._stored.update(digests)
+        self._owed = {d: worker for d, worker in self._owed.items() if d not in self._stored}
+        self._owed |= self._held_back
+
+    def owes(self, digest: bytes) -> bool:
+        return digest in self._owed
