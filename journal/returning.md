@@ -46,6 +46,50 @@ each, while the run made a new one every 0.45 s. So it depended on how long ago 
 
 What is left is mostly PyTorch's import. Turning off the garbage collector for it gained nothing beyond the noise.
 
+## A host behind its own keeper
+
+[The third check](fault-checks-third.md#misses) once had workers back only after 12.9 s, on a keeper with an empty disk. Nodes
+and hosts now log each part of a start. With that, the same job ran on 16 virtual machines of 8 cores, and one keeper's machine
+returned about 45 times between steps 50 and 3,240, with up to 2.7 GB to restore. The tunnelled network was slower than in that
+check, and a step drifted from 0.45 s to 1 s, so the two versions partly took turns. Five of nine returns on an empty disk took
+over 10 s. There were two causes, and the old logs cannot say which one struck in the check.
+
+**The job's files came in one stream from one keeper**, whose link is the busiest. The 63 MB took 2.6 to 5.8 s, before anything
+else of the host could start. Under load, the largest file took 0.9 to 2.3 s from one keeper, and 0.3 s in pieces from four
+other nodes.
+
+**The host then chased the head beside its own keeper.** After the handover it needs each new aggregate until it is admitted.
+Its keeper was fetching the checkpoint, up to 400 MB, from the same other keeper. An aggregate took 0.25 s alone and 0.4 to
+0.75 s beside that, while the run made one every 0.45 s. So the host neither gained nor fell the 8 steps behind that start
+another handover, and its workers stood ready for up to 8 s. This needs no empty disk: it took 11.5 s once with the machine's own.
+
+| Option | |
+| --- | --- |
+| **Get the files in pieces, from the keepers and four other nodes** | 0.8 to 1.3 s. By itself it left returns of 6.5, 11.5 and 13.6 s |
+| **The keeper waits while a host on its machine is behind** | It waited 3.4 s in all, in a restoring of 3.7 GB that took 315 s |
+| **A new host waits up to 0.5 s to hear of a donor** | It had twice fetched a snapshot instead, from the busy keeper |
+| Hand over from 4 steps behind, not 9 | 6.6 to 6.9 s in four returns, which is no clear gain, and it would weaken Ordered. Dropped |
+| Keep a nursery warm in each node | Not built. It would hide PyTorch's 2.3 s, but the nursery belongs to one host and run |
+
+| Workers back after, in seconds | Before | After |
+| --- | --- | --- |
+| A keeper with an empty disk: 9 and 10 returns | 8.6 to 15.9, median 10.1 | 6.6 to 8.9, median 7.1 |
+| ... with its link capped at 400 Mbit/s | 19.0, 11.3 | **10.0**, 8.9 |
+| ... with its disk capped at 60 MiB/s | 9.9 | 7.1 |
+| ... with the page cache dropped | | 9.6, 8.4 |
+| A keeper with its own disk | 6.3, 4.9, 5.3, 11.5, 6.6 | 6.3, 7.2 |
+| Another machine with an empty disk | 7.9, 8.8 | 7.3, 7.3 |
+
+What is left runs in a row: the node's start 1.1 s, the files 1.0 s, the host's imports 0.5 s, PyTorch 2.3 s, the probe and
+forking 0.6 s, and then admission and the first step, 1 to 2.6 s. So a slow link or a cold disk leaves little margin.
+
+Five guesses were wrong. Workers in the idle class did not starve, the keeper did not slow PyTorch's import, and asking one's own
+empty keeper first mostly cost milliseconds. Gigabytes of history were not needed, since the checkpoint is enough. Half of the
+time the etcd member voted after 7 s instead of 2 s, which went with several slow returns, but does so with the quick ones too.
+
+Restoring everything is slow on this network, 100 s for 1.9 GB before and 180 s for 2.7 GB after, since it is one stream from one
+keeper beside the run. That was left as it is.
+
 ## The leader's successor
 
 A successor waited until etcd had shown no change for 0.5 s. If the lost machine also led etcd, the first read after that
