@@ -50,7 +50,7 @@ What is left is mostly PyTorch's import. Turning off the garbage collector for i
 
 [The third check](fault-checks-third.md#misses) once had workers back only after 12.9 s, on a keeper with an empty disk. Nodes
 and hosts now log each part of a start. With that, the same job ran on 16 virtual machines of 8 cores, and one keeper's machine
-returned about 45 times between steps 50 and 3,240, with up to 2.7 GB to restore. The tunnelled network was slower than in that
+returned about 50 times between steps 50 and 3,240, with up to 2.7 GB to restore. The tunnelled network was slower than in that
 check, and a step drifted from 0.45 s to 1 s, so the two versions partly took turns. Five of nine returns on an empty disk took
 over 10 s. There were two causes, and the old logs cannot say which one struck in the check.
 
@@ -82,6 +82,7 @@ another handover, and its workers stood ready for up to 8 s. This needs no empty
 
 What is left runs in a row: the node's start 1.1 s, the files 1.0 s, the host's imports 0.5 s, PyTorch 2.3 s, the probe and
 forking 0.6 s, and then admission and the first step, 1 to 2.6 s. So a slow link or a cold disk leaves little margin.
+After one power loss of all 16 machines, the first commit came 11.9 s after their start.
 
 Five guesses were wrong. Workers in the idle class did not starve, the keeper did not slow PyTorch's import, and asking one's own
 empty keeper first mostly cost milliseconds. Gigabytes of history were not needed, since the checkpoint is enough. Half of the
