@@ -38,10 +38,11 @@ def main() -> None:
             *(f"--{k}={value}" for k, value in options.items()),
         ]
 
-    faults = Faults(manifest.spec, machine, folder.parent.parent, folder, cluster, manifest.run)
-    nursery_command = [sys.executable, "-P", "-m", "turncoat.lab.nursery"]
+    disk = folder.parent.parent
+    faults = Faults(manifest.spec, machine, disk, folder, cluster, manifest.run)
+    nursery = [sys.executable, "-P", "-m", "turncoat.lab.nursery"]
     lab = make_lab(manifest.spec, bundle)
-    serve(Config(cluster, machine, bundle, folder, cores, lab, faults.at, nursery_command, replay_command))
+    serve(Config(cluster, machine, bundle, disk, folder, cores, lab, faults.at, nursery, replay_command))
 
 
 if __name__ == "__main__":

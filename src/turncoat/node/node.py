@@ -60,6 +60,7 @@ class Config:
     cluster: Cluster
     machine: int
     bundle: Path
+    machine_folder: Path
     folder: Path
     cores: int
     lab: Lab
@@ -243,7 +244,7 @@ class Node:
         """The version comes in a list, so that the thread's arguments do not keep its memory."""
         host = self.agent.host
         try:
-            with precedence(self._config.folder.parent.parent):
+            with precedence(self._config.machine_folder):
                 for version in self._restoring.versions_after(start.pop()):
                     self._inbox.post(host.on_restored, version)
         except (Unavailable, LookupError):
