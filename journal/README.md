@@ -41,6 +41,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [fault-checks-repeated](fault-checks-repeated.md) | Do they hold there after the last fixes, with real power losses and an old disk? |
 | [returning](returning.md) | How does a machine come back quickly, without holding up the others? |
 | [fault-checks-third](fault-checks-third.md) | Do the promises hold on 16 machines after that, and where was the checker itself wrong? |
+| [fault-checks-fourth](fault-checks-fourth.md) | Do they hold on the final code, with keepers that return empty and with the stripes exchange? |
 | [long-run](long-run.md) | Does a whole experiment of 20,000 steps under faults stay flat, fit its disk and verify? |
 | [operating](operating.md) | Do the examples for Slurm, systemd and Prometheus, and replacing a keeper, work as written? |
 | [assumptions](assumptions.md) | Do etcd, PyTorch and Linux do what the code takes on trust? |
