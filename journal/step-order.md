@@ -99,6 +99,11 @@ A larger budget of frames would have passed the benchmark, and failed for a scri
 seal brought the last peer 13 ms forward, but puts 4 MB on each real link ahead of the partial sums. That, and referees at normal
 priority, were seen in single runs and not kept.
 
+The flood missed once more, on 2b5f5af, with 55.6%. The machine's hypervisor reported that its cores had waited 530 s for real ones
+during that run, against 1 to 23 s in the five runs around it. To rule out the code, the flood then ran four times on each
+commit, in turns, with the stolen time recorded. 2b5f5af made 97.1 to 100.2%, and 0.3.0 made 95.1 to 103.6%, with at most 7% stolen
+in any 5 s. The benchmark compares two stretches of one run, so a neighbour who arrives between them can fail it.
+
 ## The third trial
 
 A trace showed a host still sending requests 30 ms into a step of 110. It woke each worker twice, and the second time had to move a
