@@ -3,7 +3,8 @@
 python -m checks.promises.ageing --help
 
 Two clusters run the same job under the steady faults, one far and one briefly. Then they take turns,
-each frozen while the other runs, so that both are timed in the same minutes.
+each frozen while the other runs, so that both are timed in the same minutes. It misses ageing that a
+new leader undoes, or that slows the whole computer.
 """
 
 import signal
@@ -57,15 +58,18 @@ class Run:
         time.sleep(RECOVERY_S)
         self._signal(signal.SIGSTOP)
 
-    def turn(self) -> tuple[int, float]:
-        """Run for a while, and return the first step that was timed and the median seconds of a step."""
+    def turn(self) -> float:
+        """Run for a while, and return the median seconds of a step."""
         self._signal(signal.SIGCONT)
         time.sleep(SETTLE_S)
         before = self._ledger.read().step
         time.sleep(TURN_S)
         steps = clients.Node(self._machines.cluster_file, 0).steps(JOB, before).steps
         self._signal(signal.SIGSTOP)
-        return before + 1, statistics.median(second.time - first.time for first, second in pairwise(steps))
+        step_s = statistics.median(second.time - first.time for first, second in pairwise(steps))
+        fewest = min(step.inputs for step in steps)
+        print(f"From step {before + 1}: {step_s:.3f} s, with at least {fewest} inputs", flush=True)
+        return step_s
 
     def _signal(self, number: signal.Signals) -> None:
         send_signal([each for index in range(MACHINES) for each in self._machines.processes(index)], number)
@@ -87,10 +91,9 @@ def main(
             runs.append(Run(folder / name, spec, sets or [], stack))
             runs[-1].age(steps, seed)
         ratios = []
-        for _ in range(turns):
-            (old_step, old_s), (young_step, young_s) = (run.turn() for run in runs)
-            print(f"from step {old_step}: {old_s:.3f} s; from step {young_step}: {young_s:.3f} s", flush=True)
-            ratios.append(old_s / young_s)
+        for number in range(turns):
+            step_s = {run: run.turn() for run in (runs[::-1] if number % 2 else runs)}
+            ratios.append(step_s[runs[0]] / step_s[runs[1]])
     print(f"Old to young: median {statistics.median(ratios):.3f}, {min(ratios):.3f} to {max(ratios):.3f}")
 
 
