@@ -100,3 +100,9 @@ started again it took 8.3 s, and with stripes 9.6 s. In a step that stores input
 
 All that the third check left out, except the stripes exchange. No undisturbed step stored inputs. The slow steps came late in the first
 run, so it says nothing about ageing.
+
+## Stripes on one computer, afterwards
+
+To tell the code from the slow machines, `bench/faults.py lost_machine` ran with stripes on 8 local machines, three times on each commit,
+in turns. A calm step took 0.46 to 0.54 s. On 2b5f5af the 12 faults cost 0.64 to 1.10 s. On 0.3.0 ten cost 0.67 to 1.17 s, and two
+missed, with 1.54 and 1.79 s. Those were in the one run whose cores waited 77 s for the hypervisor, where the others' waited 3 to 6 s.

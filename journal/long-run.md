@@ -116,3 +116,53 @@ The same command, once, on f8d259e and 32 Zen 5 cores. It dealt 22 pauses and 25
   to 214 and 245 ms, as the yardsticks rose by about 20% and 12%. The correlations were 0.71 and 0.83.
 
 That is evidence and no proof. A drift of a few percent would still be hidden, and only a machine without other tenants can settle it.
+
+## Ageing or drift
+
+The yardstick only correlated. `checks.promises.ageing` takes the machine out of the comparison: it brings two clusters to different
+ages under the same faults, and then times them in turns of 15 s, each frozen while the other runs. On 0.3.0, the older was stopped
+early for lack of time, after 47 faults. At that age the run above had been 19% slower than in its second tenth.
+
+| Median step, ms | Turn 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steps 11,651 to 12,450 | 162 | 287 | 191 | 180 | 191 | 177 | 181 | 179 |
+| Steps 2,124 to 2,950 | 214 | 188 | 196 | 178 | 181 | 179 | 175 | 179 |
+
+The median ratio is 1.007. The first two turns show how far one run moves within a minute.
+
+Someone who did not write it judged this sound against drift, but less strict than the long run, so it stands beside that and not in
+its place. A thaw can bring a new leader and new connections, which would undo ageing held there. Ageing of the shared disk or memory
+slows both runs alike. The older run always went first, and the inputs were not counted; the tool now alternates and prints them.
+
+## Again, on 0.3.1
+
+The same command, once, on 2b5f5af and the same computer, with the yardsticks beside it. It dealt 30 pauses and 37 kills to workers,
+and four kills and three pauses to machines.
+
+| Figure | Value |
+| --- | --- |
+| From the first commit to the last | 66.9 minutes, 4.98 steps/s |
+| Median and p99 step | 195 ms, 353 ms |
+| Longest gap | 2.39 s. The four steps that store inputs took 1.8 to 2.4 s, and no other over 0.85 s |
+| Disk over all machines: largest, final | 18.8 GB, 17.5 GB |
+| The checker's seven rules | All hold, over 117,800 announcements and 10,183,985 adoptions |
+| Convicted; honest inputs admitted; steps marked "attack not delivered" | Exactly the 128 attackers; 99.44%; 600 |
+| Memory, second tenth and last | 11.34 and 12.00 GB, +5.8% |
+| Open files | 10,824 and 10,880 |
+| Median step | 186 and 207 ms, **+11%** |
+| `verify --steps 100,9000,20000` | All match, in 9.8 minutes. The chain took 54 s |
+
+| Tenth, ms | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Median step | 188 | 186 | 179 | 194 | 209 | 216 | 204 | 174 | 204 | 207 |
+| A fixed sum over 256 MB | 25.6 | 27.1 | 27.1 | 29.8 | 30.2 | 33.9 | 26.8 | 24.2 | 27.8 | 27.0 |
+| A fixed Python loop | 14.5 | 13.3 | 13.6 | 14.0 | 14.3 | 14.0 | 14.9 | 14.8 | 14.0 | 15.0 |
+
+**Step time missed the 10% again, and the cause is the machine.** A fresh run a minute after the end took 213 ms, against the last
+tenth's 207. The eighth tenth was the fastest of all. Over blocks of 500 steps the step follows the fixed sum, with a correlation of 0.76,
+although between the two compared tenths only the loop slowed, by 13%. The three long runs have now given −20%, +25% and +11%.
+
+The run is slower than 0.3.0's for the same reason: bare gradients took 145 ms after it, and 76 to 126 ms around that one. On another
+computer, in turns, the headline's step took 265, 267 and 275 ms, against 290, 253 and 272 ms for 0.3.0.
+
+Most of the memory's growth is in the workers, who went from 7.2 to 8.4 GB while referees and hosts fell by 0.6 GB. That was not traced.
