@@ -36,6 +36,7 @@ from turncoat.ledger.server import Server, split
 from turncoat.spec import SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder
 from turncoat.system.heap import return_freed_memory
+from turncoat.system.milestones import start_log
 from turncoat.system.processes import raise_open_files_limit, write_processes
 
 log = logging.getLogger("turncoat.ledger.keeper")
@@ -244,8 +245,7 @@ def main() -> None:
     parser.add_argument("--machine", type=int, required=True)
     parser.add_argument("--folder", type=Path, required=True)
     options = parser.parse_args()
-    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s keeper {options.machine}: %(message)s")
-    logging.raiseExceptions = False  # the log may lie on a full disk
+    start_log(f"keeper {options.machine}:")
     raise_open_files_limit()
     return_freed_memory()
     try:

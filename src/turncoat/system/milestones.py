@@ -6,14 +6,14 @@ import os
 import time
 from pathlib import Path
 
-LOG_FORMAT = "%(asctime)s %(levelname)s %(message)s"
 _START_TIME = 19  # among the fields after the name, in proc_pid_stat(5)
 
 log = logging.getLogger(__name__)
 
 
-def start_log() -> None:
-    logging.basicConfig(level=logging.INFO, format=LOG_FORMAT)
+def start_log(label: str = "%(levelname)s") -> None:
+    """`label` stands between each line's time and its message."""
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {label} %(message)s")
     logging.raiseExceptions = False  # the log may lie on a full disk
 
 
