@@ -9,7 +9,6 @@ new leader undoes, or that slows the whole computer.
 
 import signal
 import statistics
-import subprocess
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -21,8 +20,8 @@ import typer
 
 from checks.promises import clients
 from checks.promises.dealer import Dealer
-from checks.promises.local import JOB, POLL_S, await_first_step, repeat
-from checks.promises.machines import TURNCOAT, Machines, send_signal
+from checks.promises.local import JOB, POLL_S, await_first_step, launch, repeat
+from checks.promises.machines import Machines, send_signal
 from turncoat.ledger.errors import Unavailable
 
 MACHINES = 4
@@ -37,10 +36,7 @@ class Run:
         self._machines = machines = Machines(folder.absolute(), MACHINES, None)
         stack.callback(machines.stop)
         stack.callback(self._signal, signal.SIGCONT)
-        for index in range(MACHINES):
-            machines.start(index)
-        flags = [f"--cluster={machines.cluster_file}", *(f"--set={one}" for one in sets)]
-        subprocess.run([*TURNCOAT, "submit", spec, *flags], check=True)
+        launch(machines, spec, sets)
         self._ledger = await_first_step(machines)
 
     def age(self, steps: int, seed: int) -> None:

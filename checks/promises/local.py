@@ -64,6 +64,14 @@ def repeat(work: Callable[[], None], every_s: float, stop: threading.Event) -> t
     return thread
 
 
+def launch(machines: Machines, spec: Path, sets: list[str]) -> None:
+    """Start every machine, and submit the job."""
+    for index in range(machines.count):
+        machines.start(index)
+    flags = [f"--cluster={machines.cluster_file}", *(f"--set={one}" for one in sets)]
+    subprocess.run([*TURNCOAT, "submit", spec, *flags], check=True)
+
+
 def await_first_step(machines: Machines) -> Ledger:
     node = clients.Node(machines.cluster_file, 0)
     while not (answer := node.steps(JOB, 0)).steps:
@@ -128,11 +136,7 @@ def main(
     machines = Machines(folder.absolute(), count, link_mbit_s)
     cluster = f"--cluster={machines.cluster_file}"
     try:
-        for index in range(count):
-            machines.start(index)
-        subprocess.run(
-            [*TURNCOAT, "submit", spec, cluster, *(f"--set={one}" for one in sets or ())], check=True
-        )
+        launch(machines, spec, sets or [])
         record_job(machines, inputs_every, bool(link_mbit_s), minutes, seed)
         subprocess.run([*TURNCOAT, "cancel", JOB, cluster], check=False)
         subprocess.run([*TURNCOAT, "fetch", JOB, cluster, f"--out={folder / 'run'}"], check=True)
