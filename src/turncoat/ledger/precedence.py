@@ -12,6 +12,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from turncoat.system.files import is_file_locked
+
 T = TypeVar("T")
 
 LOCK_FILE = "precedence.lock"
@@ -43,15 +45,7 @@ class Deference:
             now = time.monotonic()
             self._credit_s = min(MAX_WAIT_S, self._credit_s + WAIT_SHARE * (now - self._credited_at))
             self._credited_at = now
-            while self._credit_s > 0 and self._is_claimed():
+            while self._credit_s > 0 and is_file_locked(self._path, fcntl.LOCK_EX):
                 self._credit_s -= POLL_S
                 time.sleep(POLL_S)
             yield item
-
-    def _is_claimed(self) -> bool:
-        try:
-            with self._path.open("rb") as file:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
-            return isinstance(error, BlockingIOError)
-        return False

@@ -103,10 +103,14 @@ def lock_folder(folder: Path) -> Iterator[None]:
 
 def is_locked(folder: Path) -> bool:
     with ExitStack() as held:
-        if not _take(held, folder, FOLDER_FLAGS, fcntl.LOCK_SH):
-            return True
-        with suppress(OSError):
-            return not _take(held, folder / LOCK_FILE, os.O_RDONLY, fcntl.LOCK_SH)
+        is_free = _take(held, folder, FOLDER_FLAGS, fcntl.LOCK_SH)
+        return not is_free or is_file_locked(folder / LOCK_FILE, fcntl.LOCK_SH)
+
+
+def is_file_locked(file: Path, mode: int) -> bool:
+    """Whether a holder keeps out a lock of this mode. A file that is missing or unreadable has none."""
+    with ExitStack() as held, suppress(OSError):
+        return not _take(held, file, os.O_RDONLY, mode)
     return False
 
 
