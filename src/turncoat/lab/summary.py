@@ -90,8 +90,7 @@ def summarize(
     first_strikes = {worker: step for step in reversed(metrics) for worker in step.struck}
     recorded = [_caught(c, step, first_strikes.get(c.worker)) for step in metrics for c in step.convicted]
     # Code that is wrong only now and then makes an honest worker look like a liar, until it is found out.
-    is_void = status.state == "failed" and NOT_REPEATABLE in status.reason
-    convicted, void = ([], recorded) if is_void else (recorded, [])
+    convicted, void = ([], recorded) if failed_to_repeat(status) else (recorded, [])
     guilty = {conviction.worker for conviction in convicted}
 
     def total(field: str) -> int:
@@ -127,6 +126,11 @@ def summarize(
         steps_over_bound=sum(over_bound(step.distance, step.bound) for step in metrics),
         notes=_notes(spec, len(attackers), tolerated, len(lines), len(metrics), len(void)),
     )
+
+
+def failed_to_repeat(ending: Status | Summary) -> bool:
+    """Whether a run ended because its code does not repeat itself. Stored runs say so only in words."""
+    return ending.state == "failed" and NOT_REPEATABLE in ending.reason
 
 
 def over_bound(distance: float | None, bound: float | None) -> bool:

@@ -20,7 +20,7 @@ from turncoat.lab.apart import watched
 from turncoat.lab.engine import Engine, Made
 from turncoat.lab.pool import Done
 from turncoat.node.hooks import Reply, Seen, Sent
-from turncoat.protocol.audit import Case, Ending, NotRepeatable, Subject
+from turncoat.protocol.audit import NOT_REPEATABLE, Case, Ending, NotRepeatable, Subject
 from turncoat.protocol.record import Draw, Entry, Standing, contents_of, quorum
 from turncoat.protocol.statements import Kind, Signed, Signer, Statement, hash_of, is_authentic
 from turncoat.spec.layout import Floats
@@ -185,7 +185,7 @@ class Trial:
                     case.on_false_slice(signed, hash_of(truth))
         in_doubt = self._spec.defense.file or len(case.convictions) > convictions
         if in_doubt and engine.combine(owners).aggregate.tobytes() != combined.aggregate.tobytes():
-            raise NotRepeatable(f"the defense does not repeat itself: step {self._step} has two aggregates")
+            raise NotRepeatable(f"the defense {NOT_REPEATABLE}: step {self._step} has two aggregates")
         return by_owners
 
     def _ask_peers(self, draw: Draw) -> None:
@@ -224,7 +224,7 @@ class Trial:
         may_lie = worker in self._engine.lab.roster.plan(self._step).writers
         if not may_lie and truth.digest != self._made[worker].digest:
             raise NotRepeatable(
-                f"the model does not repeat itself: worker {worker} has two inputs at step {self._step}"
+                f"the model {NOT_REPEATABLE}: worker {worker} has two inputs at step {self._step}"
             )
         return truth
 

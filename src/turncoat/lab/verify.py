@@ -11,7 +11,7 @@ from turncoat.lab.apart import CannotReproduce, Crashed, run_apart, tell
 from turncoat.lab.inspection import Inspection
 from turncoat.lab.pool import usable_cores
 from turncoat.lab.results import BUNDLE, SUMMARY_FILE
-from turncoat.protocol.audit import NOT_REPEATABLE
+from turncoat.lab.summary import failed_to_repeat
 from turncoat.protocol.manifest import FormatError
 from turncoat.spec import PluginError, Spec, SpecError
 
@@ -70,7 +70,7 @@ def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
     tell(f"chain: {head} records with their signatures and draws, every stored file, and the results agree")
     if inspection.summary is None:
         tell(f"there is no {SUMMARY_FILE} to check: the run is going on, or was cut off")
-    elif NOT_REPEATABLE in inspection.summary.reason:
+    elif failed_to_repeat(inspection.summary):
         tell(f"recomputing may give other values, because the run failed: {inspection.summary.reason}")
 
     from turncoat.lab.recheck import recheck  # loads PyTorch

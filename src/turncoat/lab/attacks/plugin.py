@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from turncoat.lab.apart import hang_limit_s
 from turncoat.lab.attacks.base import Attack
+from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.spec import PluginError, load_plugin, plugin_errors
 
 T = TypeVar("T")
@@ -51,7 +52,7 @@ def repeated(name: str, call: Callable[[], T], fingerprint: Callable[[T], object
     result = guarded(name, call)
     if fingerprint(result) != first:
         raise PluginError(
-            f'The attack "{name}" does not repeat itself: two calls with the same arguments gave '
+            f'The attack "{name}" {NOT_REPEATABLE}: two calls with the same arguments gave '
             "different results. Draw random numbers from the seed that it is given."
         )
     return result
