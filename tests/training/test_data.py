@@ -240,10 +240,37 @@ def test_splits_are_as_uneven_as_they_say():
     assert commonest_share(split="sorted") == 1
 
 
+def with_remarks(remark):
+    return "".join(f"{line},{remark if k else 'Remarks'}\n" for k, line in enumerate(TABLE.splitlines()))
+
+
 def test_a_column_can_be_ignored(tmp_path):
-    text = "".join(f"{line},{'checked' if k else 'Remarks'}\n" for k, line in enumerate(TABLE.splitlines()))
+    text = with_remarks("checked")
     with pytest.raises(SpecError, match=r'column "Remarks".*data\.ignore'):
         load_text(tmp_path, text, "csv")
+    assert seen(load_text(tmp_path, text, "csv", ignore=["remarks"])) == seen(
+        load_text(tmp_path, TABLE, "csv")
+    )
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        '1,2,"cat,\n3,4,dog,\n',
+        '1,2,"cat,\n3,4,dog",\n',
+        '1,2,cat,"unsure\n3,4,dog,\n',
+        '1,2,cat,"unsure\n3,4,dog,"sure\n5,6,cat,\n',
+        '1,2,cat,"unsure\n' + "3,4,dog,\n" * 20_000,
+    ],
+    ids=["label", "two labels", "remark", "two remarks", "long"],
+)
+def test_a_stray_quote_swallows_no_rows(tmp_path, rest):
+    with pytest.raises(SpecError, match=r"line 22.*quote"):
+        load_text(tmp_path, with_remarks("") + rest, "csv", ignore=["remarks"])
+
+
+def test_a_quoted_remark_may_span_lines(tmp_path):
+    text = with_remarks(' "one, two,\n\n""three"", four"')
     assert seen(load_text(tmp_path, text, "csv", ignore=["remarks"])) == seen(
         load_text(tmp_path, TABLE, "csv")
     )

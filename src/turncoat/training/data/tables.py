@@ -8,8 +8,9 @@ import csv
 import io
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -23,9 +24,10 @@ NO_VALUE = ("", "na", "n/a", "nan", "null", "#n/a")
 # Between two digits such a mark counts ("1.2" and "12"), as does a sign at either end ("B-" and "B").
 SLIGHT_MARKS = re.compile(r"""(\d\W\d)|[\s_.,;:!'"‘’“”]|(?<=.)[-‐–—](?=.)""")
 DECIMAL_ADVICE = 'If its decimal mark is a comma, set data.decimal = ",". Remove separators of thousands.'
+QUOTE_ADVICE = "Close or remove its quote."
 IGNORE_ADVICE = "Correct it, or list its column in data.ignore."
 
-Row = tuple[int, list[str]]  # with its line number
+Row = tuple[int, list[str]]  # with the number of its first line
 
 
 def read_table(path: Path, label: str, decimal: str, ignore: Sequence[str]) -> dict[str, Array]:
@@ -47,6 +49,8 @@ def read_table(path: Path, label: str, decimal: str, ignore: Sequence[str]) -> d
             raise ValueError(f"line {line} has {len(cells)} cells, and the header has {len(header)}")
         if _folded(cells[label_column]) in NO_VALUE:
             raise ValueError(f"line {line} has no label")
+        if "\n" in cells[label_column]:
+            raise ValueError(f"the label in line {line} spans several lines. {QUOTE_ADVICE}")
         for place, column in enumerate(columns):
             if (value := _number(cells[column], decimal)) is None:
                 cell = f'"{cells[column]}" in line {line}, column "{header[column]}",'
@@ -76,18 +80,37 @@ def _header_and_rows(text: str, label: str) -> tuple[list[str], list[Row]]:
     """The header is the first row that names the label. Titles above it and empty rows are skipped."""
     if not text.strip():
         raise ValueError("it is empty")
+    lines = list(io.StringIO(text))
     first_names: list[str] = []
     for delimiter in DELIMITERS:
-        reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
-        stripped = ([cell.strip() for cell in cells] for cells in reader)
-        for header in stripped:
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+        for header in map(_stripped, reader):
             if sum(map(bool, header)) > 1 and _folded(label) in map(_folded, header):
-                return header, [
-                    (reader.line_num, cells) for cells in stripped if any(cells) and cells != header
-                ]
+                rows = _rows(lines, reader.line_num, reader.dialect)
+                return header, [(line, cells) for line, cells in rows if any(cells) and cells != header]
             if reader.line_num == 1:
                 first_names = max(first_names, header, key=len)
     raise ValueError(f'no column is named "{label}". Set data.label.{suggestion(label, first_names)}')
+
+
+def _rows(lines: list[str], skipped: int, dialect: Any) -> Iterator[Row]:
+    """A stray quote would swallow the rows after it, so a row that spans lines must be quoted exactly."""
+    reader, start = csv.reader(lines[skipped:], dialect), skipped
+    try:
+        for cells in reader:
+            end = skipped + reader.line_num
+            if end > start + 1:
+                next(csv.reader(lines[start:end], dialect, strict=True))
+            yield start + 1, _stripped(cells)
+            start = end
+    except csv.Error as error:
+        raise ValueError(
+            f"line {start + 1} has a cell that does not end ({error}). {QUOTE_ADVICE}"
+        ) from error
+
+
+def _stripped(cells: list[str]) -> list[str]:
+    return [cell.strip() for cell in cells]
 
 
 def _folded(word: str) -> str:
