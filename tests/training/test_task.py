@@ -154,6 +154,24 @@ def test_a_bad_spec_names_its_field(tmp_path, tables, field, words):
     assert refusal.value.field == field
 
 
+@pytest.mark.parametrize(
+    ("model", "labels_shape", "words"),
+    [
+        ("mlp", (3,), "each example, and this data has 3"),
+        ("cnn", (3,), "each example, and this data has 3"),
+        ("transformer", (), "each token, and this data has 1"),
+        ("transformer", (4,), "each token, and this data has 4"),
+    ],
+)
+def test_a_built_in_model_refuses_labels_that_it_cannot_predict(tmp_path, model, labels_shape, words):
+    tokens, draw = model == "transformer", np.random.default_rng(0).integers
+    x = draw(9, size=(50, 8) if tokens else (50, 8, 8))
+    np.savez(tmp_path / "odd.npz", x=x, y=draw(2, size=(50, *labels_shape)))
+    data = {"name": "arrays", "path": "odd.npz", "tokens": tokens}
+    with pytest.raises(SpecError, match=words):
+        check_task(make_spec(tmp_path, model={"name": model}, data=data), tmp_path)
+
+
 @pytest.mark.parametrize("optimizer", [{}, {"momentum": 0.9, "worker_momentum": 0}, {"name": "adamw"}])
 def test_fashion_mnist_is_learned_at_the_default_rate(tmp_path, optimizer):
     assert train(tmp_path, workers=8, steps=200, data={}, optimizer=optimizer)[1] > 0.7

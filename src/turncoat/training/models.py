@@ -140,10 +140,15 @@ def build_model(spec: ModelSpec, form: Form, base: Path) -> nn.Module:
     return _settings(spec).make(form)
 
 
-def built_in_size(spec: ModelSpec, form: Form) -> int:
-    """Count a built-in model's parameters without allocating them."""
+def built_in_size(spec: ModelSpec, form: Form, labels: int) -> int:
+    """Count a built-in model's parameters without allocating them. Each example has that many `labels`."""
     with torch.device("meta"):
         size = sum(parameter.numel() for parameter in _settings(spec).make(form).parameters())
+    unit, predicted = ("token", form.shape[0]) if form.tokens else ("example", 1)
+    _require(
+        labels == predicted,
+        f"{spec.name} needs one label for each {unit}, and this data has {labels} for each example.",
+    )
     if size > MAX_PARAMETERS:
         raise SpecError("model", f"has {size:,} parameters, and the limit is {MAX_PARAMETERS:,}.")
     return size

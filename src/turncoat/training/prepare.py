@@ -99,7 +99,7 @@ def _new_network(spec: Spec, plugins: Path, examples: Examples) -> Network:
 def _checked_size(spec: Spec, plugins: Path, examples: Examples) -> int:
     """The number of parameters. A researcher's model is also tried on one batch."""
     if spec.model.file is None:
-        return built_in_size(spec.model, examples.form)
+        return built_in_size(spec.model, examples.form, labels=examples.train_y[0].size)
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples)
     rows = [row % len(examples.train_x) for row in range(spec.data.batch)]
