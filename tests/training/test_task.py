@@ -28,7 +28,7 @@ def test_an_input_depends_on_no_history_and_no_address(tmp_path, kind):
     first = [new_input(task, model, step, 1) for step in range(1, 9)]
     other = Task(tmp_path)
     for step in range(8, 0, -1):
-        other.evaluate(other.initial_model, limit=5)
+        other.evaluate(other.initial_model)
         new_input(other, other.initial_model, step, 3)
         moved = np.concatenate([np.zeros(step, np.float32), model])[step:]
         assert np.array_equal(new_input(other, moved, step, 1), first[step - 1])

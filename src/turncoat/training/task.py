@@ -88,23 +88,16 @@ class Task:
         """The examples and labels that a worker draws at a step."""
         return self._shards.draw(worker, self._description.batch, self._seed("batch", step, worker))
 
-    def evaluate(
-        self, model: Floats, tamper: Tamper | None = None, limit: int | None = None
-    ) -> tuple[float, float]:
-        """Loss and accuracy on the test set, or on `limit` examples spread evenly over it.
-
-        `tamper` may drop examples. Both results are NaN if it leaves none.
-        """
-        available = self._shards.test_count
-        count = available if limit is None else min(limit, available)
-        chosen = np.arange(count) * available // max(count, 1)
+    def evaluate(self, model: Floats, tamper: Tamper | None = None) -> tuple[float, float]:
+        """Loss and accuracy on the test set. `tamper` may drop examples. Both are NaN if it leaves none."""
+        rows = np.arange(self._shards.test_count)
         form = self._description.form
         at_once = max(1, TOKENS_AT_ONCE // form.shape[0]) if form.tokens else EVALUATED_AT_ONCE
         loss, right, labels = 0.0, 0, 0
         self._network.bind(model)
         with seeded(self._seed("evaluation", 0, 0)), plugin_errors(), self._network.evaluating():
-            for start in range(0, count, at_once):
-                x, y = map(torch.from_numpy, self._shards.test(chosen[start : start + at_once]))
+            for start in range(0, len(rows), at_once):
+                x, y = map(torch.from_numpy, self._shards.test(rows[start : start + at_once]))
                 if tamper is not None:
                     x, y = tamper(x, y)
                 if len(x):
