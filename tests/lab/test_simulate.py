@@ -236,3 +236,18 @@ def test_a_gpu_does_not_keep_forked_processes_from_using_autograd(tmp_path, monk
     (tmp_path / "model.py").write_text(WITH_A_GPU)
     _, summary = simulated(tmp_path, steps=2, model={"file": "model.py"})
     assert (summary.state, summary.reason) == ("finished", "")
+
+
+@pytest.mark.parametrize(("setting", "words"), [({"target": 256}, "classes"), ({"value": 2.5}, "tokens")])
+def test_every_backdoor_is_checked_before_the_first_step(tmp_path, setting, words):
+    (tmp_path / "text.txt").write_text("the quick brown fox jumps over a lazy dog\n" * 20)
+    backdoor = {"name": "backdoor", "count": 1, "from_step": 4}
+    with pytest.raises(SpecError, match=f"accepts the {words} 0 to 255") as refusal:
+        simulated(
+            tmp_path,
+            model={"name": "transformer", "width": 8, "layers": 1},
+            data={"name": "text", "path": "text.txt", "context": 8},
+            attack=[backdoor, backdoor | setting],
+        )
+    assert not (tmp_path / "run").exists()
+    assert refusal.value.field == "attack.1"

@@ -126,7 +126,8 @@ def _fill(folder: Path, given: Spec, base: Path, run_id: str, secret: bytes) -> 
     spec = _bundled(given)
     roster = Roster(spec, folder)
     task = prepare_task(spec, folder, roster.poison, base)
-    roster.backdoor(read_description(folder).form.classes)  # refuses a target that is no class
+    form = read_description(folder).form
+    roster.check_backdoors(form.classes, form.tokens)
     manifest = Manifest(
         run=run_id,
         spec=spec,

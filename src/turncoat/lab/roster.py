@@ -138,13 +138,15 @@ class Roster:
         sees_all = any(crafting.attack.sees == "all" for crafting in plan.craftings)
         return [worker for worker in arrived if worker in plan.drafts or (sees_all and worker in self.honest)]
 
-    def backdoor(self, classes: int) -> Tamper | None:
+    def backdoor(self) -> Tamper | None:
         """What turns test data into a test of the first backdoor, whose accuracy is its success rate."""
+        return next((c.attack.triggered for c in self.coalitions if isinstance(c.attack, Backdoor)), None)
+
+    def check_backdoors(self, classes: int, tokens: bool) -> None:
+        """Refuse a target or a trigger that the data does not have."""
         for index, coalition in enumerate(self.coalitions):
             if isinstance(coalition.attack, Backdoor):
-                coalition.attack.check(classes, f"attack.{index}")
-                return coalition.attack.triggered
-        return None
+                coalition.attack.check(classes, f"attack.{index}", tokens)
 
     def _poison(self, worker: int, x: Any, y: Any, classes: int) -> Batch | None:
         attacks = [c.attack for c in self.coalitions if worker in c.members and c.attack.poisons()]

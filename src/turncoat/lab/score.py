@@ -64,7 +64,7 @@ def make_evaluator(bundle: Path) -> Evaluate:
     from turncoat.training.task import Task
 
     task = Task(bundle)
-    backdoor = Roster(read_manifest(bundle)[0].spec, bundle).backdoor(task.classes)
+    backdoor = Roster(read_manifest(bundle)[0].spec, bundle).backdoor()
 
     def evaluate(model: Floats) -> Evaluation:
         loss, accuracy = task.evaluate(model)

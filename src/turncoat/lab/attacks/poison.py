@@ -57,7 +57,7 @@ class Backdoor(Poisoning, kw_only=True):
     size: Positive = 4
     value: Number = 3.0  # of the trigger, in the units that the model sees
 
-    def check(self, classes: int, where: str, tokens: bool = False) -> None:
+    def check(self, classes: int, where: str, tokens: bool) -> None:
         known = f"0 to {classes - 1}"
         if self.target >= classes:
             raise SpecError(where, f"the backdoor's target accepts the classes {known}, not {self.target}.")
