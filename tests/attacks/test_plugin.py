@@ -58,3 +58,16 @@ def test_a_plug_in_may_not_withhold_unannounced(tmp_path):
     scene = scene_with(tmp_path, "pass", hook="own(self, turn, result)")
     with pytest.raises(PluginError, match="withholds"):
         make_conduct(scene.lab.script(15), None, tmp_path).own(1, scene.start[0])
+
+
+def test_a_hook_that_returns_the_wrong_kind_of_thing_is_named(tmp_path):
+    scene = scene_with(tmp_path, "return result.tolist()", hook="own(self, turn, result)")
+    with pytest.raises(PluginError, match=r"own\(\) must return a NumPy array, not list"):
+        make_conduct(scene.lab.script(15), None, tmp_path).own(1, scene.start[0])
+
+
+@pytest.mark.parametrize("digest", ["committed.hex()", "0", "b'short'"])
+def test_an_audit_that_returns_no_digest_is_named(tmp_path, digest):
+    scene = scene_with(tmp_path, f"return {digest}", hook="audit(self, turn, committed, recompute)")
+    with pytest.raises(PluginError, match=r"audit\(\) must return 32 bytes"):
+        make_conduct(scene.lab.script(15), None, tmp_path).audit(1, 0, bytes(32), lambda: bytes(32))

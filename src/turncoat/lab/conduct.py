@@ -5,11 +5,13 @@ from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
+import numpy as np
+
 from turncoat.lab.attacks.encoded import rescale
 from turncoat.lab.attacks.plugin import guarded, repeated
 from turncoat.lab.roster import Coalition, Crafting, Roster
 from turncoat.node.hooks import Conduct, InputJob, Reply
-from turncoat.protocol.statements import hash_of
+from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec import PluginError
 from turncoat.spec.layout import Floats
 
@@ -43,16 +45,14 @@ class Attacker(Conduct):
         if coalition is None:
             return recompute()
         turn = coalition.turn(step, self._worker)
-        return _answer(coalition, lambda: coalition.attack.audit(turn, committed, recompute), bytes)
+        return _answer(coalition, lambda: coalition.attack.audit(turn, committed, recompute), _digest)
 
     def own(self, step: int, result: Floats) -> Floats | None:
         coalition = self._roster.plan(step).deciding(self._worker, "slice")
         if coalition is None:
             return result
         turn = coalition.turn(step, self._worker)
-        return _answer(
-            coalition, lambda: coalition.attack.own(turn, result.copy()), lambda own: own.tobytes()
-        )
+        return _answer(coalition, lambda: coalition.attack.own(turn, result.copy()), _slice_bytes)
 
     def speak(self, reply: Reply) -> Iterable[bytes]:
         step, frames = reply.statement.step, super().speak(reply)
@@ -77,6 +77,19 @@ class Attacker(Conduct):
 
 def _listed(speak: Callable[[], Iterable[bytes]]) -> list[bytes]:
     return list(speak())
+
+
+def _digest(answer: object) -> bytes:
+    """No host could read any other, so the worker would be silent without saying that it withholds."""
+    if not isinstance(answer, bytes | bytearray) or len(answer) != len(NOTHING):
+        raise PluginError(f"An attack's audit() must return {len(NOTHING)} bytes, not {answer!r:.80}.")
+    return bytes(answer)
+
+
+def _slice_bytes(answer: object) -> bytes:
+    if not isinstance(answer, np.ndarray):
+        raise PluginError(f"An attack's own() must return a NumPy array, not {type(answer).__name__}.")
+    return answer.tobytes()
 
 
 def _answer(
