@@ -35,7 +35,7 @@ SETTINGS = {
     "peer-client-cert-auth": "true",
     "experimental-peer-skip-client-san-verification": "true",  # a machine may send from another address
     "logger": "zap",
-    "log-level": "warn",
+    "log-level": "info",  # elections show at no higher level
 }
 
 

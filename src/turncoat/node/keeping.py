@@ -8,6 +8,7 @@ from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.items import StepFiles, outline_of
 from turncoat.node.threads import Inbox, Latest, start_thread
+from turncoat.node.timeline import Timeline
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Propose
 from turncoat.protocol.ports import Version
@@ -21,8 +22,10 @@ from turncoat.spec.layout import Bytes
 class Keeping:
     """Callbacks run on the loop's thread."""
 
-    def __init__(self, ledger: Ledger, spec: Spec, keepers: Sequence[int], inbox: Inbox) -> None:
-        self._ledger, self._spec, self._inbox = ledger, spec, inbox
+    def __init__(
+        self, ledger: Ledger, spec: Spec, keepers: Sequence[int], inbox: Inbox, timeline: Timeline
+    ) -> None:
+        self._ledger, self._spec, self._inbox, self._note = ledger, spec, inbox, timeline.note
         self._beats, self._elections, self._commits = Latest("beat"), Latest("elect"), Latest("commit")
         self._uploads = {keeper: Latest(f"keeper-{keeper}") for keeper in keepers}
         self._wanted: dict[int, tuple[int, Propose]] = {}  # by keeper, the latest proposal and its step
@@ -39,8 +42,10 @@ class Keeping:
     def take_over(self, seen: Lead, machine: int, then: Callable[[bool], None]) -> None:
         def work() -> None:
             won = False  # if it went through unseen, etcd names this machine, and it takes over again
+            self._note("asks etcd to lead")
             with contextlib.suppress(Unavailable):
                 won = self._ledger.take_over(seen, machine)
+            self._note("may lead" if won else "may not lead")
             self._inbox.post(then, won)
 
         self._elections.submit(work)
@@ -63,6 +68,7 @@ class Keeping:
     ) -> None:
         def work() -> None:
             committed = None
+            self._note("asks etcd to commit")
             with contextlib.suppress(Unavailable):
                 committed = self._ledger.commit(epoch, step, previous, record, dict(acks))
             self._inbox.post(then, committed)
@@ -89,7 +95,9 @@ class Keeping:
                     self._inbox.post(on_progress, f"keeper {keeper} is taking in inputs ({lacking} to come)")
                 if keeper in propose.keepers:
                     self._inbox.post(then, self._put_step(propose, keeper, version), "")
+                    self._note(f"keeper {keeper} has stored a step")
             except Unavailable as error:
+                self._note(str(error))
                 self._inbox.post(then, None, str(error))
 
         self._wanted[keeper] = version.standing.step, propose

@@ -37,12 +37,13 @@ from turncoat.node.restoring import ArithmeticDiffers, Restoring
 from turncoat.node.services import Services
 from turncoat.node.teamwork import Teamwork
 from turncoat.node.threads import Inbox, Pool, start_thread
-from turncoat.protocol.agent import Agent
+from turncoat.node.timeline import Timeline
+from turncoat.protocol.agent import PAUSE_S, Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.duty import Duty
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.manifest import read_manifest
-from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket, ToLeader
+from turncoat.protocol.messages import Begin, Message, Ping, Preview, Propose, Seal, Ticket, ToLeader
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Standing
@@ -97,7 +98,8 @@ class Node:
         referees = min(config.cores, max(2, spec.workers // 8))
         self.referees = Referees(nursery, spec, referees, self.timing.scale, on_started, self._fail)
         self.inputs = Inputs(self._arena, config.folder)
-        self.phases = Phases(config.folder)
+        self._timeline = Timeline()
+        self.phases = Phases(config.folder, self._timeline)
 
         self._inbox = Inbox(asyncio.get_running_loop())
         checks = Pool("check", -(-config.cores // 2))  # checking is under half of an input's cost
@@ -112,7 +114,7 @@ class Node:
         parts = self._mesh, self._intake, self._checking, combining, self._jobs, self.phases
         self._teamwork = Teamwork(services, self._machine, *parts, self._at)
         self._ledger = Ledger(cluster, manifest.run, self._machine)
-        self._keeping = Keeping(self._ledger, spec, cluster.keepers, self._inbox)
+        self._keeping = Keeping(self._ledger, spec, cluster.keepers, self._inbox, self._timeline)
         self._ticked_at = self.now()
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
@@ -128,6 +130,8 @@ class Node:
 
     def on_tick(self) -> None:
         gap_s, self._ticked_at = self.now() - self._ticked_at, self.now()
+        if gap_s > PAUSE_S / 2:
+            self._timeline.note(f"stood still for {gap_s:.2f} s")
         self._as_leader(self.agent.on_tick)
         self.referees.on_tick(gap_s)
         self._jobs.on_tick(gap_s)
@@ -177,6 +181,8 @@ class Node:
             self._inbox.post(self._on_message, machine, message)
         else:
             self._mesh.send_control(machine, msgspec.msgpack.encode(message))
+            if isinstance(message, ToLeader):
+                self._timeline.note(f"sends {type(message).__name__}")
 
     def on_control(self, machine: int, header: bytes) -> None:
         self._inbox.post(self._on_message, machine, _messages.decode(header))
@@ -201,9 +207,15 @@ class Node:
                 self._handover.on_handed(machine, handed, payload)
 
     def on_link(self, machine: int, up: bool) -> None:
+        self._timeline.note("gains a link" if up else "loses a link", machine)
         self._inbox.post(self.agent.on_link, machine, up)
 
     def _on_message(self, machine: int, message: Message) -> None:
+        if isinstance(message, Begin):
+            epoch, number = message.attempt
+            self._timeline.begin_part(f"attempt {epoch}.{number} of {len(message.members)} machines")
+        elif not isinstance(message, Ping):
+            self._timeline.note(f"gets {type(message).__name__}", machine)
         if isinstance(message, ToLeader):
             self._as_leader(self.agent.on_message, machine, message)
             return

@@ -6,14 +6,17 @@ from pathlib import Path
 
 import msgspec
 
+from turncoat.node.timeline import Timeline
+
 FILE_NAME = "phases.jsonl"
 # Each phase ends at the mark of its name. Audit and commit overlap the next step's send.
 PHASES = ("send", "craft", "extension", "combine", "build", "audit", "commit")
+_LOCAL = ("craft", "combine", "build")  # the others end with a message, which the timeline has anyway
 
 
 class Phases:
-    def __init__(self, folder: Path) -> None:
-        self._path = folder / FILE_NAME
+    def __init__(self, folder: Path, timeline: Timeline) -> None:
+        self._path, self._timeline = folder / FILE_NAME, timeline
         self._marks: dict[int, dict[str, float]] = {}
         self._bytes_sent = 0
         self._lines: list[bytes] = []
@@ -25,10 +28,13 @@ class Phases:
     def end(self, step: int, phase: str) -> None:
         """Safe on any thread."""
         self._marks.get(step, {}).setdefault(phase, time.monotonic())
+        if phase in _LOCAL:
+            self._timeline.note(f"ends {phase}")
 
     def close(self, step: int, bytes_sent: int) -> None:
         """The step is adopted."""
         self.end(step, "commit")
+        self._timeline.close(step)
         marks = self._marks.get(step, {})
         self._marks = {later: each for later, each in self._marks.items() if later > step}
         if "audit" in marks:
@@ -44,6 +50,7 @@ class Phases:
 
     def flush(self) -> None:
         """Write the finished lines. Safe on another thread, so that a busy disk delays no step."""
+        self._timeline.flush()
         lines, self._lines = self._lines, []
         if lines:
             with contextlib.suppress(OSError), self._path.open("ab") as file:

@@ -1,0 +1,75 @@
+"""What a host did and heard between two steps. It is logged when the second came late."""
+
+import logging
+import statistics
+import time
+from collections import deque
+from dataclasses import dataclass
+from pathlib import Path
+
+log = logging.getLogger(__name__)
+
+USUAL_STEPS = 15
+LATE_S, LATE_SHARE = 0.4, 1 / 3  # beyond the usual time of a step, both at once
+MAX_EVENTS = 64  # different ones, so that a long stall makes no long line
+_STEAL = 7  # among the times of the first line, in proc_stat(5)
+
+
+@dataclass
+class _Event:
+    first_s: float
+    last_s: float
+    count: int = 0
+    machine: int | None = None  # that the last one concerned
+
+    def describe(self, what: str) -> str:
+        text = f"{self.first_s:.2f} {what}"
+        if self.count > 1:
+            text += f" x{self.count} until {self.last_s:.2f}"
+        return text if self.machine is None else f"{text} (machine {self.machine})"
+
+
+class Timeline:
+    def __init__(self) -> None:
+        self._events: dict[tuple[int, str], _Event] = {}  # by part, in the order of their first times
+        self._part = 0
+        self._began_at, self._ticks = time.monotonic(), _processor_ticks()
+        self._steps_s: deque[float] = deque(maxlen=USUAL_STEPS)
+        self._lines: deque[str] = deque(maxlen=USUAL_STEPS)
+
+    def note(self, what: str, machine: int | None = None) -> None:
+        """Safe on any thread."""
+        events, key, now_s = self._events, (self._part, what), time.monotonic() - self._began_at
+        if key in events or len(events) < MAX_EVENTS:
+            event = events.setdefault(key, _Event(now_s, now_s))
+            event.last_s, event.count, event.machine = now_s, event.count + 1, machine
+
+    def begin_part(self, name: str) -> None:
+        """What follows is counted apart from the same events before."""
+        self._part += 1
+        self.note(name)
+
+    def close(self, step: int) -> None:
+        """The step is adopted."""
+        now, ticks = time.monotonic(), _processor_ticks()
+        took_s = now - self._began_at
+        usual_s = statistics.median(self._steps_s or [took_s])
+        if took_s > usual_s + max(LATE_S, LATE_SHARE * usual_s):
+            spent = [after - before for after, before in zip(ticks, self._ticks, strict=True)]
+            events = "; ".join(event.describe(what) for (_, what), event in list(self._events.items()))
+            self._lines.append(
+                f"step {step} came after {took_s:.2f} s, not {usual_s:.2f}, with "
+                f"{spent[_STEAL] / max(1, sum(spent)):.0%} of the cores' time stolen: {events}"
+            )
+        self._steps_s.append(took_s)
+        self._events, self._began_at, self._ticks = {}, now, ticks
+
+    def flush(self) -> None:
+        """Log the finished lines. Safe on another thread, so that a busy disk delays no step."""
+        while self._lines:
+            log.info("%s", self._lines.popleft())
+
+
+def _processor_ticks() -> list[int]:
+    with Path("/proc/stat").open("rb") as file:
+        return [int(ticks) for ticks in file.readline().split()[1 : _STEAL + 2]]
