@@ -13,8 +13,9 @@ from tests.simulation.crew import Liar
 from tests.simulation.faults import Fault, Faults
 from tests.simulation.ledger import Ledger
 from tests.simulation.scenario import Scenario
-from tests.simulation.world import simulate
+from tests.simulation.world import World, simulate
 from turncoat.protocol.lead import Status
+from turncoat.protocol.messages import Begin, Preview
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import AuditSpec, ExchangeSpec, Spec
@@ -25,9 +26,9 @@ FAULT_STEP = 6
 SEEDS = range(3)
 
 
-def run(seed, steps, faults=(), liars=None, late="drop"):
+def run(seed, steps, faults=(), liars=None, late="drop", expel=True):
     """Return the world and the events of eight machines."""
-    audit, exchange = AuditSpec(peers=4, spot=2), ExchangeSpec(late=late)
+    audit, exchange = AuditSpec(peers=4, spot=2, expel=expel), ExchangeSpec(late=late)
     spec = Spec(workers=WORKERS, steps=steps, seed=seed, audit=audit, exchange=exchange)
     setting, events = Setting(spec, WORKERS, [1] * 8, [0, 1, 2]), []
     scenario = Scenario(seed, setting, Timing(), liars or {}, list(faults), Timing.tick_s, 0.04, 0.001, 0.003)
@@ -95,6 +96,18 @@ def test_a_machine_that_is_let_in_and_then_cannot_catch_up_is_put_out_again(monk
     _, events = run(seed, 45, [Fault("pause_host", FAULT_STEP, "Seal", 0, 1.0)])
     assert cut_off and len(commit_times(events)) == 45
     assert max(after - before for before, after in pairwise(commit_times(events))) < 2.5
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_preview_is_begun_only_to_be_abandoned_for_a_machine_that_returns(monkeypatch, seed):
+    monkeypatch.setattr(World, "disk_s", lambda _: 0.05)  # so that inputs are in before a commit is
+    fault, liars = Fault("freeze", FAULT_STEP, "Seal", 0, 1.0), {0: Liar(("held",), 1, 1.0)}
+    _, events = run(seed, 60, [fault], liars, expel=False)
+    messages = [event[3] for event in events if event[1] == "from"]
+    last = max((each for each in messages if isinstance(each, Begin)), key=lambda begin: begin.attempt)
+    assert len(last.members) == 8 and last.step > FAULT_STEP
+    previews = [each for each in messages if isinstance(each, Preview) and each.step == last.step + 1]
+    assert {preview.ticket.attempt for preview in previews} == {last.attempt}
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -118,9 +118,12 @@ class Leader:
         since = self._ports.now() - timing.lag_s - max(timing.silence_s, self._step_s)
         return {m: boot for m, boot in self._members.items() if self._contacts.in_step(m, since)}
 
+    def _able(self, admit: bool) -> dict[int, int]:
+        return self._contacts.connected(self._keeping_up(), self._ports.now(), admit)
+
     def _review(self, admit: bool) -> None:
         """Begin a new attempt if the hosts that can work together are no longer the members."""
-        boots = self._contacts.connected(self._keeping_up(), self._ports.now(), admit)
+        boots = self._able(admit)
         if self._begin is None or boots != self._members or self._in_doubt(self._begin):
             self._start(boots)
 
@@ -297,11 +300,17 @@ class Leader:
         return self._gatherings.get((case.step, case.standing.basis)) if case else None
 
     def _look_ahead(self) -> None:
-        """Once the record is made, the next step's preview need not wait for the keepers and etcd."""
+        """Once the record is made, the next step's preview need not wait for the keepers and etcd.
+
+        It does if the members are about to change, or its frames would only hold up the next attempt's.
+        """
         case, sealing = self._case, self._sealing
         if case and sealing and sealing.next_basis and not self._ending:
             gathering = self._gatherings.get((case.step + 1, sealing.next_basis))
-            if gathering and gathering.wants_preview and gathering.closed(case.barred, self._ports.now()):
+            is_due = (
+                gathering and gathering.wants_preview and gathering.closed(case.barred, self._ports.now())
+            )
+            if gathering and is_due and self._able(admit=True) == self._members:
                 self._preview(case.step + 1, gathering, case.barred)
 
     def _preview(self, step: int, gathering: Gathering, barred: set[int]) -> None:
