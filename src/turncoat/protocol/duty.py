@@ -13,7 +13,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from turncoat.protocol.attendance import Attendance
-from turncoat.protocol.audit import Recheck
+from turncoat.protocol.audit import NOT_REPEATABLE, Recheck
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners
@@ -126,7 +126,7 @@ class Duty:
     def on_slice_rechecked(self, index: int, result: bytes) -> None:
         if result != self._truth(index):
             reason = (
-                f"the defense does not repeat itself: a host and a referee got different results "
+                f"the defense {NOT_REPEATABLE}: a host and a referee got different results "
                 f"for slice {index} at step {self.step}"
             )
             self._tell(Fail(Status("failed", reason)))
