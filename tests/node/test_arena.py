@@ -59,3 +59,11 @@ def test_living_blocks_never_overlap_and_inputs_lie_on_the_grid(arena):
             oldest = draw.choice(list(living))
             assert (living.pop(oldest) == oldest % 256).all()
     assert max(arena.ref(block).offset for block in living.values()) < 200 * 8192
+
+
+def test_reserved_blocks_serve_arrays_of_any_smaller_size(arena, monkeypatch):
+    size = 5 << 20
+    arena.reserve(size, 2)
+    monkeypatch.setattr("turncoat.node.arena.ask_for_huge_pages", pytest.fail)
+    small, large = (arena.take((count,), np.uint8, size) for count in (3 << 20, size))
+    assert {arena.ref(small).offset, arena.ref(large).offset} == {0, 8 << 20}

@@ -14,7 +14,7 @@ from turncoat.spec.layout import Layout
 
 WORKERS = 23
 MEMBERS = [Member(0, 1, 0, 3), Member(1, 1, 3, 15), Member(2, 1, 15, WORKERS)]
-PLAIN_MEMORY = SimpleNamespace(take=np.empty)
+PLAIN_MEMORY = SimpleNamespace(take=lambda shape, dtype, at_least: np.empty(shape, dtype))
 
 
 class Hosts:
@@ -90,3 +90,19 @@ def test_an_input_travels_once_however_many_send_it_and_however_often_it_is_gath
     crafted = new_input(layout, random)
     hosts.gather(honest | {worker: crafted.copy() for worker in (6, 9, 12)})
     assert hosts.pieces_sent == 3
+
+
+def test_no_memory_is_taken_on_the_thread_that_makes_the_exchange():
+    """That is the host's loop, and a host whose loop waits is taken for lost."""
+    layout, taken = Layout(WORKERS, 2000), []
+    exchange = stripes.Stripes(layout, SimpleNamespace(take=lambda *asked: taken.append(asked)), range(3), 99)
+    assert not taken
+    assert exchange.matrix is exchange.matrix
+    assert taken == [((WORKERS, 3, layout.width), layout.dtype, 99)]
+
+
+def test_nothing_is_reserved_where_memory_is_short(monkeypatch):
+    layout = Layout(512, 2_000_000)
+    monkeypatch.setattr(stripes, "free_memory_bytes", lambda: 8 << 30)
+    assert stripes.reserved_bytes(layout, 40) == 512 * 40 * layout.width
+    assert stripes.reserved_bytes(layout, 171) == 0

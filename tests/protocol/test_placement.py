@@ -3,7 +3,13 @@ from itertools import pairwise
 from random import Random
 
 from tests.protocol.made import make_spec
-from turncoat.protocol.placement import assign_owners, assign_stripes, place_workers, working_machines
+from turncoat.protocol.placement import (
+    assign_owners,
+    assign_stripes,
+    most_stripes,
+    place_workers,
+    working_machines,
+)
 from turncoat.protocol.ports import Setting
 
 
@@ -34,6 +40,12 @@ def test_any_members_hold_every_stripe_once_and_each_holds_some():
         assert (members[0].first_stripe, members[-1].end_stripe) == (0, setting.stripes)
         assert all(left.end_stripe == right.first_stripe for left, right in pairwise(members))
         assert all(member.first_stripe < member.end_stripe for member in members)
+
+
+def test_a_machine_knows_the_most_stripes_that_the_loss_of_another_gives_it():
+    assert [most_stripes(make_setting(64, 8, [1, 1, 2]), machine) for machine in range(3)] == [4, 4, 5]
+    assert most_stripes(make_setting(64, 8, [1]), 0) == 8
+    assert most_stripes(make_setting(2, 2, [1, 1, 1]), 2) == 0
 
 
 def test_every_slice_has_an_owner_and_every_worker_a_slice():

@@ -47,22 +47,29 @@ class Arena:
         self._free: dict[tuple[int, Hashable], deque[int]] = defaultdict(deque)
         self._end = 0  # of the blocks
         self._backed_end = 0  # of the memory for which huge pages were asked
+        self._reserved = 0  # bytes of address space
         self._lock = threading.Lock()
 
-    def take(self, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
-        """An array with any contents. Sizes are rounded up to a power of two, so that blocks get reused."""
+    def take(self, shape: tuple[int, ...], dtype: DTypeLike, at_least: int = 0) -> NDArray[Any]:
+        """An array with any contents, in a block of `at_least` bytes. Fresh memory can take a while."""
         size = math.prod(shape) * np.dtype(dtype).itemsize
-        room = max(mmap.PAGESIZE, 1 << (size - 1).bit_length())
-        return self._block(size, room, mmap.PAGESIZE, None).view(dtype).reshape(shape)
+        block = self._block(size, _room(max(size, at_least)), mmap.PAGESIZE, None)
+        return block.view(dtype).reshape(shape)
 
     def take_input(self, user: Hashable) -> Bytes:
         """Room for an encoded input. One `user` gets the same few, so a worker seldom maps new pages."""
         return self._block(self._input_bytes, self._input_bytes, self._input_bytes, ("input", user))
 
+    def reserve(self, size: int, count: int) -> None:
+        """Get blocks now, so that `take` has them at once when asked for this size. Blocks."""
+        self._reserved += count * _room(size)
+        _held_together = [self.take((size,), np.uint8) for _ in range(count)]
+
     def prepare(self, workers: int) -> None:
         """Get the memory that this many workers will need, which would else slow the first steps. Blocks."""
         for inputs in range(0, INPUTS_PER_WORKER * workers, PREPARED_AT_ONCE):
-            self._back(0, min(inputs + PREPARED_AT_ONCE, INPUTS_PER_WORKER * workers) * self._input_bytes)
+            count = min(inputs + PREPARED_AT_ONCE, INPUTS_PER_WORKER * workers)
+            self._back(self._reserved, self._reserved + count * self._input_bytes)
 
     def share(self, array: NDArray[Any]) -> NDArray[Any]:
         block = self.take(array.shape, array.dtype)
@@ -99,6 +106,11 @@ class Arena:
                 self._backed_end = max(start, aligned(end, HUGE_PAGE_BYTES))
                 fresh = self._memory[start : self._backed_end]
             ask_for_huge_pages(fresh)
+
+
+def _room(size: int) -> int:
+    """A power of two, so that blocks get reused."""
+    return max(mmap.PAGESIZE, 1 << (size - 1).bit_length())
 
 
 class ArenaView:

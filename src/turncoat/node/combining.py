@@ -18,7 +18,7 @@ from turncoat.node.frames import Work
 from turncoat.node.group import Group
 from turncoat.node.hooks import Lab, Seen, Sent, crafted_seed
 from turncoat.node.intake import Examined, examine
-from turncoat.node.stripes import Stripes
+from turncoat.node.stripes import MATRICES, Stripes, reserved_bytes
 from turncoat.node.sums import Sums
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.messages import Attempt
@@ -70,11 +70,18 @@ class Progress:
 
 
 class Combining:
-    def __init__(self, manifest: Manifest, bundle: Path, arena: Arena, lab: Lab) -> None:
+    def __init__(self, manifest: Manifest, bundle: Path, arena: Arena, lab: Lab, most_slices: int) -> None:
+        """`most_slices` is what this host may have to hold when another is lost."""
         self._spec, self._layout, self._arena, self._lab = manifest.spec, manifest.layout, arena, lab
         self._defense = make_defense(manifest.spec, bundle)
         self._sums = uses_sums(manifest.spec, self._defense, lab)
         self._exchange: tuple[tuple[Attempt, bytes], Exchange] | None = None
+        self._reserved = 0 if self._sums else reserved_bytes(manifest.layout, most_slices)
+
+    def prepare(self) -> None:
+        """Get the memory that the first attempt without a machine would else wait for. Blocks."""
+        if self._reserved:
+            self._arena.reserve(self._reserved, MATRICES)
 
     def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange:
         """What the preview and the seals on top of a version share. Called on the loop's thread."""
@@ -84,7 +91,7 @@ class Combining:
             exchange: Exchange = (
                 Sums(layout, arena, self._start(version), self._defense.rule.uses_start)
                 if self._sums
-                else Stripes(layout, arena, group.held[group.rank])
+                else Stripes(layout, arena, group.held[group.rank], self._reserved)
             )
             self._exchange = key, exchange
         return self._exchange[1]

@@ -44,7 +44,7 @@ from turncoat.protocol.duty import Duty
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.messages import Begin, Message, Ping, Preview, Propose, Seal, Ticket, ToLeader
-from turncoat.protocol.placement import working_machines
+from turncoat.protocol.placement import most_stripes, working_machines
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import Statement, key_seed
@@ -110,7 +110,10 @@ class Node:
         self._intake = Intake(services, outboxes, lambda *answer: self.agent.host.on_input(*answer))
         self._checking = Checking(services, self.referees, self._mesh)
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
-        combining = Combining(manifest, config.bundle, self._arena, self._lab)
+        most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
+        combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
+        self._preparing = Pool("prepare", 1)
+        self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._checking, combining, self._jobs, self.phases
         self._teamwork = Teamwork(services, self._machine, *parts, self._at)
         self._ledger = Ledger(cluster, manifest.run, self._machine)
@@ -269,7 +272,7 @@ class Node:
 
     def place(self, workers: Collection[int]) -> None:
         self.crew.place(workers)
-        start_thread("prepare", self._arena.prepare, len(workers))
+        self._preparing.submit(self._arena.prepare, len(workers))
 
     def adopt(self, version: Version) -> None:
         step = version.standing.step

@@ -9,32 +9,50 @@ same rows from the same announcements.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.defenses import LocalPieces
+from turncoat.defenses.pieces import Array
 from turncoat.kernels.parallel import parallel
 from turncoat.node.arena import Arena
 from turncoat.node.group import Group
 from turncoat.spec.layout import Bytes, Layout
+from turncoat.system.room import free_memory_bytes
 
 FRAME_BYTES = 1 << 26
 SAMPLED_BYTES = 128
+MATRICES = 2  # an abandoned one lasts for as long as a frame for it is under way
+RESERVED_SHARE = 1 / 32  # of the free memory, at most, since many hosts may share it
 KEPT = -1  # in place of a source: the input is the one that was gathered last time
 
 Ids = NDArray[np.int64]
 
 
+def reserved_bytes(layout: Layout, slices: int) -> int:
+    """The size of the blocks to get in advance for matrices of up to this many slices, or 0 for none."""
+    size = layout.slices * slices * layout.width * layout.dtype.itemsize
+    return size if MATRICES * size <= RESERVED_SHARE * free_memory_bytes() else 0
+
+
 class Stripes:
     """An `Exchange`."""
 
-    def __init__(self, layout: Layout, arena: Arena, slices: range) -> None:
-        self._layout = layout
-        self.matrix = arena.take((layout.slices, len(slices), layout.width), layout.dtype)
+    def __init__(self, layout: Layout, arena: Arena, slices: range, reserved: int = 0) -> None:
+        self._layout, self._arena, self._slices, self._reserved = layout, arena, slices, reserved
         self._row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
         self._scales = np.empty((len(slices), layout.slices), np.float32)
         self._sent: dict[int, Bytes] = {}
+
+    @cached_property
+    def matrix(self) -> Array:
+        """Taken by the first gather, since a host whose loop waited for memory would fall silent."""
+        layout = self._layout
+        return self._arena.take(
+            (layout.slices, len(self._slices), layout.width), layout.dtype, self._reserved
+        )
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> LocalPieces:
         layout, mine = self._layout, sorted(inputs)

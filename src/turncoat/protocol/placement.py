@@ -36,6 +36,16 @@ def assign_stripes(setting: Setting, boots: Mapping[int, int]) -> list[Member]:
     return [Member(machine, boots[machine], cuts[i], cuts[i + 1]) for i, machine in enumerate(machines)]
 
 
+def most_stripes(setting: Setting, machine: int) -> int:
+    """That a machine holds while at most one other is away."""
+    machines = working_machines(setting)
+    choices = ({m: 0 for m in machines if m != away or m == machine} for away in machines)
+    members = (member for boots in choices for member in assign_stripes(setting, boots))
+    return max(
+        (each.end_stripe - each.first_stripe for each in members if each.machine == machine), default=0
+    )
+
+
 def assign_owners(workers: Sequence[int], slices: range) -> list[tuple[int, int]]:
     """Pairs of worker and slice that use each of both at least once, so that any liar is asked."""
     count = max(len(workers), len(slices)) if workers else 0
