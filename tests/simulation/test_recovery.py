@@ -15,7 +15,7 @@ from tests.simulation.ledger import Ledger
 from tests.simulation.scenario import Scenario
 from tests.simulation.world import World, simulate
 from turncoat.protocol.lead import Status
-from turncoat.protocol.messages import Begin, Preview
+from turncoat.protocol.leader import Leader
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import AuditSpec, ExchangeSpec, Spec
@@ -99,15 +99,18 @@ def test_a_machine_that_is_let_in_and_then_cannot_catch_up_is_put_out_again(monk
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_no_preview_is_begun_only_to_be_abandoned_for_a_machine_that_returns(monkeypatch, seed):
+def test_no_preview_is_begun_without_a_machine_that_could_be_admitted(monkeypatch, seed):
+    """The attempt that admits it would abandon the preview, and its frames would queue behind that one's."""
+
+    def preview(self, *args):
+        sizes.add((len(self._members), len(self._able(admit=True))))
+        real_preview(self, *args)
+
+    real_preview, sizes = Leader._preview, set()
+    monkeypatch.setattr(Leader, "_preview", preview)
     monkeypatch.setattr(World, "disk_s", lambda _: 0.05)  # so that inputs are in before a commit is
-    fault, liars = Fault("freeze", FAULT_STEP, "Seal", 0, 1.0), {0: Liar(("held",), 1, 1.0)}
-    _, events = run(seed, 60, [fault], liars, expel=False)
-    messages = [event[3] for event in events if event[1] == "from"]
-    last = max((each for each in messages if isinstance(each, Begin)), key=lambda begin: begin.attempt)
-    assert len(last.members) == 8 and last.step > FAULT_STEP
-    previews = [each for each in messages if isinstance(each, Preview) and each.step == last.step + 1]
-    assert {preview.ticket.attempt for preview in previews} == {last.attempt}
+    run(seed, 20, [Fault("freeze", FAULT_STEP, "Seal", 0, 0.75)], {0: Liar(("held",), 1, 1.0)}, expel=False)
+    assert (8, 8) in sizes and (7, 8) not in sizes
 
 
 @pytest.mark.parametrize("seed", SEEDS)
