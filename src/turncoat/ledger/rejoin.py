@@ -221,6 +221,9 @@ class Membership:
             except Unavailable:  # refused until it is in step with the leader
                 self._give_up_if_stuck()
                 return
+            # Its own word could take 5.5 s: etcd serves no client until it has seen its name pass through
+            # the log, and misses that if the name came in a snapshot. The list above may be old, this is not.
+            self.has_voted = True
         with self._lock:
             if self.role == "learner":
                 self.role, self._since = "voter", time.monotonic()

@@ -1,0 +1,29 @@
+"""A rejoining keeper acknowledges steps from its member's promotion on, and not before."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from turncoat.ledger.cluster import load_cluster, write_local_cluster
+from turncoat.ledger.etcd import Member
+from turncoat.ledger.gateway import Refused
+from turncoat.ledger.member import member_name
+from turncoat.ledger.rejoin import Membership
+
+
+def refuse(_):
+    raise Refused("etcdserver: can only promote a learner member which is in sync with leader")
+
+
+@pytest.mark.parametrize(
+    ("is_learner", "promote", "acknowledges"),
+    [(True, lambda _: None, True), (True, refuse, False), (False, pytest.fail, False)],
+    ids=["promoted", "refused", "an old list still has its last member"],
+)
+def test_only_etcds_answer_to_the_promotion_counts(tmp_path, is_learner, promote, acknowledges):
+    cluster = load_cluster(write_local_cluster(tmp_path, 3, keepers=3))
+    membership = Membership(cluster, 1, tmp_path, lambda: False)
+    listed = Member("7", member_name(1), [cluster.machines[1].peer_url], is_learner)
+    membership.role, membership._etcd = "learner", SimpleNamespace(members=lambda: [listed], promote=promote)
+    membership._seek_promotion()
+    assert (membership.has_voted, membership.is_serving) == (acknowledges, False)
