@@ -1,6 +1,6 @@
 """What the ledger costs a step, and how long it is away after a fault.
 
-python -m bench.ledger [steps | failover | restart | runs]...
+python -m bench.ledger [steps | failover | rejoin | restart | runs]...
 """
 
 import signal
@@ -11,9 +11,11 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 
 from tests.ledger.rig import Rig, Writer, eventually
+from turncoat.ledger.etcd import Etcd, put
 from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
@@ -22,6 +24,7 @@ AGGREGATE_BYTES = 8_000_000
 STEP_S = 0.125
 FAULTS = 10
 FINISHED_RUNS = 1500
+FILLERS = 11_000  # writes, after which etcd sends a new member a snapshot
 
 
 @contextmanager
@@ -80,6 +83,23 @@ def failover(rig: Rig) -> None:
     writer.check(writer.ledger.history())
 
 
+def rejoin(rig: Rig) -> None:
+    writer, client = Writer(rig.cluster, "rejoin"), Etcd(rig.cluster)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: client.txn([], [put("filler", b"")], repeatable=True), range(FILLERS)))
+    waits: list[float] = []
+    for _ in range(FAULTS // 2):
+        rig.kill(2)
+        writer.write(1)
+        files, _ = writer.files(len(writer.chain) - 1)
+        with timed(waits):
+            rig.start(2)
+            eventually(partial(writer.ledger.put_step, 2, files))
+        rig.ready()
+    show("a keeper's first acknowledgement after its start", waits)
+    writer.check(writer.ledger.history())
+
+
 def restart(rig: Rig) -> None:
     writer = Writer(rig.cluster, f"restart-{time.time_ns()}")
     first: list[float] = []
@@ -116,7 +136,9 @@ def runs(rig: Rig) -> None:
     show("an empty disk is restored", restored)
 
 
-BENCHES: dict[str, Callable[[Rig], None]] = {each.__name__: each for each in (steps, failover, restart, runs)}
+BENCHES: dict[str, Callable[[Rig], None]] = {
+    each.__name__: each for each in (steps, failover, rejoin, restart, runs)
+}
 
 if __name__ == "__main__":
     for name in sys.argv[1:] or BENCHES:
