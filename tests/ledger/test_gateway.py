@@ -1,6 +1,7 @@
 """Calls reach a member that answers, whatever the others do, and a write is never sent twice."""
 
 import contextlib
+import itertools
 import json
 import socket
 import ssl
@@ -109,6 +110,20 @@ def test_the_member_that_answered_is_asked_first_next_time_over_the_same_connect
     members.serve(0)
     members.call(repeatable=True)
     assert (members.asked, members.connections) == ([1, 1], [1])
+
+
+def test_a_slow_member_that_lost_the_first_request_is_given_time_for_a_later_one(members):
+    def answer():
+        number = next(numbers)
+        eventually(lambda: ended or (number and len(members.asked) > number + 2 * gateway.MAX_OUTSTANDING))
+        return 200, b"done"
+
+    numbers, ended = itertools.count(), []
+    members.serve(0, answer)
+    try:
+        assert members.call(repeatable=True) == b"done"
+    finally:
+        ended.append(True)
 
 
 def test_a_write_goes_to_one_member_however_many_were_being_connected_to(members):

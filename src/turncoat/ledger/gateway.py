@@ -27,7 +27,7 @@ from turncoat.ledger.errors import Unavailable
 HEDGE_S = 0.1
 RETRY_S = 0.02  # after a member refused
 SUSPECT_S = 10.0
-MAX_OUTSTANDING = 3  # of one call, at one member
+MAX_OUTSTANDING = 6  # of one call, at one member
 MAX_IDLE = 8
 _TRY_ELSEWHERE = {1, 2, 4, 13, 14}  # gRPC's cancelled, unknown, deadline exceeded, internal, unavailable
 _NOT_PROPOSED = ("not supported for learner", "too many requests")
@@ -54,6 +54,10 @@ class _Request:
     deadline: float
     repeatable: bool
     is_spent: bool = False  # it is not repeatable, and a member may have it
+
+    @property
+    def patience_s(self) -> float:
+        return max(HEDGE_S, self.deadline - time.monotonic())
 
 
 _Steps = Generator[_Wait, None, bytes | None]
@@ -120,6 +124,9 @@ class Gateway:
                         if isinstance(end.value, bytes):
                             answered = attempt.keeper
                             return end.value
+                    except Refused:
+                        answered = attempt.keeper
+                        raise
                     except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                         attempts.remove(attempt)
                         self._suspect(attempt.keeper, problems, error)
@@ -140,9 +147,10 @@ class Gateway:
 
     def _add_attempt(self, attempts: list[_Attempt], keeper: int, request: _Request) -> None:
         earlier = [each for each in attempts if each.keeper == keeper]
-        if len(earlier) == MAX_OUTSTANDING:  # the first may just be slow
-            attempts.remove(earlier[1])
-            earlier[1].steps.close()
+        if len(earlier) == MAX_OUTSTANDING:  # the oldest may just be slow
+            given_up = earlier[MAX_OUTSTANDING // 2]
+            attempts.remove(given_up)
+            given_up.steps.close()
         attempts.append(_Attempt(keeper, self._ask(keeper, request)))
 
     def _suspect(self, keeper: int, problems: dict[int, str], problem: object) -> None:
@@ -157,10 +165,11 @@ class Gateway:
             return None
         with contextlib.ExitStack() as unless_answered:
             unless_answered.callback(connection.close)
-            connection.sock.settimeout(HEDGE_S + max(0.0, request.deadline - time.monotonic()))
+            connection.sock.settimeout(request.patience_s)
             connection.request("POST", request.path, request.body)
             request.is_spent = not request.repeatable
             yield _Wait(connection.sock.fileno(), select.POLLIN)
+            connection.sock.settimeout(request.patience_s)
             try:
                 body = _read_answer(connection)
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
