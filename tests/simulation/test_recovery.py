@@ -113,6 +113,22 @@ def test_no_preview_is_begun_without_a_machine_that_could_be_admitted(monkeypatc
     assert (8, 8) in sizes and (7, 8) not in sizes
 
 
+def test_a_machine_that_returns_between_a_preview_and_its_seal_waits_for_the_commit(monkeypatch):
+    def start(self, boots):
+        gathering = self._gathering() if self._begin else None
+        if len(boots) > len(self._members) > 0 and self._progress_at < self._ports.now():
+            previewed.append(bool(gathering and gathering.previewing))
+        real_start(self, boots)
+
+    real_start, previewed = Leader._start, []
+    monkeypatch.setattr(Leader, "_start", start)
+    for seed in range(12):
+        fault = Fault("freeze", FAULT_STEP, "Seal", 0, 0.7 + seed / 40)
+        world, _ = run(seed, 30, [fault], {0: Liar(("held",), 1, 1.0)}, expel=False)
+        assert world.records[-1].left_out == []
+    assert not any(previewed)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_calm_run_leaves_nobody_out_and_workers_do_their_own_checking(seed):
     world, _ = run(seed, 20)

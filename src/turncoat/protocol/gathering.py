@@ -54,6 +54,10 @@ class Gathering:
         """Whether a preview has begun that some host has not finished."""
         return self.previewing and not self._extended
 
+    def is_about_to_close(self, now: float) -> bool:
+        """Whether the lab has had its preview, and its workers still have time."""
+        return self._extended and self._deadline is not None and now < self._deadline
+
     def reporting(self) -> Collection[int]:
         return self._latest.keys()
 

@@ -103,8 +103,8 @@ class Leader:
             self._stuck_s = min(2 * self._stuck_s, MAX_STUCK_S)
             # It may be stuck on a member that cannot reach the keepers, so all must be ready anew.
             self._start_anew({} if self._contacts.is_ready() else self._keeping_up())
-        else:
-            self._review(admit=not busy)
+        else:  # a newcomer waits for the commit, rather than have an exchange made twice
+            self._review(admit=not busy and not (gathering and gathering.is_about_to_close(now)))
         self._resign_if_useless()
         self._advance()
 
