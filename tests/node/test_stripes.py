@@ -95,7 +95,9 @@ def test_an_input_travels_once_however_many_send_it_and_however_often_it_is_gath
 def test_no_memory_is_taken_on_the_thread_that_makes_the_exchange():
     """That is the host's loop, and a host whose loop waits is taken for lost."""
     layout, taken = Layout(WORKERS, 2000), []
-    exchange = stripes.Stripes(layout, SimpleNamespace(take=lambda *asked: taken.append(asked)), range(3), 99)
+    exchange = stripes.Stripes(
+        layout, SimpleNamespace(take=lambda *asked: taken.append(asked) or []), range(3), 99
+    )
     assert not taken
     assert exchange.matrix is exchange.matrix
     assert taken == [((WORKERS, 3, layout.width), layout.dtype, 99)]

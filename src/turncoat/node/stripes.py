@@ -8,8 +8,8 @@ inputs that are equal, as attackers' often are, travel once and share a row. All
 same rows from the same announcements.
 """
 
+import threading
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,17 +42,20 @@ class Stripes:
 
     def __init__(self, layout: Layout, arena: Arena, slices: range, reserved: int = 0) -> None:
         self._layout, self._arena, self._slices, self._reserved = layout, arena, slices, reserved
+        self._matrix: Array | None = None
+        self._lock = threading.Lock()
         self._row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
         self._scales = np.empty((len(slices), layout.slices), np.float32)
         self._sent: dict[int, Bytes] = {}
 
-    @cached_property
+    @property
     def matrix(self) -> Array:
         """Taken by the first gather, since a host whose loop waited for memory would fall silent."""
-        layout = self._layout
-        return self._arena.take(
-            (layout.slices, len(self._slices), layout.width), layout.dtype, self._reserved
-        )
+        with self._lock:
+            if self._matrix is None:
+                shape = self._layout.slices, len(self._slices), self._layout.width
+                self._matrix = self._arena.take(shape, self._layout.dtype, self._reserved)
+            return self._matrix
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> LocalPieces:
         layout, mine = self._layout, sorted(inputs)
