@@ -61,3 +61,23 @@ def test_a_long_stall_makes_no_long_line(clock, caplog):
     line.close(6)
     line.flush()
     assert caplog.messages[0].count("attempt") == MAX_EVENTS
+    assert caplog.messages[0].endswith("650.00 other events x936 until 10000.00")
+
+
+def test_catching_up_does_not_make_the_next_steps_look_late(clock, caplog):
+    line = after_calm_steps(clock, 1.0)
+    for step in range(6, 30):
+        line.close(step, took_part=False)
+    clock.now += 1.0
+    line.close(30)
+    line.flush()
+    assert not caplog.messages
+
+
+def test_a_late_step_is_logged_where_the_cores_times_cannot_be_read(clock, caplog, monkeypatch, tmp_path):
+    line = after_calm_steps(clock, 0.25)
+    monkeypatch.setattr(timeline, "Path", lambda _: tmp_path / "absent")
+    clock.now += 1.0
+    line.close(6)
+    line.flush()
+    assert "with an unknown share of the cores' time stolen" in caplog.messages[0]

@@ -45,7 +45,7 @@ class Keeping:
             self._note("asks etcd to lead")
             with contextlib.suppress(Unavailable):
                 won = self._ledger.take_over(seen, machine)
-            self._note("may lead" if won else "may not lead")
+            self._note("leads" if won else "is not confirmed as leader")
             self._inbox.post(then, won)
 
         self._elections.submit(work)

@@ -34,8 +34,8 @@ class Phases:
     def close(self, step: int, bytes_sent: int) -> None:
         """The step is adopted."""
         self.end(step, "commit")
-        self._timeline.close(step)
         marks = self._marks.get(step, {})
+        self._timeline.close(step, took_part="audit" in marks)
         self._marks = {later: each for later, each in self._marks.items() if later > step}
         if "audit" in marks:
             last, taken = marks["open"], {}

@@ -1,5 +1,6 @@
 """What a host did and heard between two steps. It is logged when the second came late."""
 
+import contextlib
 import logging
 import statistics
 import time
@@ -40,36 +41,44 @@ class Timeline:
     def note(self, what: str, machine: int | None = None) -> None:
         """Safe on any thread."""
         events, key, now_s = self._events, (self._part, what), time.monotonic() - self._began_at
-        if key in events or len(events) < MAX_EVENTS:
-            event = events.setdefault(key, _Event(now_s, now_s))
-            event.last_s, event.count, event.machine = now_s, event.count + 1, machine
+        if key not in events and len(events) >= MAX_EVENTS:
+            key, machine = (-1, "other events"), None
+        event = events.setdefault(key, _Event(now_s, now_s))
+        event.last_s, event.count, event.machine = now_s, event.count + 1, machine
 
     def begin_part(self, name: str) -> None:
         """What follows is counted apart from the same events before."""
         self._part += 1
         self.note(name)
 
-    def close(self, step: int) -> None:
-        """The step is adopted."""
+    def close(self, step: int, took_part: bool = True) -> None:
+        """The step is adopted. One that this host only caught up with says nothing about the usual time."""
         now, ticks = time.monotonic(), _processor_ticks()
         took_s = now - self._began_at
         usual_s = statistics.median(self._steps_s or [took_s])
         if took_s > usual_s + max(LATE_S, LATE_SHARE * usual_s):
-            spent = [after - before for after, before in zip(ticks, self._ticks, strict=True)]
+            spent = [after - before for after, before in zip(ticks, self._ticks, strict=False)]
+            stolen = (
+                f"{spent[_STEAL] / max(1, sum(spent)):.0%}" if len(spent) > _STEAL else "an unknown share"
+            )
             events = "; ".join(event.describe(what) for (_, what), event in list(self._events.items()))
             self._lines.append(
                 f"step {step} came after {took_s:.2f} s, not {usual_s:.2f}, with "
-                f"{spent[_STEAL] / max(1, sum(spent)):.0%} of the cores' time stolen: {events}"
+                f"{stolen} of the cores' time stolen: {events}"
             )
-        self._steps_s.append(took_s)
+        if took_part:
+            self._steps_s.append(took_s)
         self._events, self._began_at, self._ticks = {}, now, ticks
 
     def flush(self) -> None:
         """Log the finished lines. Safe on another thread, so that a busy disk delays no step."""
-        while self._lines:
-            log.info("%s", self._lines.popleft())
+        with contextlib.suppress(IndexError):
+            while True:
+                log.info("%s", self._lines.popleft())
 
 
 def _processor_ticks() -> list[int]:
-    with Path("/proc/stat").open("rb") as file:
+    """Nothing if they cannot be read, since a log is no reason to end a host."""
+    with contextlib.suppress(OSError), Path("/proc/stat").open("rb") as file:
         return [int(ticks) for ticks in file.readline().split()[1 : _STEAL + 2]]
+    return []
