@@ -102,3 +102,15 @@ def test_strikes_are_counted_until_their_conviction(original):
         strikes = [step.step for step in metrics if conviction.worker in step.struck]
         assert (conviction.first_strike, conviction.step) == (strikes[0], strikes[-1])
         assert conviction.steps_to_conviction == strikes[-1] - strikes[0]
+
+
+@pytest.mark.parametrize(
+    ("step_s", "gap_s", "resumed"), [(0.5, 0.5, False), (5, 6, False), (0.5, 4, True), (5, 20, True)]
+)
+def test_a_scorer_that_joins_a_run_marks_a_resume_only_if_the_run_was_down(run, step_s, gap_s, resumed):
+    scorer, now = Scorer(run, half_right, may_join=True), time.time()
+    times = [now - 0.4 - 2 * step_s, now - 0.4 - step_s, now - 0.4, now - 0.4 + gap_s]
+    scorer._began = now
+    scorer.catch_up(Growing(run, times))
+    scorer.close()
+    assert [line.resumed for line in read_steps(run)] == [False, False, False, resumed]

@@ -4,6 +4,7 @@
 `summary.json` and `status.json` are replaced atomically. None means not measured, or not applicable.
 """
 
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -171,6 +172,22 @@ def write_json(path: Path, value: Struct, durable: bool = True) -> None:
 
 def write_status(run: Path, state: State, step: int, reason: str = "") -> None:
     write_json(run / STATUS_FILE, RunStatus(state=state, step=step, reason=reason), durable=False)
+
+
+def reconcile(steps: bytes, metrics: bytes) -> tuple[bytes, bytes]:
+    """Make whole lines of the two logs agree, although they were written or copied at different times.
+
+    Scorers can differ only in what they took for a resume. The metrics decide, as the summary follows them.
+    """
+    lines = steps.splitlines(keepends=True)
+    measured = metrics.splitlines(keepends=True)[: len(lines)]
+    for index, data in enumerate(measured[1:], start=1):
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):  # `verify` reports damage
+            line = msgspec.json.decode(lines[index], type=StepLine)
+            resumed = msgspec.json.decode(data, type=Metrics).step_s is None
+            if line.resumed != resumed:
+                lines[index] = msgspec.json.encode(msgspec.structs.replace(line, resumed=resumed)) + b"\n"
+    return b"".join(lines), b"".join(measured)
 
 
 class StepLog:

@@ -52,6 +52,7 @@ MAX_EVALUATION_CORES = 0.6  # one thread evaluates, and it must keep up
 EVALUATION_GRID = 5  # only multiples are evaluated, so that the curves of different runs share steps
 CERTAIN_EVALUATIONS = 10  # spread over the run, whatever they cost
 EVALUATION_PATIENCE = 5  # times the hang limit
+RESTART_S = 2.0  # no run's hosts start again in less
 SPEED_WINDOW = 20  # steps behind the live speed
 
 _log = logging.getLogger(__name__)
@@ -91,9 +92,12 @@ def _timed(evaluate: Evaluate, model: Floats) -> tuple[Evaluation, float]:
 class Scorer:
     """Make one each time a run starts or resumes. A clean process passes its own `evaluate`."""
 
-    def __init__(self, run: Path, evaluate: Evaluate | None = None, cores: int | None = None) -> None:
+    def __init__(
+        self, run: Path, evaluate: Evaluate | None = None, cores: int | None = None, may_join: bool = False
+    ) -> None:
+        """With `may_join` the run may have gone on all the while, under another scorer."""
         self._run, self._bundle = run, run / BUNDLE
-        self._began = time.time()
+        self._began, self._may_join = time.time(), may_join
         self._manifest, _ = read_manifest(self._bundle)
         self._spec = self._manifest.spec
         self._roster = Roster(self._spec, self._bundle)
@@ -129,8 +133,7 @@ class Scorer:
         try:
             for step in range(len(self._lines) + 1, head + 1):
                 stored, committed = history.record(step), history.commit_time(step)
-                resumed = step > 1 and self._lines[-1].time < self._began <= committed
-                line = step_line(stored, decode_record(stored), committed, resumed)
+                line = step_line(stored, decode_record(stored), committed, self._is_resume(committed))
                 self._append(self._steps, line)
                 self._lines.append(line)
         finally:
@@ -172,6 +175,14 @@ class Scorer:
         self._stop_following()
         if self._evaluator is not None:
             self._evaluator.close()
+
+    def _is_resume(self, committed: float) -> bool:
+        """Whether the run was down before the next step, which was committed at this time."""
+        times = [line.time for line in self._lines[-SPEED_WINDOW - 1 :]]
+        if not times or not times[-1] < self._began <= committed:
+            return False
+        usual_s = float(np.median(np.diff(times))) if len(times) > 1 else 0.0
+        return not self._may_join or committed - times[-1] > RESTART_S + usual_s
 
     def _append(self, log: StepLog, line: StepLine | Metrics) -> None:
         (self._run / SUMMARY_FILE).unlink(missing_ok=True)  # it is that of an earlier ending

@@ -80,8 +80,12 @@ class Follower:
         ledger: Ledger,
         troubles: Callable[[], list[str]] = list,
         diagnose: Callable[[], str] = str,
+        may_join: bool = False,
     ) -> None:
-        """`diagnose` is asked, and may take a second, when the ledger does not answer."""
+        """`diagnose` is asked, and may take a second, when the ledger does not answer.
+
+        `may_join` is the scorer's.
+        """
         self._diagnose = diagnose
         self._folder = folder
         self._ledger = ledger
@@ -93,7 +97,7 @@ class Follower:
         self._scoring = threading.Lock()
         self._logged: Status | None = None
         self._scoring_error = ""
-        self.scorer = Scorer(folder)
+        self.scorer = Scorer(folder, may_join=may_join)
         self.status = Status("starting")
         self.stopping = False  # set once the hosts are told to stop, after which their silence is no stall
         self._threads = [

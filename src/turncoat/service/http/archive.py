@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from turncoat.lab.results import BUNDLE, STATUS_FILE, RunStatus
+from turncoat.lab.results import BUNDLE, METRICS_FILE, STATUS_FILE, STEPS_FILE, RunStatus, reconcile
 from turncoat.ledger.copying import copied_files
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.history import Buffer, History
@@ -87,6 +87,9 @@ def _results(job: Job, step: int, folder: Path) -> dict[str, bytes]:
         if not job.live or (folder / name).exists():
             data = (folder / name).read_bytes()
             results[name] = data[: data.rfind(b"\n") + 1]
+    if METRICS_FILE in results:  # each log is the longest copy found, so they may be of different scorers
+        logs = reconcile(results.get(STEPS_FILE, b""), results[METRICS_FILE])
+        results[STEPS_FILE], results[METRICS_FILE] = logs
     return results
 
 
