@@ -1,5 +1,6 @@
 """A node's files, and the queue's keys in etcd."""
 
+import os
 import time
 
 import pytest
@@ -75,6 +76,31 @@ def test_a_log_is_sent_in_whole_lines_and_never_shortens_a_copy(depot, tmp_path,
     (depot.live_folder("1-0") / "steps.jsonl").write_bytes(b"a\nb\nc")
     (tmp_path / "copy").write_bytes(copy)
     assert depot.log_after("1-0", "steps.jsonl", len(copy), tail_of(tmp_path / "copy", len(copy))) == sent
+
+
+def test_what_a_power_loss_left_of_a_log_is_cut_to_its_sound_lines(depot, tmp_path):
+    folder = depot.live_folder("1-0")
+    folder.mkdir(parents=True)
+    logs = {
+        "steps.jsonl": b"a\nb\n",
+        "metrics.jsonl": bytes(900),
+        "events.jsonl": b"a\nb" + bytes(900) + b"\nc\n",
+    }
+    for name, data in logs.items():
+        (folder / name).write_bytes(data)
+    Depot(depot._cluster, 0, tmp_path / "node")
+    assert [(folder / name).read_bytes() for name in logs] == [b"a\nb\n", b"", b"a\n"]
+
+
+def test_a_keeper_syncs_the_logs_that_exist_and_their_names_now_and_then(depot, monkeypatch):
+    job, synced = ended_job(1), []
+    folder = depot.live_folder(job.run)
+    folder.mkdir(parents=True)
+    (folder / "events.jsonl").write_bytes(b"a\n")
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    for _ in range(2):
+        depot.sync_logs(job, every_s=3600)
+    assert synced == [path.stat().st_ino for path in (folder / "events.jsonl", folder, folder.parent)]
 
 
 def test_tidying_spares_a_job_that_is_newer_than_the_table(depot):

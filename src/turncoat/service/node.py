@@ -173,6 +173,7 @@ class Node:
                     self._depot.complete(job)
                     if self._keeper and job.live and job.started and self._table.board.machine is not None:
                         self._depot.copy_logs(job, [self._table.board.machine], COPY_LOGS_EVERY_S)
+                        self._depot.sync_logs(job, COPY_LOGS_EVERY_S)
         if tidy and last_id:
             self._depot.tidy(jobs, last_id)
             self._hosts.drop_old_logs()

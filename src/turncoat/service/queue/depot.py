@@ -6,11 +6,13 @@ and restore what they lack. Other nodes hold only what they use.
 
 `live/RUN` is the folder of a job that has not closed. The scheduler's scorer appends to the logs there
 and others copy them; a longer copy always wins, so a new scheduler loses at most a few seconds of
-evaluations. `ended/RUN` holds links to a closed job's blobs, and is never written to.
+evaluations and events. Keepers sync their copies, so that holds after a power loss of all machines too.
+`ended/RUN` holds links to a closed job's blobs, and is never written to.
 """
 
 import http
 import logging
+import os
 import shutil
 import threading
 import time
@@ -31,7 +33,7 @@ from turncoat.service.queue.blobs import Blobs, WrongBlob
 from turncoat.service.queue.download import Download
 from turncoat.service.queue.job import Job
 from turncoat.service.queue.peers import Peers, Silent
-from turncoat.system.files import write_atomically
+from turncoat.system.files import sync, write_atomically
 
 LOGS = (STEPS_FILE, METRICS_FILE, events.FILE_NAME)
 PACKAGE_FILE = "submission.json"
@@ -56,7 +58,11 @@ class Depot:
         self._locks: dict[str, threading.RLock] = {}  # by run
         self._whole: dict[Path, int] = {}  # folder: its inode when this process last found it complete
         self._copied_at: dict[str, float] = {}
+        self._synced_at: dict[str, float] = {}
         self.scoring: set[str] = set()  # runs whose logs are written here
+        for path in (path for name in LOGS for path in folder.glob(f"live/*/{name}")):
+            with suppress(OSError):
+                _cut_damage(path)
 
     def share(self, names: Collection[str]) -> None:
         """Return once a majority of keepers has these blobs. The others go on receiving them."""
@@ -122,6 +128,15 @@ class Depot:
                         self._copy_log(source, job.run, name)
             self._copied_at[job.run] = time.monotonic()
 
+    def sync_logs(self, job: Job, every_s: float) -> None:
+        """Make the logs of a live job durable, unless that was done just now."""
+        if time.monotonic() - self._synced_at.get(job.run, -every_s) >= every_s:
+            folder = self.live_folder(job.run)
+            for path in (*(folder / name for name in LOGS), folder, folder.parent):
+                with suppress(FileNotFoundError):
+                    sync(path)
+            self._synced_at[job.run] = time.monotonic()
+
     def begin_scoring(self, job: Job, sources: Iterable[int]) -> Path:
         with self._lock_of(job.run):
             folder = self.complete(job)
@@ -154,6 +169,7 @@ class Depot:
                 with self._lock_of(folder.name):
                     self._whole.pop(folder, None)
                     self._copied_at.pop(folder.name, None)
+                    self._synced_at.pop(folder.name, None)
                     shutil.rmtree(folder, ignore_errors=True)
         self.blobs.collect(KEEPER_GARBAGE_S if self._keeper else CACHE_S)
 
@@ -204,10 +220,16 @@ class Depot:
         if start + len(data) <= size:
             return
         if start < size:
-            write_atomically(path, data, durable=False)
+            write_atomically(path, data, durable=self._keeper)
         else:
             with path.open("ab") as file:
                 file.write(data)
+
+
+def _cut_damage(path: Path) -> None:
+    """A power loss can leave zeros for what was not synced, and they would make a copy the longest."""
+    data = path.read_bytes()
+    os.truncate(path, data.partition(b"\0")[0].rfind(b"\n") + 1)
 
 
 def tail_of(path: Path, size: int) -> str:
