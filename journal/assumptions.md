@@ -33,6 +33,7 @@ Answering "cannot reproduce here" would give up checks that do repeat, bit for b
 | A submission fits in one request of 1.5 MiB | The largest job encodes to under 1,400 bytes, and there are at most 1,000 |
 | The gateway passes answers of over 4 MiB | `embed/serve.go` sets `MaxCallRecvMsgSize` to 2 GiB |
 | There is one learner at a time, promoted only at 90% of the leader's log | `maxLearners`, `readyPercent` |
+| A promotion is answered only once it is committed and applied | `PromoteMember`, which ends in `configure` |
 | The list of members needs no quorum, and may be old | `ClusterServer.MemberList` |
 | The strict check of membership changes waits 5 s | `HealthInterval` |
 | The election timeout is at least five heartbeats | `embed/config.go` |

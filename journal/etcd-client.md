@@ -13,8 +13,8 @@ every transaction to be safe to repeat and to recognise its own success: a commi
 a take-over finds its random token in the epoch's key. Transactions that cannot do that, such as the queue's, go to
 one member only and report an unknown outcome.
 
-It is `http.client` and `poll` in the caller's thread, with no event loop or pool. Connecting blocks, so a member
-that let a connection time out is skipped for the rest of the call's first second. I did not build the simpler
+It is `http.client` and `poll` in the caller's thread, with no event loop or pool. Connecting blocked at first, which
+[could double an election's cost](late-steps.md#the-18-s-a-blocked-connect-doubled-etcds-election). I did not build the simpler
 client with plain timeouts to compare.
 
 ## Figures

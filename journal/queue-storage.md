@@ -45,7 +45,8 @@ took 7.2 GB on each keeper, of which their steps were 0.47 GB. The order is now 
 Evaluations cannot all be redone after old aggregates are thinned, so the scorer's logs must outlive the scheduler.
 Keepers copy them every 5 s, and a longer copy always wins. "The scheduler's copy wins" would have let a scheduler with a
 fresh disk erase the others'. Ended jobs have a folder of their own, because a scorer that was paused and wakes would
-otherwise append to a file that is a link to a blob.
+otherwise append to a file that is a link to a blob. The copies were not synced at first, and
+[a check showed what that cost](fault-checks-fifth.md#the-failure).
 
 `follow` reads the ledger and not those logs, so it does not pause while a scorer moves.
 

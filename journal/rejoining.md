@@ -46,7 +46,7 @@ A soak of 70 random faults on three keepers (`test_churn.py`, seed 1) lost no st
 - The first keeper could halt a healthy cluster if only its own probes timed out. It now asks whether any keeper sees
   a quorum.
 - A rejoining member sometimes serves clients only after 5.7 s. That matches etcd's timeout for publishing its
-  name; I did not confirm the cause. Clients use the other members meanwhile.
+  name; [the cause was confirmed later](late-steps.md#two-keepers-at-once-55-s-in-which-a-voter-served-nobody). Clients use the other members meanwhile.
 
 After these fixes, soaks of 70 faults on three keepers and 42 on five, and 15 power losses, lost no step.
 
