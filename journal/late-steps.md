@@ -62,7 +62,7 @@ clients writing through each election from three machines:
 | The new one as of e1b5035, 676 calls | 0.44 | 0.54 | 0.63 | 0.71 |
 
 The first version kept three attempts at a member, and so closed each before a handshake over a round trip of 160 ms could end. It
-could also take twice its timeout. A reviewer found both. With six it gets through an election at 300 ms, where the blocking client failed from 200 ms.
+could also take twice its timeout. A review by someone who had not written it found both. With six it gets through an election at 300 ms, where the blocking client failed from 200 ms.
 
 ## Two keepers at once: 5.5 s in which a voter served nobody
 
