@@ -58,6 +58,13 @@ ready, and a stuck step keeps only the members that are. That seed is now a test
   for those in which no two working keepers of three could reach each other. It now accepts a stall, if the
   status shows it, when no majority of the keepers can both write and reach each other.
 
+## A stall that caught a liar
+
+Seed 911940, one of 20,000 run by hand, failed on 0.3.1 too. In a stall the leader has referees recompute two silent workers' inputs,
+to see whether the model hangs. The case kept those results. One of the two then lied, its auditor covered up, and the result at hand
+convicted both. That is fair, but a calm run missed them, and `late = "wait"` promises a calm run's bits. Under it the first seal now
+drops such results. Under `"drop"` they still count.
+
 ## Can the checkers fail?
 
 `test_planted.py` plants 17 bugs, at least three against each promise. At first four survived 700 seeds. One

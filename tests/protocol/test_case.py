@@ -47,6 +47,20 @@ def test_a_peer_who_agrees_costs_no_referee():
     assert (referee(case), case.settled, reasons(case)) == ([], True, {})
 
 
+@pytest.mark.parametrize(("late", "convicted"), [("wait", 0), ("drop", 2)])
+def test_an_input_examined_in_a_stall_counts_only_where_faults_may_change_the_bits(late, convicted):
+    spec = make_spec(late=late, peers=1, spot=0, escalate=False)
+    lies = entries(WORKERS, false=WORKERS)
+    [(auditor, target)] = Case(spec, first_standing(spec)).seal(lies).peers
+    case = Case(spec, first_standing(spec))
+    case.examine([Subject(target, NOTHING)])
+    assert referee(case) == [target]
+    case.seal(lies)
+    audit(case, auditor, target, lies[target].digest)
+    referee(case)
+    assert len(case.convictions) == convicted
+
+
 def test_a_silent_peer_is_replaced_by_a_referee_and_not_convicted():
     case = sealed_case(peers=1, spot=0)
     [(auditor, target)] = case.draw.peers

@@ -30,6 +30,10 @@ def test_a_member_cut_off_from_the_other_keepers_does_not_stall_a_step_that_stor
     simulate(make_scenario(101048))
 
 
+def test_a_stall_convicts_no_liar_whom_a_calm_run_that_waits_would_miss():
+    simulate(make_scenario(911940))
+
+
 def test_the_seeds_reach_every_fault_conviction_and_ending():
     convictions = ["false_input", "false_slice", "false_accusation", "cover_up"]
     unseen = {*PASSING, *DISK_LOSSES, *convictions, "escalation", "reset", "finished", "stalled"}

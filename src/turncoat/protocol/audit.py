@@ -102,6 +102,8 @@ class Case:
 
     def seal(self, entries: Iterable[Entry], malformed: Iterable[Subject] = ()) -> Draw:
         self.suspend()
+        if self.spec.exchange.late == "wait" and not self.entries:
+            self._truths.clear()  # an input examined in a stall must not be audited more than in a calm run
         self.entries = sorted(entries, key=lambda entry: entry.worker)
         self._by_worker = {entry.worker: entry for entry in self.entries}
         self.draw = make_draw(self.spec, self.step, self.entries, self._convicted_before)
