@@ -58,12 +58,16 @@ ready, and a stuck step keeps only the members that are. That seed is now a test
   for those in which no two working keepers of three could reach each other. It now accepts a stall, if the
   status shows it, when no majority of the keepers can both write and reach each other.
 
-## A stall that caught a liar
+## Two seeds in 100,000
 
-Seed 911940, one of 20,000 run by hand, failed on 0.3.1 too. In a stall the leader has referees recompute two silent workers' inputs,
+Seed 911940 failed on 0.3.1 too. In a stall the leader has referees recompute two silent workers' inputs,
 to see whether the model hangs. The case kept those results. One of the two then lied, its auditor covered up, and the result at hand
 convicted both. That is fair, but a calm run missed them, and `late = "wait"` promises a calm run's bits. Under it the first seal now
 drops such results. Under `"drop"` they still count.
+
+Seed 957445, the only other failure in 100,000, also failed on 0.3.1. One keeper's disk was full for good, and the link from its machine to
+a second keeper was cut. Members took turns to serve that keeper, 10 s each, and twice the turn fell on the one that could not reach it. The run
+went on after 85 s, where the checker allows 81. The turns now go only to members that hear the keeper's machine, if any do.
 
 ## Can the checkers fail?
 

@@ -34,6 +34,10 @@ def test_a_stall_convicts_no_liar_whom_a_calm_run_that_waits_would_miss():
     simulate(make_scenario(911940))
 
 
+def test_a_keeper_that_is_needed_is_served_by_a_member_that_hears_it():
+    simulate(make_scenario(957445))
+
+
 def test_the_seeds_reach_every_fault_conviction_and_ending():
     convictions = ["false_input", "false_slice", "false_accusation", "cover_up"]
     unseen = {*PASSING, *DISK_LOSSES, *convictions, "escalation", "reset", "finished", "stalled"}

@@ -366,7 +366,9 @@ class Leader:
         assert self._begin
         malformed = [subject for worker, subject in gathering.malformed.items() if worker not in case.barred]
         draw = case.seal(gathering.admissible(case.barred), malformed)
-        self._sealing = Sealing(self._setting, self._begin, self._next_ticket(), case.step)
+        self._sealing = Sealing(
+            self._setting, self._begin, self._next_ticket(), case.step, self._contacts.pings
+        )
         self._tell_members(
             Seal(self._sealing.ticket, case.step, case.entries, draw.peers, gathering.patience_s)
         )

@@ -1,32 +1,35 @@
 """The leader's work on one seal: hosts' reports, the record, and keepers' acknowledgements."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
-from turncoat.protocol.messages import Begin, Propose, Report, Stored, Ticket
+from turncoat.protocol.messages import Begin, Ping, Propose, Report, Stored, Ticket
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import encode_lab, encode_record
 from turncoat.protocol.statements import hash_of
 
 
 class Sealing:
-    def __init__(self, setting: Setting, begin: Begin, ticket: Ticket, step: int) -> None:
+    def __init__(
+        self, setting: Setting, begin: Begin, ticket: Ticket, step: int, pings: Mapping[int, Ping]
+    ) -> None:
         self.ticket = ticket
         self._machines = [member.machine for member in begin.members]
         self._step = step
-        # A keeper is served by its own machine if that takes part, and else by each member in turn.
-        self._servers = {
-            keeper: keeper
-            if keeper in self._machines
-            else self._machines[(keeper + begin.attempt.epoch + begin.attempt.number) % len(self._machines)]
-            for keeper in setting.keepers
-        }
+        self._servers = {keeper: self._server_of(keeper, pings) for keeper in setting.keepers}
         self._reports: dict[int, Report] = {}
         self._acks: dict[int, int] = {}
         self.refusals: dict[int, str] = {}
         self.awaits_snapshot = False
         self.record_hash: bytes | None = None  # once proposed
         self.next_basis: bytes | None = None  # likewise
+
+    def _server_of(self, keeper: int, pings: Mapping[int, Ping]) -> int:
+        """Its own machine if that takes part. Else members take turns: those who hear it, if any do."""
+        if keeper in self._machines:
+            return keeper
+        able = [machine for machine in self._machines if keeper not in pings[machine].deaf] or self._machines
+        return able[(keeper + sum(self.ticket.attempt)) % len(able)]
 
     @property
     def unreported(self) -> list[int]:
