@@ -46,3 +46,28 @@ Where no surviving machine lost a quarter, all 38 faults with sums had a commit 
 
 The returns of 13.8 and 12.7 s were of machines that lost up to 45 and 53%. Their workers started after 12.4 and 10.5 s. The two orders of
 faults that had cost 1.80 and 4.40 s cost 1.20 and 2.29 s, the second among the 23.
+
+## The run again, on 724282c
+
+Another checker dealt the same 77 faults in 39.3 minutes, over 3,976 steps. Three calms were long, and the second power loss of all
+machines missed the step that stores inputs, which it had hit before. **All seven rules hold, and `verify` matches all 294 steps around
+faults.** A copy fetched 67 s after a total power loss verifies too, and no file has zeros. With its two marks added, the first run matches in 296
+steps, and the stripes run as it was in 62.
+
+A calm step took 0.38 to 0.90 s. Of 70 faults of a minority, **17 had a gap over 1.5 s**; the median was 1.21 s. Counted from the fault, the
+median was 0.94 s and **5 were over**. Fourteen of the gaps, of 1.5 to 2.3 s, were steps redone while a machine lost 20 to 50% to other tenants.
+One of 2.8 s had a leader that heard nobody, and an election. One of 6.6 s fell in a step that stores inputs, and waited for a keeper that lost 39%.
+
+**Two healthy machines stayed out for 120 and 101 s** after one-way partitions. The other 68 returns took at most 8.3 s. Both replayed a step
+a second, no faster than the run, and stayed up to 8 s behind until their workers had moved. The cause is inferred and **not fixed**: both ask
+the same keeper first, which was losing 24 to 40%; a keeper that answers slowly is never passed over; and a lag of 8 steps or fewer gets no other
+host's state. They returned when that keeper sped up. The checker shows 56.5 s for one and nothing for the other, since it counts inputs.
+
+Two smaller faults remain. A long step during which the scheduler changes is still marked as a resume, and so has no `step_s`: steps 807 and
+1,600. And `events.jsonl` lacks 7 of 47 leaders, each from the seconds before a new scheduler, which also logs a needless `starting`.
+
+## On one computer, on 3db0b98
+
+After [two fixes from the simulator](simulator.md#two-seeds-in-100000), a third checker ran `checks.promises.local` with the stripes exchange
+on 8 machines with capped links: 28 faults in 10 minutes. All seven rules hold, and `verify` matches all 105 steps around faults. With a calm step of
+0.63 s, **9 of 24** gaps were over 1.5 s, and 1.86 s at most. Workers were back within 7.3 s. `check` can charge the gap at one fault's start to the fault before.
