@@ -76,7 +76,7 @@ def test_catching_up_does_not_make_the_next_steps_look_late(clock, caplog):
 
 def test_a_late_step_is_logged_where_the_cores_times_cannot_be_read(clock, caplog, monkeypatch, tmp_path):
     line = after_calm_steps(clock, 0.25)
-    monkeypatch.setattr(timeline, "Path", lambda _: tmp_path / "absent")
+    monkeypatch.setattr(timeline.psutil, "cpu_times", (tmp_path / "absent").read_bytes)
     clock.now += 1.0
     line.close(6)
     line.flush()

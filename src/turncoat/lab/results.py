@@ -36,7 +36,7 @@ class StepLine(Result, frozen=True, kw_only=True, omit_defaults=True):
     model_hash: str
     inputs: int
     time: float
-    resumed: bool = False  # the run was down between the commit before and this one
+    resumed: bool = False  # the run was down before this commit, or stalled while its scorer changed
 
 
 class Evaluation(Result, frozen=True, kw_only=True):

@@ -178,9 +178,9 @@ class Scorer:
 
     def _is_resume(self, committed: float) -> bool:
         """Whether the run was down before the next step, which was committed at this time."""
-        times = [line.time for line in self._lines[-SPEED_WINDOW - 1 :]]
-        if not times or not times[-1] < self._began <= committed:
+        if not self._lines or not self._lines[-1].time < self._began <= committed:
             return False
+        times = [line.time for line in self._lines[-SPEED_WINDOW - 1 :]]
         usual_s = float(np.median(np.diff(times))) if len(times) > 1 else 0.0
         return not self._may_join or committed - times[-1] > RESTART_S + usual_s
 

@@ -6,14 +6,14 @@ import statistics
 import time
 from collections import deque
 from dataclasses import dataclass
-from pathlib import Path
+
+import psutil
 
 log = logging.getLogger(__name__)
 
 USUAL_STEPS = 15
 LATE_S, LATE_SHARE = 0.4, 1 / 3  # beyond the usual time of a step, both at once
 MAX_EVENTS = 64  # different ones, so that a long stall makes no long line
-_STEAL = 7  # among the times of the first line, in proc_stat(5)
 
 
 @dataclass
@@ -34,7 +34,7 @@ class Timeline:
     def __init__(self) -> None:
         self._events: dict[tuple[int, str], _Event] = {}  # by part, in the order of their first times
         self._part = 0
-        self._began_at, self._ticks = time.monotonic(), _processor_ticks()
+        self._began_at, self._times = time.monotonic(), _processor_times()
         self._steps_s: deque[float] = deque(maxlen=USUAL_STEPS)
         self._lines: deque[str] = deque(maxlen=USUAL_STEPS)
 
@@ -53,14 +53,14 @@ class Timeline:
 
     def close(self, step: int, took_part: bool = True) -> None:
         """The step is adopted. One that this host only caught up with says nothing about the usual time."""
-        now, ticks = time.monotonic(), _processor_ticks()
+        now, times = time.monotonic(), _processor_times()
         took_s = now - self._began_at
         usual_s = statistics.median(self._steps_s or [took_s])
         if took_s > usual_s + max(LATE_S, LATE_SHARE * usual_s):
-            spent = [after - before for after, before in zip(ticks, self._ticks, strict=False)]
-            stolen = (
-                f"{spent[_STEAL] / max(1, sum(spent)):.0%}" if len(spent) > _STEAL else "an unknown share"
-            )
+            stolen = "an unknown share"
+            if times and self._times:
+                stolen_s, all_s = (after - before for after, before in zip(times, self._times, strict=True))
+                stolen = f"{stolen_s / all_s if all_s else 0:.0%}"
             events = "; ".join(event.describe(what) for (_, what), event in list(self._events.items()))
             self._lines.append(
                 f"step {step} came after {took_s:.2f} s, not {usual_s:.2f}, with "
@@ -68,7 +68,7 @@ class Timeline:
             )
         if took_part:
             self._steps_s.append(took_s)
-        self._events, self._began_at, self._ticks = {}, now, ticks
+        self._events, self._began_at, self._times = {}, now, times
 
     def flush(self) -> None:
         """Log the finished lines. Safe on another thread, so that a busy disk delays no step."""
@@ -77,8 +77,9 @@ class Timeline:
                 log.info("%s", self._lines.popleft())
 
 
-def _processor_ticks() -> list[int]:
-    """Nothing if they cannot be read, since a log is no reason to end a host."""
-    with contextlib.suppress(OSError), Path("/proc/stat").open("rb") as file:
-        return [int(ticks) for ticks in file.readline().split()[1 : _STEAL + 2]]
-    return []
+def _processor_times() -> tuple[float, float] | None:
+    """Stolen and all seconds. None if they cannot be read, since a log is no reason to end a host."""
+    with contextlib.suppress(OSError):
+        times = psutil.cpu_times()
+        return times.steal, sum(times) - times.guest - times.guest_nice  # guests' time is counted twice
+    return None

@@ -307,10 +307,12 @@ class Leader:
         case, sealing = self._case, self._sealing
         if case and sealing and sealing.next_basis and not self._ending:
             gathering = self._gatherings.get((case.step + 1, sealing.next_basis))
-            is_due = (
-                gathering and gathering.wants_preview and gathering.closed(case.barred, self._ports.now())
-            )
-            if gathering and is_due and self._able(admit=True) == self._members:
+            if (
+                gathering
+                and gathering.wants_preview
+                and gathering.closed(case.barred, self._ports.now())
+                and self._able(admit=True) == self._members
+            ):
                 self._preview(case.step + 1, gathering, case.barred)
 
     def _preview(self, step: int, gathering: Gathering, barred: set[int]) -> None:
