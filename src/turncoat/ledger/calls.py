@@ -17,6 +17,8 @@ from turncoat.protocol.statements import hash_of
 
 PATIENCE_S = (0.4, 3.0)  # of silence from one keeper, in the first and the second pass over them
 SUSPECT_S = 3.0
+PROMPT_S, PROMPT_BYTES_PER_S = 0.05, 100e6  # an answer that takes longer than these allow is slow
+SLOW_FACTOR, MAX_SUSPECT_S = 20, 30.0  # a slow keeper is asked last for that many times its delay
 REPORT_S = 1.0
 MAX_IDLE = 4
 _REPLY = msgspec.msgpack.Decoder(Reply)
@@ -45,7 +47,7 @@ class Keepers:
                 if channel:
                     channel.close()
                 if not channel or is_fresh or isinstance(error, TimeoutError):  # else it had gone stale
-                    self._suspect_until[keeper] = time.monotonic() + SUSPECT_S
+                    self._suspect(keeper, SUSPECT_S)
                     raise Unavailable(
                         f"keeper {keeper} does not answer ({error.strerror or error})"
                     ) from error
@@ -59,19 +61,25 @@ class Keepers:
         return reply, payload
 
     def answers(self, request: Request, problems: dict[int, str]) -> Iterator[tuple[Reply, Any]]:
-        """Ask one keeper after another, and then again with more patience those that failed."""
+        """Ask one keeper after another, and then again with more patience those that failed.
+
+        Those that lately failed or were slow come last, or a host could chase the head for good.
+        """
         now = time.monotonic()
         remaining = sorted(self.order, key=lambda keeper: max(now, self._suspect_until[keeper]))
         for patience_s in PATIENCE_S:
             for keeper in list(remaining):
+                asked_at = time.monotonic()
                 try:
-                    answer = self.call(keeper, request, patience_s=patience_s)
+                    reply, payload = self.call(keeper, request, patience_s=patience_s)
                 except Unavailable as error:
                     problems[keeper] = str(error)
                     continue
+                delay_s = time.monotonic() - asked_at - PROMPT_S - len(payload) / PROMPT_BYTES_PER_S
+                self._suspect(keeper, min(MAX_SUSPECT_S, SLOW_FACTOR * delay_s))
                 remaining.remove(keeper)
                 problems.pop(keeper, None)
-                yield answer
+                yield reply, payload
 
     def first(self, request: Request, accept: Callable[[Reply, Any], bool], what: str) -> tuple[Reply, Any]:
         problems: dict[int, str] = {}
@@ -105,6 +113,9 @@ class Keepers:
         for channels in self._idle.values():
             while channels:
                 channels.pop().close()
+
+    def _suspect(self, keeper: int, for_s: float) -> None:
+        self._suspect_until[keeper] = max(self._suspect_until[keeper], time.monotonic() + for_s)
 
     def _channel(self, keeper: int, patience_s: float) -> tuple[Channel, bool]:
         try:
