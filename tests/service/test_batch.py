@@ -63,12 +63,25 @@ def test_one_bad_cell_refuses_the_sweep_before_anything_starts(experiment):
     [
         ('optimizer.schedule = ["cosine", "cosin"]', "optimizer.schedule"),
         ('data.path = ["blobs.npz", "absent.npz"]', "absent.npz"),
+        (
+            'attack = "backdoor"\n"attack.0.count" = 1\n"attack.0.target" = [9, 0]',
+            "target accepts the classes",
+        ),
     ],
 )
 def test_a_dry_run_refuses_a_bad_cell_in_the_words_of_the_real_one(experiment, axis, words):
     experiment.add(f"[sweep]\n{axis}\n")
     said = sweep(experiment, "--dry-run", code=2)
     assert words in said and said == sweep(experiment, code=2)
+
+
+def test_a_dry_run_refuses_a_trigger_that_is_no_token(experiment):
+    tokens = np.arange(1600).reshape(200, 8) % 5
+    arrays = dict.fromkeys(("x_train", "y_train", "x_test", "y_test"), tokens)
+    np.savez(experiment.spec.with_name("blobs.npz"), **arrays)
+    experiment.add('[[attack]]\nname = "backdoor"\ncount = 1\n[sweep]\nattack.0.value = [2.5, 2]\n')
+    said = sweep(experiment, "--dry-run", "--set", 'model={name="transformer"}', code=2)
+    assert "value accepts the tokens 0 to 4, not 2.5" in said
 
 
 def test_a_dry_run_refuses_a_folder_that_the_real_one_could_not_use(experiment):

@@ -26,7 +26,7 @@ from turncoat.spec.schema import AttackSpec, DataSpec, DefenseSpec, ModelSpec
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.training.arithmetic import VERSION
 from turncoat.training.state import check_optimizer, initial_state
-from turncoat.training.stored import read_description
+from turncoat.training.stored import Form, read_description
 
 Pluggable = TypeVar("Pluggable", ModelSpec, DataSpec, DefenseSpec, AttackSpec)
 
@@ -53,10 +53,23 @@ def check_here(spec: Spec, base: Path) -> int:
     """`check_spec`, for a process that is clean already."""
     with watched():
         check_settings(spec, base)
+    size, form = check_task_here(spec, base)
+    with watched():
+        check_attacks(spec, base, form)
+    return size
+
+
+def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
+    """The slow checks, the model's and the data's, for a process that is clean already."""
     with watched(PREPARE_PATIENCE):
         from turncoat.training.prepare import check_task  # loads PyTorch
 
         return check_task(spec, base)
+
+
+def check_attacks(spec: Spec, base: Path, form: Form) -> None:
+    """The quick checks that need to know the data."""
+    Roster(spec, base).check_backdoors(form.classes, form.tokens)
 
 
 def prepare_bundle(

@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from turncoat.lab.apart import Apart, Crashed
-from turncoat.lab.bundle import check_settings, check_spec, open_bundle
+from turncoat.lab.bundle import check_attacks, check_settings, check_task_here, open_bundle
 from turncoat.lab.pool import usable_cores
 from turncoat.lab.results import BUNDLE, SUMMARY_FILE, Progress
 from turncoat.lab.simulate import simulate
@@ -99,11 +99,14 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
         with _naming(cell):
             check_settings(cell.spec, base)
             open_bundle(cell.spec, base, _folder_of(cell, out) / BUNDLE)
-    sizes = {}
+    sizes, forms = {}, {}
     with Apart() as process:  # checking a task loads its data, so each is checked once
         for task, cell in {_task_of(cell): cell for cell in cells}.items():
             with _naming(cell):
-                sizes[task] = check_spec(cell.spec, base, process)
+                sizes[task], forms[task] = process.call(check_task_here, cell.spec, base)
+    for cell in cells:
+        with _naming(cell):
+            check_attacks(cell.spec, base, forms[_task_of(cell)])
     return max(estimate(cell.spec, sizes[_task_of(cell)], machines=1).memory_bytes for cell in cells)
 
 

@@ -26,6 +26,7 @@ from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
     INITIAL_MODEL,
     Description,
+    Form,
     write_array,
     write_description,
 )
@@ -42,10 +43,10 @@ class TaskInfo(NamedTuple):
     probe: bytes
 
 
-def check_task(spec: Spec, base: Path) -> int:
-    """Refuse a model or data that cannot run, and return the number of parameters."""
+def check_task(spec: Spec, base: Path) -> tuple[int, Form]:
+    """Refuse a model or data that cannot run, and return the number of parameters and the data's form."""
     examples = _checked_examples(spec, base, base)
-    return _checked_size(spec, base, examples)
+    return _checked_size(spec, base, examples), examples.form
 
 
 def prepare_task(
