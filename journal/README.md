@@ -42,6 +42,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [returning](returning.md) | How does a machine come back quickly, without holding up the others? |
 | [fault-checks-third](fault-checks-third.md) | Do the promises hold on 16 machines after that, and where was the checker itself wrong? |
 | [fault-checks-fourth](fault-checks-fourth.md) | Do they hold on the final code, with keepers that return empty and with the stripes exchange? |
+| [counting-returns](counting-returns.md) | How can an outsider tell that a machine is back, once its workers have moved? |
 | [late-steps](late-steps.md) | Where does a fault's time go on real machines, and what was wasted? |
 | [fault-checks-fifth](fault-checks-fifth.md) | Why did a fetched run fail `verify` after power losses, and what is behind each gap? |
 | [long-run](long-run.md) | Does a whole experiment of 20,000 steps under faults stay flat, fit its disk and verify? |

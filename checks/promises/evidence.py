@@ -3,6 +3,7 @@
 Times are Unix seconds, so the machines' clocks must agree to well under a second.
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -76,6 +77,7 @@ class Measured(Struct, frozen=True):
     caught: list[int]
     distance: float | None
     bound: float | None
+    left_out: list[int] | None = None
 
 
 class Sample(Struct, frozen=True):
@@ -105,6 +107,11 @@ class Evidence:
         steps = self.recall.steps
         ends = [step.time for step in steps[1:]] + ([] if self.recall.outcome else [self.recall.asked])
         return zip(steps, ends, strict=False)
+
+    def next_start(self, fault: Fault) -> float:
+        """Of the first fault after this one has ended."""
+        later = (other.start for other in self.faults if other != fault and other.start >= fault.end)
+        return min(later, default=math.inf)
 
 
 def read_lines(path: Path, kind: type[T]) -> list[T]:

@@ -1,30 +1,25 @@
 """What the faults cost, and which steps lie around them."""
 
-import math
 import statistics
 from collections.abc import Iterator
 
-from checks.promises.evidence import Evidence, Fault, Step
+from checks.promises.evidence import Answer, Evidence, Fault, Step
+from checks.promises.returns import Absences, Return
 
 AFTERMATH_S = 10.0  # a fault's return can cost as much as its start
+GAP_TARGET_S, RETURN_TARGET_S = 1.5, 10.0  # for a fault that is not disabling
 REASON_WIDTH = 100
 
 
-def next_start(evidence: Evidence, fault: Fault) -> float:
-    return min((other.start for other in evidence.faults if other.start > fault.end), default=math.inf)
-
-
 def gaps_around(evidence: Evidence, fault: Fault) -> list[tuple[Step, float]]:
-    """Up to the end of the aftermath, or the next fault's start."""
-    until = min(fault.end + AFTERMATH_S, next_start(evidence, fault))
-    return [(step, end) for step, end in evidence.gaps() if end >= fault.start and step.time < until]
-
-
-def return_s(evidence: Evidence, fault: Fault) -> float | None:
-    """From a fault's end to the next commit with every worker's input, unless another fault came first."""
-    until = next_start(evidence, fault)
-    full = (step.time for step in evidence.recall.steps if step.inputs == evidence.workers)
-    return next((time - fault.end for time in full if fault.end < time < until), None)
+    """Up to the end of the aftermath. One that began after the fault counts only until the next one."""
+    following = evidence.next_start(fault)
+    until = min(fault.end + AFTERMATH_S, following)
+    return [
+        (step, end if step.time <= fault.end else min(end, following))
+        for step, end in evidence.gaps()
+        if end >= fault.start and step.time < until
+    ]
 
 
 def steps_to_verify(evidence: Evidence) -> list[int]:
@@ -60,19 +55,49 @@ def describe(evidence: Evidence) -> Iterator[str]:
         p99_s = gaps_s[len(gaps_s) * 99 // 100]
         yield f"Gaps: median {statistics.median(gaps_s):.2f} s, p99 {p99_s:.2f} s, longest {gaps_s[-1]:.1f} s"
     yield from drift(evidence)
+    yield from costs(evidence)
+
+
+def costs(evidence: Evidence) -> Iterator[str]:
+    """A line for each fault, and then how many missed the targets."""
+    absences, gaps_s, returns = Absences(evidence), [], []
     for fault in evidence.faults:
+        text = f"{fault.text} for {fault.end - fault.start:.0f} s: "
         if not (gaps := gaps_around(evidence, fault)):
+            yield f"{text}outside the job's steps"
             continue
         step, end = max(gaps, key=lambda gap: gap[1] - gap[0].time)
-        text = f"{fault.text} for {fault.end - fault.start:.0f} s: "
+        back = absences.return_after(fault)
         text += f"longest gap {end - step.time:.2f} s, after step {step.step}"
         if fault.disabling:
             text += f", ending {end - fault.end:.1f} s after the fault"
-        elif (back_s := return_s(evidence, fault)) is not None:
-            text += f"; all inputs in {back_s:.1f} s after its end"
-        told = [
-            one for one in answers if one.state in ("stalled", "refused") and step.time < one.answered < end
-        ]
-        if first := min(told, key=lambda answer: answer.answered, default=None):
+        else:
+            gaps_s.append(end - step.time)
+            returns.append(back)
+        text += f"; {_tell_return(back, evidence.next_start(fault) - fault.end)}"
+        if first := _first_word_of_stall(evidence, step, end):
             text += f"; after {first.answered - step.time:.1f} s {first.state}: {first.reason[:REASON_WIDTH]}"
         yield text
+    yield (
+        f"Of {len(returns)} faults that were not disabling: "
+        f"{sum(gap_s > GAP_TARGET_S for gap_s in gaps_s)} gaps over {GAP_TARGET_S:g} s, "
+        f"{sum(back.after_s > RETURN_TARGET_S for back in returns)} returns over {RETURN_TARGET_S:g} s, "
+        f"{sum(not back.seen and back.after_s <= RETURN_TARGET_S for back in returns)} more never seen"
+    )
+
+
+def _tell_return(back: Return, next_fault_s: float) -> str:
+    text = "NOT BACK before the next fault; " if back.after_s > next_fault_s else ""
+    if back.seen:
+        return f"{text}back {back.after_s:.1f} s after its end"
+    if back.after_s:
+        text += f"still away {back.after_s:.1f} s after its end; "
+    if back.may_have_moved:
+        return f"{text}NOT SEEN BACK: its workers may have moved, and no log says where they ran"
+    return f"{text}NOT BACK by the last commit"
+
+
+def _first_word_of_stall(evidence: Evidence, step: Step, end: float) -> Answer | None:
+    answers = (answer for answers in evidence.answers.values() for answer in answers)
+    told = (one for one in answers if one.state in ("stalled", "refused") and step.time < one.answered < end)
+    return min(told, key=lambda answer: answer.answered, default=None)

@@ -14,7 +14,7 @@ from checks.promises.evidence import (
     Sample,
     Step,
 )
-from checks.promises.figures import drift, return_s, steps_to_verify
+from checks.promises.figures import drift, steps_to_verify
 from checks.promises.rules import RULES
 from turncoat.node.adoptions import Adoption
 
@@ -141,16 +141,6 @@ def test_an_answer_with_the_next_step_is_after_the_stall_even_if_the_leaders_clo
 def test_a_history_with_a_hole_fails(evidence):
     del evidence.recall.steps[2]
     assert {"Durable", "Ordered"} <= broken(evidence)
-
-
-def test_workers_are_back_at_the_first_full_step_after_a_fault_and_before_the_next(evidence):
-    [fault] = evidence.faults
-    assert return_s(evidence, fault) is None
-    for index in (2, 4):
-        change(evidence.recall.steps, index, inputs=WORKERS)
-    assert return_s(evidence, fault) == 15
-    evidence.faults.append(Fault(44.5, 50, "a pause"))
-    assert return_s(evidence, fault) is None
 
 
 def test_drift_compares_the_second_tenth_with_the_last(evidence):
