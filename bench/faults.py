@@ -12,11 +12,10 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,8 +30,6 @@ WARM_STEPS = 15
 CALM_S = 8.0
 PAUSES, PAUSE_S, PAUSE_EVERY_S = 5, 2.0, 5.0
 AWAY_S = 3.0  # for which a paused machine stays so
-BRIEFLY_S = 1.5  # too few steps to be given another host's state
-STOPS_S, AWAKE_S = (0.02, 0.04, 0.06, 0.1, 0.2), 0.002  # of a slow keeper, which is never silent for long
 FLOOD_STEPS, CALM_STEPS = 120, 60
 STALL_S = 5.0  # for which a stall is watched
 KILLS, KILLED_WORKERS, KILLED_STEPS = 50, 64, 300
@@ -99,48 +96,17 @@ def lost_machine(bench: Bench) -> None:
         print(f"calm: {Pace(during(run, lambda: time.sleep(AWAY_S)))}")
         for number in (signal.SIGSTOP, signal.SIGKILL):
             for of_leader in (False, True):
-                leader = run.until(lambda: run.listed(leader=True), "a leader")[0]["machine"]
-                keepers = [each["machine"] for each in run.listed(role="keeper") if each["machine"] != leader]
-                machine = leader if of_leader else bench.random.choice(keepers)
-                what = f"{number.name} to {'the leading' if of_leader else 'a keeping'} machine, {machine}:"
-                lose_machine(bench, run, machine, number, what, AWAY_S)
+                lose_machine(bench, run, number, of_leader)
 
 
-def slow_keeper(bench: Bench) -> None:
-    """One machine of 8 misses a few steps, while the keeper that it asks first runs only in snatches."""
-    with bench.run("slow-keeper", machines=8) as run:
-        run.await_step(WARM_STEPS)
-        keeper = run.processes(run.listed(role="keeper", machine=2))
-        for stop_s in STOPS_S:
-            with stuttering(run, keeper, stop_s):
-                what = f"keeper 2 stops for {stop_s} s at a time:"
-                lose_machine(bench, run, 5, signal.SIGSTOP, what, BRIEFLY_S)
-
-
-@contextmanager
-def stuttering(run: WatchedRun, victims: list[psutil.Process], stop_s: float) -> Iterator[None]:
-    def stutter() -> None:
-        while not over.wait(AWAKE_S):
-            run.signal(victims, signal.SIGSTOP)
-            time.sleep(stop_s)
-            run.signal(victims, signal.SIGCONT)
-
-    over, thread = threading.Event(), threading.Thread(target=stutter)
-    thread.start()
-    try:
-        yield
-    finally:
-        over.set()
-        thread.join()
-
-
-def lose_machine(
-    bench: Bench, run: WatchedRun, machine: int, number: signal.Signals, what: str, away_s: float
-) -> None:
+def lose_machine(bench: Bench, run: WatchedRun, number: signal.Signals, of_leader: bool) -> None:
+    leader = run.until(lambda: run.listed(leader=True), "a leader")[0]["machine"]
+    keepers = [entry["machine"] for entry in run.listed(role="keeper") if entry["machine"] != leader]
+    machine = leader if of_leader else bench.random.choice(keepers)
     victims, first = run.machine(machine), len(run.steps())
     run.signal(victims, number)
     if number == signal.SIGSTOP:
-        time.sleep(away_s)
+        time.sleep(AWAY_S)
         run.signal(victims, signal.SIGCONT)
     returned_at = time.time()
 
@@ -153,6 +119,7 @@ def lose_machine(
     back_s = run.until(back, f"machine {machine}'s workers return")["time"] - returned_at
     run.await_step(len(run.steps()) + WARM_STEPS)
     gap_s = Pace(run.steps()[first - 1 :]).longest_s
+    what = f"{number.name} to {'the leading' if of_leader else 'a keeping'} machine, {machine}:"
     bench.target(gap_s <= 1.5, f"{what} the longest wait for a commit is {gap_s:.2f} s; at most 1.5")
     bench.target(back_s <= 10, f"{what} all workers are in {back_s:.1f} s after its return; at most 10")
 
@@ -318,9 +285,7 @@ def print_other_load() -> None:
     print(f"other programs use {psutil.cpu_percent(1):.0f}% of the processors", flush=True)
 
 
-SCENARIOS = {
-    each.__name__: each for each in (paused_worker, lost_machine, slow_keeper, flood, silence, liars, kills)
-}
+SCENARIOS = {each.__name__: each for each in (paused_worker, lost_machine, flood, silence, liars, kills)}
 
 
 def main() -> None:

@@ -2,7 +2,7 @@
 
 import socket
 import struct
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import numpy as np
@@ -54,6 +54,19 @@ def framed(channel, header, *parts):
 def deliver(sender, data):
     sender.socket.sendall(data)
     sender.socket.shutdown(socket.SHUT_WR)
+
+
+def test_a_payload_that_trickles_past_its_limit_is_given_up(channels, pool):
+    sender, receiver = channels()
+    data = framed(sender, b"header", bytes(wire.CHUNK_BYTES))
+    sender.socket.sendall(data[:100])
+    receiving = pool.submit(receiver.receive, limit_s=lambda size: 0.01)
+    for byte in data[100 : 100 + int(PATIENCE_S / 0.01)]:
+        if wait([receiving], 0.01).done:
+            break
+        sender.socket.sendall(bytes([byte]))
+    with pytest.raises(TimeoutError, match="too slowly"):
+        receiving.result()
 
 
 def test_frames_of_every_size_arrive_whole_and_in_order(channels, pool):

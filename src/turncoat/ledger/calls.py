@@ -12,12 +12,13 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.items import Item
 from turncoat.ledger.messages import PURPOSE, GetItem, GetReport, Reply, Report, Request
-from turncoat.ledger.wire import Channel
+from turncoat.ledger.wire import Channel, no_limit
 from turncoat.protocol.statements import hash_of
 
 PATIENCE_S = (0.4, 3.0)  # of silence from one keeper, in the first and the second pass over them
 SUSPECT_S = 3.0
 PROMPT_S, PROMPT_BYTES_PER_S = 0.05, 100e6  # an answer that takes longer than these allow is slow
+TRIAL_BYTES_PER_S = 50e6  # below which a keeper that was not known to be slow is left in mid-answer
 SLOW_FACTOR, MAX_SUSPECT_S = 20, 30.0  # a slow keeper is asked last for that many times its delay
 REPORT_S = 1.0
 MAX_IDLE = 4
@@ -33,15 +34,22 @@ class Keepers:
         self._idle: dict[int, deque[Channel]] = {keeper: deque() for keeper in cluster.keepers}
         self._suspect_until = dict.fromkeys(cluster.keepers, 0.0)
 
-    def call(self, keeper: int, request: Request, *parts: Any, patience_s: float) -> tuple[Reply, Any]:
-        """Return the reply and its payload. `patience_s` bounds each silence, not the whole call."""
+    def call(
+        self,
+        keeper: int,
+        request: Request,
+        *parts: Any,
+        patience_s: float,
+        limit_s: Callable[[int], float] = no_limit,
+    ) -> tuple[Reply, Any]:
+        """Return the reply and its payload. `patience_s` bounds each silence, and `limit_s` the payload."""
         header = msgspec.msgpack.encode(request)
         while True:
             channel: Channel | None = None
             try:
                 channel, is_fresh = self._channel(keeper, patience_s)
                 channel.send(header, *parts)
-                answer, payload = channel.receive()
+                answer, payload = channel.receive(limit_s=limit_s)
                 break
             except OSError as error:
                 if channel:
@@ -69,17 +77,14 @@ class Keepers:
         remaining = sorted(self.order, key=lambda keeper: max(now, self._suspect_until[keeper]))
         for patience_s in PATIENCE_S:
             for keeper in list(remaining):
-                asked_at = time.monotonic()
                 try:
-                    reply, payload = self.call(keeper, request, patience_s=patience_s)
+                    answer = self._ask(keeper, request, patience_s)
                 except Unavailable as error:
                     problems[keeper] = str(error)
                     continue
-                delay_s = time.monotonic() - asked_at - PROMPT_S - len(payload) / PROMPT_BYTES_PER_S
-                self._suspect(keeper, min(MAX_SUSPECT_S, SLOW_FACTOR * delay_s))
                 remaining.remove(keeper)
                 problems.pop(keeper, None)
-                yield reply, payload
+                yield answer
 
     def first(self, request: Request, accept: Callable[[Reply, Any], bool], what: str) -> tuple[Reply, Any]:
         problems: dict[int, str] = {}
@@ -113,6 +118,18 @@ class Keepers:
         for channels in self._idle.values():
             while channels:
                 channels.pop().close()
+
+    def _ask(self, keeper: int, request: Request, patience_s: float) -> tuple[Reply, Any]:
+        """A suspect is asked only for want of a better keeper, so it may take its time."""
+        asked_at, payload = time.monotonic(), b""
+        is_on_trial = patience_s == PATIENCE_S[0] and self._suspect_until[keeper] <= asked_at
+        limit_s = (lambda size: patience_s + size / TRIAL_BYTES_PER_S) if is_on_trial else no_limit
+        try:
+            reply, payload = self.call(keeper, request, patience_s=patience_s, limit_s=limit_s)
+            return reply, payload
+        finally:
+            delay_s = time.monotonic() - asked_at - PROMPT_S - len(payload) / PROMPT_BYTES_PER_S
+            self._suspect(keeper, min(MAX_SUSPECT_S, SLOW_FACTOR * delay_s))
 
     def _suspect(self, keeper: int, for_s: float) -> None:
         self._suspect_until[keeper] = max(self._suspect_until[keeper], time.monotonic() + for_s)

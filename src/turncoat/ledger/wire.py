@@ -7,9 +7,11 @@ replayed or dropped unnoticed. Frames are not encrypted. Calls block and release
 
 import contextlib
 import hmac
+import math
 import os
 import socket
 import struct
+import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -35,6 +37,10 @@ class WireError(OSError):
 
 def _new_buffer(header: bytes, size: int) -> Any:
     return np.empty(size, np.uint8)
+
+
+def no_limit(size: int) -> float:
+    return math.inf
 
 
 class Channel:
@@ -109,8 +115,15 @@ class Channel:
                 views[0] = views[0][sent:]
         return views
 
-    def receive(self, allocate: Callable[[bytes, int], Any] = _new_buffer) -> tuple[bytes, Any]:
-        """Return a header and its payload, read into `allocate(authentic header, size)`."""
+    def receive(
+        self,
+        allocate: Callable[[bytes, int], Any] = _new_buffer,
+        limit_s: Callable[[int], float] = no_limit,
+    ) -> tuple[bytes, Any]:
+        """Return a header and its payload, read into `allocate(authentic header, size)`.
+
+        The payload may take `limit_s(size)`, which is checked whenever some of it arrives.
+        """
         sizes = self._read(_SIZES.size)
         header_size, size = _SIZES.unpack(sizes)
         _check_sizes(header_size, size)
@@ -122,10 +135,10 @@ class Channel:
         if not size:
             return header, b""
         payload = allocate(header, size)
-        view = as_bytes(payload)
+        view, deadline = as_bytes(payload), time.monotonic() + limit_s(size)
         for offset in range(0, size, CHUNK_BYTES):
             chunk = view[offset : offset + CHUNK_BYTES]
-            self._read_into(chunk)
+            self._read_into(chunk, deadline)
             tag.update(chunk)
         _check_tag(tag, self._read(_TAG_BYTES))
         return header, payload
@@ -145,9 +158,11 @@ class Channel:
         self._read_into(memoryview(buffer))
         return bytes(buffer)
 
-    def _read_into(self, view: memoryview) -> None:
+    def _read_into(self, view: memoryview, deadline: float = math.inf) -> None:
         """Every call of the system costs a turn at the GIL, so a small frame is taken in one."""
         while view:
+            if time.monotonic() > deadline:
+                raise TimeoutError("it sends too slowly")
             if self._ahead:
                 count = min(len(view), len(self._ahead))
                 view[:count], self._ahead = self._ahead[:count], self._ahead[count:]
