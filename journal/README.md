@@ -54,5 +54,6 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | **The shared cluster** | |
 | [queue-scheduling](queue-scheduling.md) | Whose job runs when? |
 | [queue-storage](queue-storage.md) | Where do the queue and its files live? |
+| [job-logs](job-logs.md) | What is a resume for a job that outlives its schedulers, and how do they all log the same? |
 | [sweeps](sweeps.md) | How does a report find the table in a set of runs? |
 | [pages](pages.md) | How do reports and the dashboard stay small for long runs? |

@@ -10,6 +10,7 @@ from turncoat.lab.score import Scorer
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.history import FolderHistory
 from turncoat.ledger.items import Commit
+from turncoat.ledger.keyspace import Resumes
 
 RESULTS = ("steps.jsonl", "metrics.jsonl", "summary.json")
 
@@ -104,13 +105,10 @@ def test_strikes_are_counted_until_their_conviction(original):
         assert conviction.steps_to_conviction == strikes[-1] - strikes[0]
 
 
-@pytest.mark.parametrize(
-    ("step_s", "gap_s", "resumed"), [(0.5, 0.5, False), (5, 6, False), (0.5, 4, True), (5, 20, True)]
-)
-def test_a_scorer_that_joins_a_run_marks_a_resume_only_if_the_run_was_down(run, step_s, gap_s, resumed):
-    scorer, now = Scorer(run, half_right, may_join=True), time.time()
-    times = [now - 0.4 - 2 * step_s, now - 0.4 - step_s, now - 0.4, now - 0.4 + gap_s]
-    scorer._began = now
-    scorer.catch_up(Growing(run, times))
-    scorer.close()
-    assert [line.resumed for line in read_steps(run)] == [False, False, False, resumed]
+@pytest.mark.parametrize("joined_at", [-1, 0.2, 10, 30, 100])
+def test_a_jobs_stall_is_a_slow_step_and_its_pause_is_none_whenever_its_scorer_began(run, joined_at):
+    history = Growing(run, [time.time() - joined_at + at for at in (0, 0.5, 20.5, 21, 81, 81.5)])
+    scorer = Scorer(run, half_right)
+    scorer.catch_up(history, Resumes(head=6, after=frozenset({4})))
+    assert scorer.finish("stopped").longest_step_s == pytest.approx(20, abs=0.1)
+    assert [line.step for line in read_steps(run) if line.resumed] == [5]

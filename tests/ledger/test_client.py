@@ -13,7 +13,7 @@ from turncoat.ledger.client import INPUT_BATCH_BYTES, Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.keeper import raise_incarnation
-from turncoat.ledger.keyspace import COMMITS_KEPT, RunKeys, incarnation_key
+from turncoat.ledger.keyspace import COMMITS_KEPT, ELECTIONS_KEPT, RunKeys, incarnation_key
 from turncoat.ledger.messages import PURPOSE
 from turncoat.ledger.wire import Channel
 from turncoat.protocol.lead import Status
@@ -56,6 +56,14 @@ def test_of_hosts_that_saw_the_same_exactly_one_takes_over(shared, writer, run):
     lead = writer.ledger.read()
     assert sum(won) == 1
     assert (lead.epoch, lead.leader) == (seen.epoch + 1, won.index(True))
+
+
+def test_the_newest_elections_are_kept(writer):
+    writer.write(2)
+    for machine in range(ELECTIONS_KEPT):
+        assert writer.ledger.take_over(writer.ledger.read(), machine)
+    kept = [(won.epoch, won.leader, won.step) for won in writer.ledger.elections()]
+    assert kept == [(writer.epoch + 1 + machine, machine, 2) for machine in range(ELECTIONS_KEPT)]
 
 
 def test_a_beat_or_a_commit_since_stops_a_take_over(writer):

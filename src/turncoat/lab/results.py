@@ -36,7 +36,7 @@ class StepLine(Result, frozen=True, kw_only=True, omit_defaults=True):
     model_hash: str
     inputs: int
     time: float
-    resumed: bool = False  # the run was down before this commit, or stalled while its scorer changed
+    resumed: bool = False  # the run was started again before this commit
 
 
 class Evaluation(Result, frozen=True, kw_only=True):
@@ -177,7 +177,8 @@ def write_status(run: Path, state: State, step: int, reason: str = "") -> None:
 def reconcile(steps: bytes, metrics: bytes) -> tuple[bytes, bytes]:
     """Make whole lines of the two logs agree, although they were written or copied at different times.
 
-    Scorers can differ only in what they took for a resume. The metrics decide, as the summary follows them.
+    Metrics that are ahead are left out. Scorers of releases up to 0.3.2 could also differ in what they took
+    for a resume. There the metrics decide, as the summary follows them.
     """
     lines = steps.splitlines(keepends=True)
     measured = metrics.splitlines(keepends=True)[: len(lines)]

@@ -40,6 +40,7 @@ from turncoat.lab.states import Version, stored_version
 from turncoat.lab.summary import finite, step_line, step_metrics, summarize
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.history import History
+from turncoat.ledger.keyspace import Resumes
 from turncoat.protocol.lead import State, Status
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.protocol.record import decode_record
@@ -52,7 +53,6 @@ MAX_EVALUATION_CORES = 0.6  # one thread evaluates, and it must keep up
 EVALUATION_GRID = 5  # only multiples are evaluated, so that the curves of different runs share steps
 CERTAIN_EVALUATIONS = 10  # spread over the run, whatever they cost
 EVALUATION_PATIENCE = 5  # times the hang limit
-RESTART_S = 2.0  # no run's hosts start again in less
 SPEED_WINDOW = 20  # steps behind the live speed
 
 _log = logging.getLogger(__name__)
@@ -92,12 +92,9 @@ def _timed(evaluate: Evaluate, model: Floats) -> tuple[Evaluation, float]:
 class Scorer:
     """Make one each time a run starts or resumes. A clean process passes its own `evaluate`."""
 
-    def __init__(
-        self, run: Path, evaluate: Evaluate | None = None, cores: int | None = None, may_join: bool = False
-    ) -> None:
-        """With `may_join` the run may have gone on all the while, under another scorer."""
+    def __init__(self, run: Path, evaluate: Evaluate | None = None, cores: int | None = None) -> None:
         self._run, self._bundle = run, run / BUNDLE
-        self._began, self._may_join = time.time(), may_join
+        self._began = time.time()
         self._manifest, _ = read_manifest(self._bundle)
         self._spec = self._manifest.spec
         self._roster = Roster(self._spec, self._bundle)
@@ -127,13 +124,17 @@ class Scorer:
         """Why the run must end, once it has convicted a worker who followed the protocol."""
         return ending(self._roster, self._innocent, Status("failed")) if self._innocent else None
 
-    def catch_up(self, history: History) -> None:
-        """Log the steps committed since the last call. The thread goes on using `history`."""
-        head, _ = history.head()
+    def catch_up(self, history: History, resumes: Resumes | None = None) -> None:
+        """Log the steps committed since the last call. The thread goes on using `history`.
+
+        A job outlives its scorers, so its `resumes` are the ledger's. Any other run starts with its scorer.
+        """
+        head = resumes.head if resumes else history.head()[0]
         try:
             for step in range(len(self._lines) + 1, head + 1):
                 stored, committed = history.record(step), history.commit_time(step)
-                line = step_line(stored, decode_record(stored), committed, self._is_resume(committed))
+                resumed = step - 1 in resumes.after if resumes else self._began_since_last_step(committed)
+                line = step_line(stored, decode_record(stored), committed, resumed)
                 self._append(self._steps, line)
                 self._lines.append(line)
         finally:
@@ -176,13 +177,8 @@ class Scorer:
         if self._evaluator is not None:
             self._evaluator.close()
 
-    def _is_resume(self, committed: float) -> bool:
-        """Whether the run was down before the next step, which was committed at this time."""
-        if not self._lines or not self._lines[-1].time < self._began <= committed:
-            return False
-        times = [line.time for line in self._lines[-SPEED_WINDOW - 1 :]]
-        usual_s = float(np.median(np.diff(times))) if len(times) > 1 else 0.0
-        return not self._may_join or committed - times[-1] > RESTART_S + usual_s
+    def _began_since_last_step(self, until: float) -> bool:
+        return bool(self._lines) and self._lines[-1].time < self._began <= until
 
     def _append(self, log: StepLog, line: StepLine | Metrics) -> None:
         (self._run / SUMMARY_FILE).unlink(missing_ok=True)  # it is that of an earlier ending

@@ -14,13 +14,16 @@ from turncoat.ledger import etcd
 from turncoat.ledger.calls import Keepers
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import NoSuchRun, Unavailable
-from turncoat.ledger.etcd import Condition, Etcd, Operation, Result
+from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation, Result
 from turncoat.ledger.files import as_bytes
 from turncoat.ledger.history import Buffer, History
 from turncoat.ledger.items import Commit, Item, StepFiles
 from turncoat.ledger.keyspace import (
     COMMITS_KEPT,
+    ELECTIONS_KEPT,
+    Election,
     Head,
+    Resumes,
     RunKeys,
     Setup,
     Tombstone,
@@ -65,11 +68,8 @@ class Ledger:
     def read(self) -> Lead:
         """The head, the leader and the status as they are now."""
         keys = self._keys
-        heads, others = self._etcd.read(etcd.get(keys.head), etcd.get_prefix(keys.lead)).found
-        head = unpack_head(heads.entries[0]) if heads.entries else None
-        if not isinstance(head, Head):
-            raise NoSuchRun(f"run {self._run} has {'been deleted' if head else 'not been created'}")
-        entries = {entry.key: entry for entry in others.entries}
+        head, others = self._head_with(keys.lead)
+        entries = {entry.key: entry for entry in others}
         epoch, beat = entries.get(keys.epoch), entries.get(keys.beat)
         status = entries.get(keys.end, beat)
         return Lead(
@@ -81,6 +81,14 @@ class Ledger:
             status=unpack(status, Status) if status else Status(),
         )
 
+    def elections(self) -> list[Election]:
+        """The newest, in order. Releases up to 0.3.2 kept none."""
+        return [unpack(entry, Election) for entry in self._etcd.range(self._keys.elections)]
+
+    def resumes(self) -> Resumes:
+        head, entries = self._head_with(self._keys.resumes)
+        return Resumes(head.step, frozenset(unpack(entry, int) for entry in entries))
+
     def take_over(self, seen: Lead, machine: int) -> bool:
         """Raise the epoch by one, if the run has not ended and nothing has changed since `seen`."""
         keys, claim = self._keys, pack((machine, secrets.token_bytes(8)))
@@ -89,7 +97,13 @@ class Ledger:
             etcd.value_is(keys.head, pack(Head(seen.step, seen.record_hash))),
             etcd.revision_is(keys.beat, seen.beat),
         ]
-        result = self._txn(unchanged, [etcd.put(keys.epoch, claim)], [etcd.get(keys.epoch)])
+        epoch = seen.epoch + 1
+        writes = [
+            etcd.put(keys.epoch, claim),
+            etcd.put(keys.election(epoch), pack(Election(epoch, machine, seen.step, time.time()))),
+            etcd.delete(keys.election(epoch - ELECTIONS_KEPT)),
+        ]
+        result = self._txn(unchanged, writes, [etcd.get(keys.epoch)])
         return result.succeeded or any(entry.value == claim for entry in result.found[0].entries)
 
     def beat(self, epoch: int, status: Status) -> bool:
@@ -173,6 +187,13 @@ class Ledger:
     def close(self) -> None:
         self._etcd.close()
         self._keepers.close()
+
+    def _head_with(self, prefix: str) -> tuple[Head, list[Entry]]:
+        heads, others = self._etcd.read(etcd.get(self._keys.head), etcd.get_prefix(prefix)).found
+        head = unpack_head(heads.entries[0]) if heads.entries else None
+        if not isinstance(head, Head):
+            raise NoSuchRun(f"run {self._run} has {'been deleted' if head else 'not been created'}")
+        return head, others.entries
 
     def _under_way(self) -> list[Condition]:
         return [etcd.version_is(self._keys.setup, 1), etcd.version_is(self._keys.end, 0)]

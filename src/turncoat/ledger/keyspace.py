@@ -1,7 +1,7 @@
 """What the ledger keeps in etcd, and under which keys. docs/storage.md has the table.
 
-etcd holds only a run's head and its newest commits. The chain of hashes and the keepers' logs carry
-the rest, so its size does not grow with the steps.
+etcd holds only a run's head, its newest commits and elections, and its resumes. The chain of hashes and
+the keepers' logs carry the rest, so its size does not grow with the steps.
 """
 
 import re
@@ -19,6 +19,7 @@ T = TypeVar("T")
 ROOT = "ledger/1/"  # the number is the version of this layout
 HEADS, KEEPERS = f"{ROOT}heads/", f"{ROOT}keepers/"
 COMMITS_KEPT = 32  # for each run; a keeper whose log is further behind reads another keeper's
+ELECTIONS_KEPT = 64  # for each run; a stall can have one every 1.5 s
 MAX_UNLOGGED = COMMITS_KEPT // 2  # a keeper acknowledges no step further ahead of its own log
 _RUN_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,99}")
 
@@ -39,6 +40,25 @@ class Setup(Struct, frozen=True):
     storage: StorageSpec
 
 
+class Election(Struct, frozen=True):
+    epoch: int
+    leader: int
+    step: int  # the last committed before it
+    time: float  # on the leader's clock
+
+
+class Resumes(Struct, frozen=True):
+    """Where a job was started again. Each is written while its step is the head, so none comes later."""
+
+    head: int
+    after: frozenset[int]  # steps
+
+    @property
+    def starting(self) -> bool:
+        """Whether nothing has been committed since the job was started, or started again."""
+        return self.head == 0 or self.head in self.after
+
+
 class RunKeys:
     def __init__(self, run_id: str) -> None:
         if not _RUN_ID.fullmatch(run_id):
@@ -52,9 +72,17 @@ class RunKeys:
         self.end = f"{self.lead}end"
         self.commits = f"{self.all}commits/"
         self.hosts = f"{self.all}hosts/"
+        self.elections = f"{self.all}elections/"
+        self.resumes = f"{self.all}resumes/"
 
     def commit(self, step: int) -> str:
         return f"{self.commits}{step:08}"
+
+    def election(self, epoch: int) -> str:
+        return f"{self.elections}{epoch:08}"
+
+    def resume(self, step: int) -> str:
+        return f"{self.resumes}{step:08}"
 
 
 def incarnation_key(keeper: int) -> str:

@@ -4,6 +4,7 @@ Reading the ledger and fetching steps can each block, so each has a thread. A th
 from what they last heard and how long ago, and so reports a stall even when nothing answers.
 """
 
+import re
 import threading
 import time
 from collections.abc import Callable
@@ -12,11 +13,12 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
-from turncoat.lab.events import Event, log_event
+from turncoat.lab.events import Event, log_event, read_events
 from turncoat.lab.results import Summary, write_status
 from turncoat.lab.score import Scorer
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
+from turncoat.ledger.keyspace import Election
 from turncoat.protocol.lead import Lead, State, Status
 from turncoat.protocol.manifest import FormatError
 
@@ -25,6 +27,7 @@ LISTEN_S = 0.1  # between reads of the ledger, each of which costs etcd a round 
 SILENCE_S = 3.0  # of the ledger or the leader, before a run counts as stalled
 START_S = 30.0  # the same, until the first sign of life
 REFRESH_S = 1.0  # status.json is rewritten this often, so that its age shows a follower that hangs
+LEADS = "leads in epoch "
 
 
 @dataclass(frozen=True)
@@ -49,11 +52,14 @@ class Heard:
         return Heard(now, now, lead, self.alive or fresh, "", committed_at, new_leader)
 
 
-def judge(heard: Heard, now: float, troubles: list[str]) -> Status:
-    """`troubles` are what the supervisors know: processes that keep crashing, and the like."""
+def judge(heard: Heard, now: float, troubles: list[str], under_way: bool = False) -> Status:
+    """`troubles` are what the supervisors know: processes that keep crashing, and the like.
+
+    A run that was `under_way` before we began gets no time to start.
+    """
     if heard.lead is not None and heard.lead.status.ended:
         return heard.lead.status
-    patience_s = SILENCE_S if heard.alive or troubles else START_S
+    patience_s = SILENCE_S if heard.alive or troubles or under_way else START_S
     if now - heard.read_at > patience_s:
         status = Status("stalled", f"the ledger cannot be reached ({heard.error or 'no keeper answers'})")
     elif now - heard.moved_at > patience_s:
@@ -80,11 +86,11 @@ class Follower:
         ledger: Ledger,
         troubles: Callable[[], list[str]] = list,
         diagnose: Callable[[], str] = str,
-        may_join: bool = False,
+        is_job: bool = False,
     ) -> None:
         """`diagnose` is asked, and may take a second, when the ledger does not answer.
 
-        `may_join` is the scorer's.
+        A job may have gone on all the while under another follower, so only its ledger says when it starts.
         """
         self._diagnose = diagnose
         self._folder = folder
@@ -95,9 +101,14 @@ class Follower:
         self._closed = threading.Event()
         self._writing = threading.Lock()
         self._scoring = threading.Lock()
-        self._logged: Status | None = None
+        self._is_job = self._under_way = is_job
+        events = read_events(folder)
+        states = [event.state for event in events if event.kind == "state"]
+        epochs = [int(found[1]) for event in events if (found := re.fullmatch(rf"{LEADS}(\d+)", event.text))]
+        self._logged_state = states[-1] if is_job and states else None
+        self._logged_epoch = max(epochs, default=0)
         self._scoring_error = ""
-        self.scorer = Scorer(folder, may_join=may_join)
+        self.scorer = Scorer(folder)
         self.status = Status("starting")
         self.stopping = False  # set once the hosts are told to stop, after which their silence is no stall
         self._threads = [
@@ -126,7 +137,7 @@ class Follower:
         """Score the remaining steps, then write summary.json and the last status. Needs the keepers."""
         with self._scoring:
             with suppress(Unavailable):
-                self.scorer.catch_up(self._history)
+                self._catch_up()
             summary = self.scorer.finish(state, reason)
             self._closed.set()
         with self._writing:
@@ -142,7 +153,10 @@ class Follower:
     def _listen(self) -> None:
         while not self._closed.wait(LISTEN_S):
             try:
+                if self._is_job and self.lead is None:
+                    self._under_way = not self._ledger.resumes().starting
                 lead = self._ledger.read()
+                self._log_leaders(lead)
                 if (failure := self.scorer.failure) and not lead.status.ended:
                     self._ledger.end(lead.epoch, failure)
             except NoSuchRun as error:
@@ -151,10 +165,23 @@ class Follower:
             except Unavailable as error:
                 self._heard = replace(self._heard, error=self._diagnose() or str(error))
                 continue
-            if self.lead is not None and lead.epoch != self.lead.epoch:
-                text = f"leads in epoch {lead.epoch}"
-                log_event(self._folder, Event(kind="leader", step=lead.step, machine=lead.leader, text=text))
             self._heard = self._heard.after(lead, time.monotonic())
+
+    def _log_leaders(self, lead: Lead) -> None:
+        """All that the log lacks and the ledger remembers, also from when nobody followed the run."""
+        if lead.leader is None or lead.epoch <= self._logged_epoch:
+            return
+        for won in self._ledger.elections() or [Election(lead.epoch, lead.leader, lead.step, time.time())]:
+            if won.epoch > self._logged_epoch:
+                text = f"{LEADS}{won.epoch}"
+                log_event(
+                    self._folder,
+                    Event(time=won.time, kind="leader", step=won.step, machine=won.leader, text=text),
+                )
+                self._logged_epoch = won.epoch
+
+    def _catch_up(self) -> None:
+        self.scorer.catch_up(self._history, self._ledger.resumes() if self._is_job else None)
 
     def _score(self) -> None:
         """The first call is made even with nothing new, since a resumed run may owe metrics."""
@@ -165,7 +192,7 @@ class Follower:
                     continue
                 if behind or self.step > self.scorer.latest.step:
                     try:
-                        self.scorer.catch_up(self._history)
+                        self._catch_up()
                         behind, self._scoring_error = False, ""
                     except (Unavailable, LookupError):
                         behind = True
@@ -178,9 +205,10 @@ class Follower:
         written, written_at = None, 0.0
         while not self._closed.wait(POLL_S):
             now = time.monotonic()
-            self.status = judge(
-                self._heard, now, list(filter(None, [*self._troubles(), self._scoring_error]))
-            )
+            troubles = list(filter(None, [*self._troubles(), self._scoring_error]))
+            self.status = judge(self._heard, now, troubles, self._under_way)
+            if self._under_way and self.status.state == "starting":
+                continue  # only we are: what the last follower said stands until we see a commit or a stall
             # A reader who sees the end must find summary.json, so only `finish` announces it.
             shown = Status("running", "scoring the last steps") if self.status.ended else self.status
             if self.stopping and shown.state == "stalled":
@@ -192,9 +220,9 @@ class Follower:
                         self._publish(shown)
 
     def _publish(self, status: Status) -> None:
-        if self._logged is None or status.state != self._logged.state:
+        if status.state != self._logged_state:
             log_event(
                 self._folder, Event(kind="state", step=self.step, state=status.state, text=status.reason)
             )
-            self._logged = status
+            self._logged_state = status.state
         write_status(self._folder, status.state, self.step, status.reason)

@@ -67,6 +67,8 @@ class Node:
         self._scheduler = Scheduler(cluster, self._table, machine, self._errands)
         self._desk = Desk(cluster, self._index, self._table, self._depot)
         self._stopping = threading.Event()
+        self._has_read = threading.Event()  # the queue, and noted any resume
+        self._reporting = threading.Lock()
         self._replaced: Replaced | None = None
         self._reported: tuple[float, list[str]] = (0.0, [])
         self._listed: list[ProcessEntry] = []
@@ -91,6 +93,7 @@ class Node:
             log.info("machine %d serves %s", self._index, self._desk.url)
             await stop.wait()
             self._stopping.set()
+            await asyncio.to_thread(self._sign_off)
         self._scheduler.close()
         self._hosts.close()
         self._desk.close()
@@ -116,6 +119,9 @@ class Node:
 
     def _follow_queue(self) -> None:
         self._table.refresh()
+        if not self._has_read.is_set():
+            self._table.resume_if_stopped(self._cluster)
+            self._has_read.set()
         reached("the node has read the queue")
         if self._keeper and not self._stopping.is_set():
             self._scheduler.tick()
@@ -125,11 +131,20 @@ class Node:
     def _report(self) -> None:
         """At once when a host has come or gone, because the scheduler may be waiting for its room."""
         hosted, (then, before) = self._hosts.hosted(), self._reported
-        if not then:
-            self._table.refresh()  # a machine that was replaced must not speak for the new one
         if hosted != before or time.monotonic() - then >= HEALTH_EVERY_S:
-            self._table.write_health(self._index, self._health(hosted))
-            self._reported = (time.monotonic(), hosted)
+            self._write_health(hosted)
+
+    def _sign_off(self) -> None:
+        """While its etcd still runs, so that a majority of keepers can do so, in whatever order they stop."""
+        if self._keeper and not self._replaced:
+            with suppress(Unavailable, OSError):
+                self._write_health(self._hosts.hosted())
+
+    def _write_health(self, hosted: list[str]) -> None:
+        if self._has_read.is_set():  # a machine that was replaced must not speak for the new one
+            with self._reporting:
+                self._table.write_health(self._index, self._health(hosted))
+                self._reported = (time.monotonic(), hosted)
 
     def _health(self, hosted: list[str]) -> Health:
         """Machines that share an address share a computer, so each reports its part of it."""
@@ -151,6 +166,7 @@ class Node:
             jobs=hosted,
             refused=self._hosts.refused(),
             problem="; ".join(problems),
+            stopped=self._stopping.is_set(),
         )
 
     def _list_processes(self) -> None:

@@ -95,6 +95,7 @@ class Health(Struct, frozen=True, kw_only=True):
     jobs: list[str] = []  # that have a host here
     refused: dict[str, str] = {}  # job: why its host was turned away
     problem: str = ""
+    stopped: bool = True  # a keeper's last word if it is told to stop. Releases up to 0.3.2 do not say
 
 
 class MachineView(Health, frozen=True, kw_only=True):

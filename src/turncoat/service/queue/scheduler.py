@@ -156,9 +156,7 @@ class Scheduler:
                 reason=f"gave way to job {rival}",
             )
         for job_id in decided.start[: starts_allowed(self._cluster, paces.values())]:
-            table.change(
-                by_id[job_id], phase="running", reason="", started=by_id[job_id].started or time.time()
-            )
+            table.start(by_id[job_id])
 
     def _prepare_ahead(self, jobs: list[Job]) -> None:
         """One at a time and only when nothing urgent is being prepared, so that a start seldom waits."""

@@ -14,7 +14,7 @@ head from the ledger, so every node sees a stall for itself, even when the sched
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -22,9 +22,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger import etcd
+from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
-from turncoat.ledger.etcd import Entry, Etcd
-from turncoat.ledger.keyspace import Head, RunKeys, check_place, replaced_key, unpack_head
+from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation
+from turncoat.ledger.keyspace import Head, RunKeys, check_place, pack, replaced_key, unpack_head
 from turncoat.protocol.manifest import FormatError
 from turncoat.service.http.access import Grant, hash_of_text
 from turncoat.service.queue.job import FORMAT, Board, Health, Job, Outcome
@@ -163,6 +164,29 @@ class Table:
         """Change a job if it still is as given. Either way the copy is fresh afterwards."""
         return self._swap(job, etcd.put(JOBS + job.id, _encode(replace(job, **fields))))
 
+    def start(self, job: Job) -> bool:
+        """Let a waiting job run, unless it has changed. If it has run before, that is a resume."""
+        running = replace(job, phase="running", reason="", started=job.started or time.time())
+        when, writes = self._resume(job)
+        return self._swap(job, etcd.put(JOBS + job.id, _encode(running)), *writes, when=when)
+
+    def resume_if_stopped(self, cluster: Cluster) -> None:
+        """If most keepers were told to stop and none has reported since, the running jobs resume now.
+
+        A node calls this before it first reports or starts a host. After a crash nothing is noted.
+        """
+        with self._lock:
+            stopped = [
+                etcd.revision_is(key := f"{HEALTH}{machine}", self._revisions[key])
+                for machine, health in self.healths.items()
+                if health.stopped and machine in cluster.keepers
+            ]
+        if len(stopped) >= cluster.majority:
+            for job in self.jobs.values():
+                if job.phase == "running":
+                    when, writes = self._resume(job)
+                    self._etcd.txn([*stopped, *when], writes, repeatable=True)
+
     def end(self, job: Job, outcome: Outcome, reason: str, step: int = 0) -> bool:
         """Settle how a job ends, unless it has changed."""
         if len(reason) > MAX_REASON_LENGTH:
@@ -198,13 +222,21 @@ class Table:
             [], [etcd.put(f"{HEALTH}{machine}", _encode(health))], repeatable=True, timeout_s=READ_S
         )
 
-    def _swap(self, job: Job, write: etcd.Operation) -> bool:
+    def _resume(self, job: Job) -> tuple[list[Condition], list[Operation]]:
+        """The part of a transaction that notes a resume after the job's last step, if it has one."""
+        keys = RunKeys(job.run)
+        entry = self._etcd.get(keys.head, READ_S) if job.started else None
+        if entry is None or not isinstance(head := unpack_head(entry), Head) or not head.step:
+            return [], []
+        return [etcd.value_is(keys.head, entry.value)], [etcd.put(keys.resume(head.step), pack(head.step))]
+
+    def _swap(self, job: Job, *writes: Operation, when: Sequence[Condition] = ()) -> bool:
         key = JOBS + job.id
         with self._lock:
             revision = self._revisions[key] if self.jobs.get(job.id) == job else None
-        return revision is not None and self._write([etcd.revision_is(key, revision)], [write])
+        return revision is not None and self._write([etcd.revision_is(key, revision), *when], list(writes))
 
-    def _write(self, when: list[etcd.Condition], writes: list[etcd.Operation]) -> bool:
+    def _write(self, when: list[Condition], writes: list[Operation]) -> bool:
         """A repeat that finds its own first write reports failure, and every caller then looks again."""
         succeeded = self._etcd.txn(when, [*writes, etcd.put(CHANGE, b"")], repeatable=bool(when)).succeeded
         self.refresh()

@@ -27,7 +27,7 @@ ENDING_FILE = "ending.json"
 def watch(cluster_file: Path, machine: int, folder: Path) -> bool:
     cluster = load_cluster(cluster_file)
     ledger = Ledger(cluster, read_manifest(folder / BUNDLE)[0].run, machine)
-    with Follower(folder, ledger, diagnose=partial(diagnose, cluster), may_join=True) as follower:
+    with Follower(folder, ledger, diagnose=partial(diagnose, cluster), is_job=True) as follower:
         while (lead := follower.lead) is None or not lead.status.ended:
             time.sleep(POLL_S)
         ending = folder / ENDING_FILE
