@@ -84,4 +84,6 @@ came after 0.9, 1.0 and 1.0 s, against 6.2, 1.1 and 6.5 s. Restarting the learne
 
 ## Left
 
-A leader that can send but hears nobody is replaced only when it resigns, after 1.1 s in all, because the others still hear it lead.
+A leader that can send but hears nobody is replaced up to 0.35 s later than a dead one. The first guess was that the others wait for it to
+resign. The logs say otherwise: its pings go on arriving until TCP, which gets no acknowledgements, stops sending, and the 0.5 s of silence
+begin only then. So believing a leader that reports itself deaf would gain nothing, since that report is made after 0.5 s and never leaves.
