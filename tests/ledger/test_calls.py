@@ -1,80 +1,112 @@
 """Which keeper is asked for a file, on a clock that only the keepers' answers move."""
 
+import math
 from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from turncoat.ledger import calls
-from turncoat.ledger.calls import MAX_SUSPECT_S, Keepers
+from turncoat.ledger import calls, speeds
+from turncoat.ledger.calls import Keepers
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.items import Item
-from turncoat.ledger.messages import Reply
-from turncoat.protocol.statements import hash_of
+from turncoat.ledger.messages import GetSnapshots, Reply
 
-AGGREGATE = bytes(8_000_000)
-ITEM = Item(1, "aggregate", hash_of(AGGREGATE))
+AGGREGATE_BYTES, LARGE_BYTES = 8_000_000, 240_000_000
+SILENT, LACKING = math.inf, 0
+TICK_S = 0.01
 
 
 class Timed(Keepers):
-    """Machine 2's calls, which go to keeper 2 first."""
+    """The last machine's calls, which go to its own keeper first. A file takes each keeper `takes_s`."""
 
-    def __init__(self, folder, monkeypatch, takes_s, lacking=()):
-        super().__init__(load_cluster(write_local_cluster(folder, 3, keepers=3)), 2)
-        self.now, self.takes_s, self._lacking, self._asked = 1.0, takes_s, lacking, []
-        monkeypatch.setattr(calls, "time", SimpleNamespace(monotonic=lambda: self.now))
+    def __init__(self, folder, monkeypatch, takes_s, size):
+        count = len(takes_s)
+        super().__init__(load_cluster(write_local_cluster(folder, count, keepers=count)), count - 1)
+        self.now, self.takes_s, self.size, self.asked = 1.0, takes_s, size, Counter()
+        for module in (calls, speeds):
+            monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.now))
 
-    def call(self, keeper, request, patience_s, limit_s):
-        self._asked.append(keeper)
-        self.now += min(self.takes_s[keeper], limit_s(len(AGGREGATE)))
-        if self.takes_s[keeper] > limit_s(len(AGGREGATE)):
-            raise Unavailable("it sends too slowly")
-        return (Reply(), b"") if keeper in self._lacking else (Reply(found=True), AGGREGATE)
+    def _channel(self, keeper, patience_s):
+        def receive(on_progress):
+            self.asked[keeper] += 1
+            if self.takes_s[keeper] == SILENT:
+                self.now += patience_s
+                raise TimeoutError
+            ticks = round(self.takes_s[keeper] / TICK_S)
+            for tick in range(1, ticks + 1):
+                self.now += TICK_S
+                on_progress(self.size * tick // ticks, self.size)
+            return msgspec.msgpack.encode(Reply(found=bool(ticks))), b""
 
-    def asked_for(self, count):
-        self._asked.clear()
-        for _ in range(count):
-            assert self.fetch("run", ITEM) == memoryview(AGGREGATE)
-        return Counter(self._asked)
+        return SimpleNamespace(send=lambda *_: None, receive=receive, close=lambda: None), True
 
-
-def test_a_prompt_keeper_stays_the_first_although_others_are_quicker(tmp_path, monkeypatch):
-    assert Timed(tmp_path, monkeypatch, [0.01, 0.01, 0.1]).asked_for(10) == {2: 10}
-
-
-@pytest.mark.parametrize("takes_s", [[0.1, 0.1, 1.0], [1.0, 0.25, 1.0], [0.3, 0.3, 0.9], [0.02, 5.0, 5.0]])
-def test_fetching_is_nearly_as_quick_as_the_quickest_keeper(tmp_path, monkeypatch, takes_s):
-    keepers = Timed(tmp_path, monkeypatch, takes_s)
-    keepers.asked_for(3)
-    began = keepers.now
-    keepers.asked_for(50)
-    assert keepers.now - began < 1.2 * 50 * min(takes_s)
+    def time_s(self, files):
+        began = self.now
+        self.asked.clear()
+        for _ in range(files):
+            self.first(GetSnapshots("run"), lambda reply, _: reply.found, "the file")
+        return self.now - began
 
 
-def test_a_keeper_that_trickles_is_left_in_mid_answer(tmp_path, monkeypatch):
-    keepers = Timed(tmp_path, monkeypatch, [0.1, 0.1, 600.0])
-    began = keepers.now
-    assert keepers.asked_for(1) == {2: 1, 0: 1}
-    assert keepers.now - began < 1
+@pytest.fixture
+def timed(tmp_path, monkeypatch):
+    return lambda *takes_s, size=AGGREGATE_BYTES: Timed(tmp_path, monkeypatch, list(takes_s), size)
 
 
-@pytest.mark.parametrize("takes_s", [0.6, 2.0, 9.0])
-def test_a_caller_whose_own_link_is_slow_loses_little_by_trying_them_all(tmp_path, monkeypatch, takes_s):
-    keepers = Timed(tmp_path, monkeypatch, [takes_s] * 3)
-    began = keepers.now
-    keepers.asked_for(50)
-    assert keepers.now - began < 1.1 * 50 * takes_s
+def test_a_keeper_that_is_quick_enough_stays_the_first(timed):
+    keepers = timed(0.01, 0.01, 0.1)
+    keepers.time_s(10)
+    assert keepers.asked == {2: 10}
 
 
-def test_a_keeper_that_is_prompt_again_is_the_first_again(tmp_path, monkeypatch):
-    keepers = Timed(tmp_path, monkeypatch, [0.1, 0.1, 600.0])
-    assert keepers.asked_for(3) == {2: 1, 0: 3}
+@pytest.mark.parametrize(
+    "takes_s", [(0.1, 0.1, 0.39), (1, 0.25, 1), (0.3, 0.3, 0.9), (0.05, 5, 5), (0.2, 0.2, 600), (2, 2, 600)]
+)
+def test_fetching_is_nearly_as_quick_as_the_quickest_keeper(timed, takes_s):
+    keepers, best_s = timed(*takes_s), min(takes_s)
+    assert max(keepers.time_s(1) for _ in range(200)) < best_s + 1
+    assert keepers.time_s(200) < 1.15 * 200 * best_s
+
+
+@pytest.mark.parametrize("size", [AGGREGATE_BYTES, LARGE_BYTES])
+@pytest.mark.parametrize("takes_s", [0.6, 2.0, 6.5, 25.0])
+def test_a_caller_whose_own_link_is_slow_loses_little_by_trying_them_all(timed, takes_s, size):
+    keepers = timed(takes_s, takes_s, takes_s, size=size)
+    assert keepers.time_s(1) < takes_s + 0.6
+    assert keepers.time_s(20) < 1.1 * 20 * takes_s
+
+
+def test_the_only_keeper_is_never_left(timed):
+    assert timed(60).time_s(2) == pytest.approx(120)
+
+
+def test_a_trickle_is_left_although_all_were_silent_a_moment_ago(timed):
+    keepers = timed(SILENT, SILENT, SILENT)
+    with pytest.raises(Unavailable):
+        keepers.time_s(1)
+    keepers.takes_s = [0.1, 0.1, 600]
+    assert keepers.time_s(1) < 1
+
+
+def test_a_slow_keeper_is_not_left_for_a_dead_one_again_and_again(timed):
+    keepers = timed(SILENT, LACKING, 1)
+    keepers.time_s(1)
+    keepers.time_s(30)
+    assert keepers.asked[2] == 30
+
+
+@pytest.mark.parametrize("others", [(LACKING, LACKING), (SILENT, SILENT), (SILENT, LACKING)])
+def test_a_trickle_is_awaited_if_no_other_keeper_gives_the_file(timed, others):
+    assert timed(*others, 60).time_s(1) < 68
+
+
+def test_a_keeper_that_is_quick_again_is_the_first_again(timed):
+    keepers = timed(0.1, 0.1, 600)
+    keepers.time_s(3)
+    assert keepers.asked == {2: 1, 0: 3}
     keepers.takes_s[2] = 0.1
-    keepers.now += MAX_SUSPECT_S
-    assert keepers.asked_for(3) == {2: 3}
-
-
-def test_a_slow_keeper_is_still_asked_for_what_the_others_lack(tmp_path, monkeypatch):
-    keepers = Timed(tmp_path, monkeypatch, [0.01, 0.01, 1.0], lacking=[0, 1])
-    assert keepers.asked_for(3) == {2: 4, 0: 3, 1: 3}
+    keepers.now += speeds.MEMORY_S
+    keepers.time_s(3)
+    assert keepers.asked == {2: 3}

@@ -1,8 +1,9 @@
 """A channel delivers exactly what the holder of the key sent, in order, or else raises."""
 
+import queue
 import socket
 import struct
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import numpy as np
@@ -56,17 +57,16 @@ def deliver(sender, data):
     sender.socket.shutdown(socket.SHUT_WR)
 
 
-def test_a_payload_that_trickles_past_its_limit_is_given_up(channels, pool):
+def test_a_payload_is_reported_as_it_arrives(channels, pool):
     sender, receiver = channels()
-    data = framed(sender, b"header", bytes(wire.CHUNK_BYTES))
+    size, reports = wire.CHUNK_BYTES + 5, queue.SimpleQueue()
+    data = framed(sender, b"header", bytes(size))
+    receiving = pool.submit(receiver.receive, on_progress=lambda *report: reports.put(report))
     sender.socket.sendall(data[:100])
-    receiving = pool.submit(receiver.receive, limit_s=lambda size: 0.01)
-    for byte in data[100 : 100 + int(PATIENCE_S / 0.01)]:
-        if wait([receiving], 0.01).done:
-            break
-        sender.socket.sendall(bytes([byte]))
-    with pytest.raises(TimeoutError, match="too slowly"):
-        receiving.result()
+    assert 0 < reports.get(timeout=PATIENCE_S)[0] < 100
+    sender.socket.sendall(data[100:])
+    receiving.result()
+    assert [reports.get() for _ in range(reports.qsize())][-1] == (size, size)
 
 
 def test_frames_of_every_size_arrive_whole_and_in_order(channels, pool):

@@ -12,14 +12,12 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.items import Item
 from turncoat.ledger.messages import PURPOSE, GetItem, GetReport, Reply, Report, Request
-from turncoat.ledger.wire import Channel, no_limit
+from turncoat.ledger.speeds import Speeds, TooSlow
+from turncoat.ledger.wire import Channel, Progress
 from turncoat.protocol.statements import hash_of
 
-PATIENCE_S = (0.4, 3.0)  # of silence from one keeper, in the first and the second pass over them
+HASTY_S, PATIENT_S = 0.4, 3.0  # of silence from one keeper, in the first and the second pass over them
 SUSPECT_S = 3.0
-PROMPT_S, PROMPT_BYTES_PER_S = 0.05, 100e6  # an answer that takes longer than these allow is slow
-TRIAL_BYTES_PER_S = 50e6  # below which a keeper that was not known to be slow is left in mid-answer
-SLOW_FACTOR, MAX_SUSPECT_S = 20, 30.0  # a slow keeper is asked last for that many times its delay
 REPORT_S = 1.0
 MAX_IDLE = 4
 _REPLY = msgspec.msgpack.Decoder(Reply)
@@ -33,6 +31,7 @@ class Keepers:
         self.order = [k for k in cluster.keepers_from(machine) if not (others_only and k == machine)]
         self._idle: dict[int, deque[Channel]] = {keeper: deque() for keeper in cluster.keepers}
         self._suspect_until = dict.fromkeys(cluster.keepers, 0.0)
+        self._speeds = Speeds()
 
     def call(
         self,
@@ -40,22 +39,26 @@ class Keepers:
         request: Request,
         *parts: Any,
         patience_s: float,
-        limit_s: Callable[[int], float] = no_limit,
+        on_progress: Progress | None = None,
     ) -> tuple[Reply, Any]:
-        """Return the reply and its payload. `patience_s` bounds each silence, and `limit_s` the payload."""
+        """Return the reply and its payload. `patience_s` bounds each silence, not the whole call."""
         header = msgspec.msgpack.encode(request)
         while True:
             channel: Channel | None = None
             try:
                 channel, is_fresh = self._channel(keeper, patience_s)
                 channel.send(header, *parts)
-                answer, payload = channel.receive(limit_s=limit_s)
+                answer, payload = channel.receive(on_progress=on_progress)
                 break
+            except TooSlow:
+                assert channel
+                channel.close()
+                raise
             except OSError as error:
                 if channel:
                     channel.close()
                 if not channel or is_fresh or isinstance(error, TimeoutError):  # else it had gone stale
-                    self._suspect(keeper, SUSPECT_S)
+                    self._suspect_until[keeper] = time.monotonic() + SUSPECT_S
                     raise Unavailable(
                         f"keeper {keeper} does not answer ({error.strerror or error})"
                     ) from error
@@ -69,16 +72,15 @@ class Keepers:
         return reply, payload
 
     def answers(self, request: Request, problems: dict[int, str]) -> Iterator[tuple[Reply, Any]]:
-        """Ask one keeper after another, and then again with more patience those that failed.
-
-        Those that lately failed or were slow come last, or a host could chase the head for good.
-        """
-        now = time.monotonic()
-        remaining = sorted(self.order, key=lambda keeper: max(now, self._suspect_until[keeper]))
-        for patience_s in PATIENCE_S:
-            for keeper in list(remaining):
+        """Ask one keeper after another, and then with more patience those that failed or were too slow."""
+        now, speed = time.monotonic(), self._speeds.bytes_per_s
+        remaining = sorted(self.order, key=lambda k: (max(now, self._suspect_until[k]), -speed(k)))
+        for is_hasty in (True, False):
+            for keeper in list(remaining) if is_hasty else sorted(remaining, key=speed, reverse=True):
+                others = {other: self._wait_s(other) for other in remaining if is_hasty and other != keeper}
+                patience_s, watch = HASTY_S if is_hasty else PATIENT_S, self._speeds.watch(keeper, others)
                 try:
-                    answer = self._ask(keeper, request, patience_s)
+                    answer = self.call(keeper, request, patience_s=patience_s, on_progress=watch)
                 except Unavailable as error:
                     problems[keeper] = str(error)
                     continue
@@ -119,20 +121,9 @@ class Keepers:
             while channels:
                 channels.pop().close()
 
-    def _ask(self, keeper: int, request: Request, patience_s: float) -> tuple[Reply, Any]:
-        """A suspect is asked only for want of a better keeper, so it may take its time."""
-        asked_at, payload = time.monotonic(), b""
-        is_on_trial = patience_s == PATIENCE_S[0] and self._suspect_until[keeper] <= asked_at
-        limit_s = (lambda size: patience_s + size / TRIAL_BYTES_PER_S) if is_on_trial else no_limit
-        try:
-            reply, payload = self.call(keeper, request, patience_s=patience_s, limit_s=limit_s)
-            return reply, payload
-        finally:
-            delay_s = time.monotonic() - asked_at - PROMPT_S - len(payload) / PROMPT_BYTES_PER_S
-            self._suspect(keeper, min(MAX_SUSPECT_S, SLOW_FACTOR * delay_s))
-
-    def _suspect(self, keeper: int, for_s: float) -> None:
-        self._suspect_until[keeper] = max(self._suspect_until[keeper], time.monotonic() + for_s)
+    def _wait_s(self, keeper: int) -> float:
+        """What turning to a keeper may cost before it sends anything."""
+        return PATIENT_S if self._suspect_until[keeper] > time.monotonic() else 0.0
 
     def _channel(self, keeper: int, patience_s: float) -> tuple[Channel, bool]:
         try:

@@ -7,11 +7,9 @@ replayed or dropped unnoticed. Frames are not encrypted. Calls block and release
 
 import contextlib
 import hmac
-import math
 import os
 import socket
 import struct
-import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -30,6 +28,8 @@ HANDSHAKE_S = 2.0
 _SIZES = struct.Struct("<IQ")
 _TAG_BYTES = 32
 
+Progress = Callable[[int, int], None]  # a payload's bytes so far, and all of them
+
 
 class WireError(OSError):
     """The other end is gone, is not one of ours, or broke the framing."""
@@ -37,10 +37,6 @@ class WireError(OSError):
 
 def _new_buffer(header: bytes, size: int) -> Any:
     return np.empty(size, np.uint8)
-
-
-def no_limit(size: int) -> float:
-    return math.inf
 
 
 class Channel:
@@ -116,14 +112,9 @@ class Channel:
         return views
 
     def receive(
-        self,
-        allocate: Callable[[bytes, int], Any] = _new_buffer,
-        limit_s: Callable[[int], float] = no_limit,
+        self, allocate: Callable[[bytes, int], Any] = _new_buffer, on_progress: Progress | None = None
     ) -> tuple[bytes, Any]:
-        """Return a header and its payload, read into `allocate(authentic header, size)`.
-
-        The payload may take `limit_s(size)`, which is checked whenever some of it arrives.
-        """
+        """Return a header and its payload, read into `allocate(authentic header, size)`."""
         sizes = self._read(_SIZES.size)
         header_size, size = _SIZES.unpack(sizes)
         _check_sizes(header_size, size)
@@ -135,11 +126,14 @@ class Channel:
         if not size:
             return header, b""
         payload = allocate(header, size)
-        view, deadline = as_bytes(payload), time.monotonic() + limit_s(size)
+        view, received = as_bytes(payload), 0
         for offset in range(0, size, CHUNK_BYTES):
-            chunk = view[offset : offset + CHUNK_BYTES]
-            self._read_into(chunk, deadline)
-            tag.update(chunk)
+            end = min(size, offset + CHUNK_BYTES)
+            while received < end:
+                received += self._read_some(view[received:end])
+                if on_progress:
+                    on_progress(received, size)
+            tag.update(view[offset:end])
         _check_tag(tag, self._read(_TAG_BYTES))
         return header, payload
 
@@ -155,22 +149,20 @@ class Channel:
 
     def _read(self, size: int) -> bytes:
         buffer = bytearray(size)
-        self._read_into(memoryview(buffer))
+        view = memoryview(buffer)
+        while view:
+            view = view[self._read_some(view) :]
         return bytes(buffer)
 
-    def _read_into(self, view: memoryview, deadline: float = math.inf) -> None:
+    def _read_some(self, view: memoryview) -> int:
         """Every call of the system costs a turn at the GIL, so a small frame is taken in one."""
-        while view:
-            if time.monotonic() > deadline:
-                raise TimeoutError("it sends too slowly")
-            if self._ahead:
-                count = min(len(view), len(self._ahead))
-                view[:count], self._ahead = self._ahead[:count], self._ahead[count:]
-            elif len(view) >= READ_AHEAD_BYTES:
-                count = _expect_bytes(self.socket.recv_into(view, len(view), socket.MSG_WAITALL))
-            else:
-                count, self._ahead = 0, self._buffer[: _expect_bytes(self.socket.recv_into(self._buffer))]
-            view = view[count:]
+        if not self._ahead:
+            if len(view) >= READ_AHEAD_BYTES:
+                return _expect_bytes(self.socket.recv_into(view, len(view), socket.MSG_WAITALL))
+            self._ahead = self._buffer[: _expect_bytes(self.socket.recv_into(self._buffer))]
+        count = min(len(view), len(self._ahead))
+        view[:count], self._ahead = self._ahead[:count], self._ahead[count:]
+        return count
 
 
 def _expect_bytes(count: int) -> int:
