@@ -134,7 +134,7 @@ class Gateway:
         finally:
             for attempt in attempts:
                 attempt.steps.close()
-                self._suspect(attempt.keeper, problems, "no answer")
+                self._suspect(attempt.keeper, problems, problems.get(attempt.keeper, "no answer"))
             if answered is not None:
                 self._suspect_until[answered] = 0.0
         details = "; ".join(f"keeper {keeper}: {problem}" for keeper, problem in sorted(problems.items()))
