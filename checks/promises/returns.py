@@ -5,6 +5,7 @@ the others. Nor does an adoption at home, because a host that is catching up ado
 is away from a step if its input was left out, or if another machine than its first has a log of it then.
 """
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import PurePath
@@ -59,11 +60,19 @@ class Absences:
         left_out = self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.workers else [])
         return {*left_out, *self._moved.get(step.step, ())}
 
+    def _away_since_the_last(self, fault: Fault, before: list[Step]) -> set[int]:
+        """The workers whom an earlier fault's figure is still following."""
+        ended = max(
+            (other.end for other in self._evidence.faults if other.end <= fault.start), default=math.inf
+        )
+        aways = [self.away(step) for step in before if step.time > ended]
+        return set.intersection(*aways) - {UNNAMED} if aways else set()
+
     def return_after(self, fault: Fault) -> Return:
         """Follows the workers that went away between this fault's start and the next's, or else all."""
         steps, until = self._evidence.recall.steps, self._evidence.next_start(fault)
         before = [step for step in steps if step.time <= fault.start]
-        gone_already = self.away(before[-1]) - {UNNAMED} if before else set()
+        gone_already = self._away_since_the_last(fault, before)
         struck: set[int] = set()
         out_s, saw_move = 0.0, False
         for count, step in enumerate(steps[len(before) :], start=1):

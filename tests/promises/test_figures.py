@@ -94,6 +94,12 @@ def test_a_machine_that_is_struck_while_it_is_away_is_not_back_at_once():
     assert said(evidence, "pause").endswith("; back 14.5 s after its end")
 
 
+@pytest.mark.parametrize("earlier", [[], [Fault(2.5, 4.5, "pause")]])
+def test_a_victim_that_also_missed_the_step_before_is_followed(earlier):
+    evidence = record([*earlier, CUT], {3: range(10, 60), 1: [12]})
+    assert said(evidence).endswith("; back 44.5 s after its end")
+
+
 def test_a_step_that_was_under_way_is_no_return():
     evidence = record([Fault(10.5, 10.8, "cut")], {3: range(12, 30)})
     assert said(evidence).endswith("; back 19.2 s after its end")
