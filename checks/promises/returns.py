@@ -5,7 +5,6 @@ the others. Nor does an adoption at home, because a host that is catching up ado
 is away from a step if its input was left out, or if another machine than its first has a log of it then.
 """
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import PurePath
@@ -61,11 +60,10 @@ class Absences:
         return {*left_out, *self._moved.get(step.step, ())}
 
     def _away_since_the_last(self, fault: Fault, before: list[Step]) -> set[int]:
-        """The workers whom an earlier fault's figure is still following."""
-        ended = max(
-            (other.end for other in self._evidence.faults if other.end <= fault.start), default=math.inf
-        )
-        aways = [self.away(step) for step in before if step.time > ended]
+        """The workers whom an earlier fault's figure is still following, if that one is counted."""
+        earlier = [other for other in self._evidence.faults if other.end <= fault.start]
+        last = max(earlier, key=lambda other: other.end, default=None)
+        aways = [self.away(step) for step in before if last and not last.disabling and step.time > last.end]
         return set.intersection(*aways) - {UNNAMED} if aways else set()
 
     def return_after(self, fault: Fault) -> Return:

@@ -100,6 +100,11 @@ def test_a_victim_that_also_missed_the_step_before_is_followed(earlier):
     assert said(evidence).endswith("; back 44.5 s after its end")
 
 
+def test_an_absence_since_a_disabling_fault_is_counted_at_the_next():
+    evidence = record([Fault(2.5, 4.5, "power", disabling=True), CUT], {3: range(3, 60), 1: [12]})
+    assert "1 returns over 10 s" in said(evidence, "Of")
+
+
 def test_a_step_that_was_under_way_is_no_return():
     evidence = record([Fault(10.5, 10.8, "cut")], {3: range(12, 30)})
     assert said(evidence).endswith("; back 19.2 s after its end")

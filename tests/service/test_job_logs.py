@@ -54,7 +54,8 @@ def resumed(folder):
 
 def started_again(events):
     states = [event.state for event in events]
-    return "starting" in states[states.index("running") :]
+    is_late = any(event.step for event in events if event.state == "starting")
+    return is_late or "starting" in states[states.index("running") :]
 
 
 def scorers(cluster):
