@@ -59,12 +59,12 @@ median was 0.94 s and **5 were over**. Fourteen of the gaps, of 1.5 to 2.3 s, we
 One of 2.8 s had a leader that heard nobody, and an election. One of 6.6 s fell in a step that stores inputs, and waited for a keeper that lost 39%.
 
 **Two healthy machines stayed out for 120 and 101 s** after one-way partitions. The other 68 returns took at most 8.3 s. Both replayed a step
-a second, no faster than the run, and stayed up to 8 s behind until their workers had moved. The cause is inferred and **not fixed**: both ask
+a second, no faster than the run, and stayed up to 8 s behind until their workers had moved. The cause was inferred, and [later confirmed and fixed](returning.md#a-slow-keeper): both ask
 the same keeper first, which was losing 24 to 40%; a keeper that answers slowly is never passed over; and a lag of 8 steps or fewer gets no other
 host's state. They returned when that keeper sped up. The checker shows 56.5 s for one and nothing for the other, since it counts inputs.
 
-Two smaller faults remain. A long step during which the scheduler changes is still marked as a resume, and so has no `step_s`: steps 807 and
-1,600. And `events.jsonl` lacks 7 of 47 leaders, each from the seconds before a new scheduler, which also logs a needless `starting`.
+Two smaller faults were [mended later](job-logs.md). A long step during which the scheduler changed was marked as a resume, and so has no `step_s`: steps 807 and
+1,600. And `events.jsonl` lacks 7 of 47 leaders, each from the seconds before a new scheduler, which also logged a needless `starting`.
 
 ## On one computer, on 3db0b98
 

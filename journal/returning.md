@@ -91,6 +91,40 @@ time the etcd member voted after 7 s instead of 2 s, which went with several slo
 Restoring everything is slow on this network, 100 s for 1.9 GB before and 180 s for 2.7 GB after, since it is one stream from one
 keeper beside the run. That was left as it is.
 
+## A slow keeper
+
+In [the fifth check](fault-checks-fifth.md) two healthy machines stayed out for 120 and 101 s. The guess was a keeper that answered slowly. It
+proved hard to make one. A keeper that was stopped in snatches fell behind, lacked the file, and was passed over at once (f667e85). Hogs on its
+cores changed nothing, and a cap on its machine's link slowed the run as much as the host. It takes a keeper that **stores at the run's pace
+and sends slowly**, which `bench/slow_keeper.py` makes by capping only what leaves its port. Whoever reproduced it on 16 real machines found two traps:
+
+- At about one aggregate in a step's time, the host neither gains nor falls the 8 steps behind that start a handover. That was the fifth check's.
+- Well below it, handovers work and do not help. The host is admitted one step short, needs that aggregate from the same keeper, is evicted, falls
+  behind, and takes another state. This went round every 7 s, and each turn cost the others a step of 1.2 to 1.5 s.
+
+| Option | |
+| --- | --- |
+| Hand over from fewer steps behind | Not built. It leaves the second trap, and weakens Ordered |
+| Ask all keepers at once and take the first answer | Not built. It triples the traffic just when the caller's own link is the slow one |
+| Ask a slow keeper last, for 20 times its delay (b002ca1) | Its first answer can still take any time |
+| ... and leave one that sends below 50 MB/s (d0ef703) | It passed on real machines. But a reviewer's 240 MB over a 300 Mbit/s link took 22.1 s instead of 6.5, as each keeper was left near the end. And once all were suspect there was no limit: 24 s instead of 0.24 |
+| **Time each keeper's large files, ask the quickest, and leave one only if another promises the whole file in half the time that the rest would take** | 7.0 s and 0.25 s in those two cases |
+
+A keeper that has not been timed for 10 s counts as quick, so it is tried again at a cost of 0.25 s. The second pass over the keepers leaves
+none, so whatever could be fetched before still can. It needs no more than one good keeper: a majority takes in an aggregate every step.
+
+Eight machines on one computer, with steps of 0.3 to 0.44 s, three times in turns:
+
+| Back after, s | 0.3.2 | 3dffc02 |
+| --- | --- | --- |
+| No cap, cut off for 2 s | 2.7, 2.6, 2.6 | 2.6, 2.5, 2.1 |
+| 170 Mbit/s, 2 s | 16.0, over 30, 12.8 | 3.0, 2.3, 1.9 |
+| 170 Mbit/s, 8 s | 1.6, 1.4, 1.6 | 1.3, 1.3, 1.5 |
+| 30 Mbit/s, 2 s | Over 30 each time | 2.8, 2.6, 2.6 |
+| 30 Mbit/s, 8 s | Over 30 each time | 1.4, 1.5, 1.8 |
+
+On the real machines three cases at 30 Mbit/s, one a restart, had lasted 33.6 to 36.7 s, until the cap was lifted. They now take 2.1, 3.4 and 7.6 s.
+
 ## The leader's successor
 
 A successor waited until etcd had shown no change for 0.5 s. If the lost machine also led etcd, the first read after that
