@@ -31,6 +31,7 @@ CALM_S = 8.0
 PAUSES, PAUSE_S, PAUSE_EVERY_S = 5, 2.0, 5.0
 AWAY_S = 3.0  # for which a paused machine stays so
 FLOOD_STEPS, CALM_STEPS = 120, 60
+TURNS, TURN_S, SETTLE_STEPS = 15, 2.5, 4
 STALL_S = 5.0  # for which a stall is watched
 KILLS, KILLED_WORKERS, KILLED_STEPS = 50, 64, 300
 HASTY_SHARE, RECOVERY_S = 0.5, 3.0  # of the kills, which do not wait for the recovery from the last
@@ -67,17 +68,21 @@ def calm(run: WatchedRun) -> list[Line]:
     return during(run, lambda: time.sleep(CALM_S))
 
 
+def pause_one(bench: Bench, run: WatchedRun) -> None:
+    victim = run.processes(run.listed(worker=bench.random.randrange(bench.workers)))
+    assert victim
+    run.signal(victim, signal.SIGSTOP)
+    time.sleep(PAUSE_S)
+    run.signal(victim, signal.SIGCONT)
+    time.sleep(PAUSE_EVERY_S - PAUSE_S)
+
+
 def paused_worker(bench: Bench) -> None:
     """A random worker sleeps for 2 s in every 5, between two calm stretches."""
 
     def pause_some() -> None:
         for _ in range(PAUSES):
-            victim = run.processes(run.listed(worker=bench.random.randrange(bench.workers)))
-            assert victim
-            run.signal(victim, signal.SIGSTOP)
-            time.sleep(PAUSE_S)
-            run.signal(victim, signal.SIGCONT)
-            time.sleep(PAUSE_EVERY_S - PAUSE_S)
+            pause_one(bench, run)
 
     with bench.run("paused-worker") as run:
         run.await_step(WARM_STEPS)
@@ -87,6 +92,25 @@ def paused_worker(bench: Bench) -> None:
     speed, spike = disturbed.steps_per_s / control.steps_per_s, disturbed.longest_s / disturbed.median_s
     bench.target(speed >= 0.9, f"{speed:.1%} of calm speed; at least 90%")
     bench.target(spike <= 2.5, f"the longest step takes {spike:.2f} medians; at most 2.5")
+
+
+def paused_in_turns(bench: Bench) -> None:
+    """As `paused_worker`, with a calm stretch after each pause, so that the computer's drift hits both."""
+    with bench.run("paused-in-turns") as run:
+        run.await_step(WARM_STEPS)
+        turns = [
+            (during(run, lambda: pause_one(bench, run)), during(run, lambda: time.sleep(PAUSE_EVERY_S)))
+            for _ in range(TURNS)
+        ]
+    compare_turns(bench, turns, 0.9)
+
+
+def compare_turns(bench: Bench, turns: list[tuple[list[Line], list[Line]]], least: float) -> None:
+    disturbed, control = (Pace(*stretches) for stretches in zip(*turns, strict=True))
+    shares = sorted(Pace(one).steps_per_s / Pace(other).steps_per_s for one, other in turns)
+    print(f"calm: {control}\ndisturbed: {disturbed}\nsingle turns: {shares[0]:.0%} to {shares[-1]:.0%}")
+    speed = disturbed.steps_per_s / control.steps_per_s
+    bench.target(speed >= least, f"{speed:.1%} of calm speed; at least {least:.0%}")
 
 
 def lost_machine(bench: Bench) -> None:
@@ -124,15 +148,19 @@ def lose_machine(bench: Bench, run: WatchedRun, number: signal.Signals, of_leade
     bench.target(back_s <= 10, f"{what} all workers are in {back_s:.1f} s after its return; at most 10")
 
 
-def flood(bench: Bench) -> None:
-    """After a calm stretch a quarter flood and accuse falsely for good, and one other worker cheats."""
-    start = WARM_STEPS + CALM_STEPS
+def flood_after(start: int) -> tuple[str, str]:
     tables = [
         f'{{name = "sign_flip", ids = [1], from_step = {start + WARM_STEPS}}}',
         f'{{name = "flood", share = 0.25, from_step = {start + 1}}}',
         f'{{name = "false_accuser", same_as = 1, evidence = "forged", from_step = {start + 1}}}',
     ]
-    with bench.run("flood", "audit.expel=false", f"attack=[{', '.join(tables)}]") as run:
+    return "audit.expel=false", f"attack=[{', '.join(tables)}]"
+
+
+def flood(bench: Bench) -> None:
+    """After a calm stretch a quarter flood and accuse falsely for good, and one other worker cheats."""
+    start = WARM_STEPS + CALM_STEPS
+    with bench.run("flood", *flood_after(start)) as run:
         sizes = []
         for third in (1, 2, 3):
             run.await_step(start + third * FLOOD_STEPS // 3)
@@ -151,6 +179,25 @@ def flood(bench: Bench) -> None:
     bench.target(late <= 1.1 * early, f"records and logs grow by {early:.0f}, then {late:.0f} kB a step")
     cheat = [conviction for conviction in summary["convicted"] if conviction["worker"] == 1]
     bench.target(bool(cheat), f"the cheat is convicted: {cheat}")
+
+
+def flood_in_turns(bench: Bench) -> None:
+    """A flooded run and a calm one take turns on the computer, so that its drift hits both."""
+
+    def turn(run: WatchedRun) -> list[Line]:
+        run.signal(run.everything(), signal.SIGCONT)
+        run.await_step(max(2 * WARM_STEPS, len(run.steps()) + SETTLE_STEPS))
+        run.until(lambda: all(x["inputs"] == bench.workers for x in run.steps()[-2:]), "every input")
+        lines = during(run, lambda: time.sleep(TURN_S))
+        run.signal(run.everything(), signal.SIGSTOP)
+        return lines
+
+    with bench.run("flooded-in-turns", *flood_after(1)) as flooded:
+        turn(flooded)
+        with bench.run("calm-in-turns", "audit.expel=false") as control:
+            turn(control)
+            turns = [(turn(flooded), turn(control)) for _ in range(TURNS)]
+    compare_turns(bench, turns, 0.85)
 
 
 def memory_bytes(run: WatchedRun) -> int:
@@ -285,7 +332,10 @@ def print_other_load() -> None:
     print(f"other programs use {psutil.cpu_percent(1):.0f}% of the processors", flush=True)
 
 
-SCENARIOS = {each.__name__: each for each in (paused_worker, lost_machine, flood, silence, liars, kills)}
+SCENARIOS = {
+    each.__name__: each
+    for each in (paused_worker, paused_in_turns, lost_machine, flood, flood_in_turns, silence, liars, kills)
+}
 
 
 def main() -> None:
