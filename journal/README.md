@@ -45,6 +45,7 @@ those of the day, often from a loaded machine. The current ones are in [docs/fig
 | [counting-returns](counting-returns.md) | How can an outsider tell that a machine is back, once its workers have moved? |
 | [late-steps](late-steps.md) | Where does a fault's time go on real machines, and what was wasted? |
 | [fault-checks-fifth](fault-checks-fifth.md) | Why did a fetched run fail `verify` after power losses, and what is behind each gap? |
+| [fault-checks-sixth](fault-checks-sixth.md) | Does every machine come back, even beside a slow keeper, and are the job's logs right? |
 | [long-run](long-run.md) | Does a whole experiment of 20,000 steps under faults stay flat, fit its disk and verify? |
 | [operating](operating.md) | Do the examples for Slurm, systemd and Prometheus, and replacing a keeper, work as written? |
 | [assumptions](assumptions.md) | Do etcd, PyTorch and Linux do what the code takes on trust? |
