@@ -47,9 +47,10 @@ had the calm run's model at every step.
 
 On 3dffc02 the flood made 62.8% of calm speed, and a paused worker on the stripes exchange a step of 2.75 medians. Turns on another shared
 computer then missed too: the flood in all three runs of 0.3.2 (79 to 84%) and in none of 3dffc02 (90 to 94%), which has the same protocol,
-and the paused worker twice (88%). Three more floods made 96, 111 and 115%, so a flood can also seem to help.
+and the paused worker twice (88%). Six more floods on 3dffc02 made 80, 93, 96, 97, 111 and 115%, so a flood can also seem to help.
 
-In blocks of ten steps a calm run took 185 to 332 ms a step, with next to no time stolen. Neighbours slow a core without taking it. Both
+In blocks of ten steps a calm run took 185 to 332 ms a step, with next to no time stolen. Neighbours slow a core without taking it.
+In the run of 80% they began to take 0.7 cores halfway through the calm stretch, whose steps went from 263 to 323 ms; the flood's took 365. Both
 scenarios compare stretches that are 20 s or more apart, and cannot resolve 10 or 15%. They were kept as they are, and two were added
 that alternate 15 times. For the flood, a calm run and one that is flooded throughout are paused in turns.
 
@@ -58,9 +59,9 @@ that alternate 15 times. For the flood, a calm run and one that is flooded throu
 | The flood | 93.2, 92.8% | 66 to 139% |
 | A paused worker, stripes | 95.5, 97.8% | 82 to 120% |
 
-So a flood costs about 7%. Drift does not explain all of the 62.8%. That run had a step of 3 s, lacked as many inputs as one machine
+So a flood costs about 7%. In the run of 62.8% a flooded step took 441 ms, and a calm one in the next run 426. But drift does not explain all of it. It had a step of 3 s, lacked as many inputs as one machine
 sends in a step, and its hosts grew by 1 GB. Its logs were not kept. Pausing hosts until they were evicted added 0.4 to 0.5 GB each
-at first, with a flood or without, but no step took over 1 s. The likely cause is a host that other tenants held up; they took 1 to 4.5 cores
+at first, with a flood or without, but no step took much over 1 s. The likely cause is a host that other tenants held up; they took 1 to 4.5 cores
 in the minutes after. That is not confirmed.
 
 The growth slows but did not stop: 5.4 GB in hosts and keepers at the start, 6.8 after 4 evictions, 7.1 after 24 and 7.3 after 48. The

@@ -107,7 +107,7 @@ and sends slowly**, which `bench/slow_keeper.py` makes by capping only what leav
 | Hand over from fewer steps behind | Not built. It leaves the second trap, and weakens Ordered |
 | Ask all keepers at once and take the first answer | Not built. It triples the traffic just when the caller's own link is the slow one |
 | Ask a slow keeper last, for 20 times its delay (b002ca1) | Its first answer can still take any time |
-| ... and leave one that sends below 50 MB/s (d0ef703) | It passed on real machines. But a reviewer's 240 MB over a 300 Mbit/s link took 22.1 s instead of 6.5, as each keeper was left near the end. And once all were suspect there was no limit: 24 s instead of 0.24 |
+| ... and leave one that sends below 50 MB/s (d0ef703) | It passed on real machines. But in a review, 240 MB over a 300 Mbit/s link took 22.1 s instead of 6.5, as each keeper was left near the end. And once all were suspect there was no limit: 24 s instead of 0.24 |
 | **Time each keeper's large files, ask the quickest, and leave one only if another promises the whole file in half the time that the rest would take** | 7.0 s and 0.25 s in those two cases |
 
 A keeper that has not been timed for 10 s counts as quick, so it is tried again at a cost of 0.25 s. The second pass over the keepers leaves
