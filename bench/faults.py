@@ -31,6 +31,7 @@ CALM_S = 8.0
 PAUSES, PAUSE_S, PAUSE_EVERY_S = 5, 2.0, 5.0
 AWAY_S = 3.0  # for which a paused machine stays so
 FLOOD_STEPS, CALM_STEPS = 120, 60
+PAUSED_SHARE, FLOODED_SHARE = 0.9, 0.85  # of calm speed, at least
 TURNS, TURN_S, SETTLE_STEPS = 15, 2.5, 4
 STALL_S = 5.0  # for which a stall is watched
 KILLS, KILLED_WORKERS, KILLED_STEPS = 50, 64, 300
@@ -53,6 +54,10 @@ class Bench:
     def target(self, is_met: bool, text: str) -> None:
         self.missed |= not is_met
         print(f"{'met   ' if is_met else 'MISSED'} {text}", flush=True)
+
+    def speed_target(self, disturbed: Pace, control: Pace, least: float) -> None:
+        speed = disturbed.steps_per_s / control.steps_per_s
+        self.target(speed >= least, f"{speed:.1%} of calm speed; at least {least:.0%}")
 
 
 def during(run: WatchedRun, action: Callable[[], object]) -> list[Line]:
@@ -89,8 +94,8 @@ def paused_worker(bench: Bench) -> None:
         before, disturbed, after = calm(run), Pace(during(run, pause_some)), calm(run)
     control = Pace(before, after)
     print(f"calm: {control}\npaused: {disturbed}")
-    speed, spike = disturbed.steps_per_s / control.steps_per_s, disturbed.longest_s / disturbed.median_s
-    bench.target(speed >= 0.9, f"{speed:.1%} of calm speed; at least 90%")
+    bench.speed_target(disturbed, control, PAUSED_SHARE)
+    spike = disturbed.longest_s / disturbed.median_s
     bench.target(spike <= 2.5, f"the longest step takes {spike:.2f} medians; at most 2.5")
 
 
@@ -102,15 +107,14 @@ def paused_in_turns(bench: Bench) -> None:
             (during(run, lambda: pause_one(bench, run)), during(run, lambda: time.sleep(PAUSE_EVERY_S)))
             for _ in range(TURNS)
         ]
-    compare_turns(bench, turns, 0.9)
+    compare_turns(bench, turns, PAUSED_SHARE)
 
 
 def compare_turns(bench: Bench, turns: list[tuple[list[Line], list[Line]]], least: float) -> None:
     disturbed, control = (Pace(*stretches) for stretches in zip(*turns, strict=True))
     shares = sorted(Pace(one).steps_per_s / Pace(other).steps_per_s for one, other in turns)
     print(f"calm: {control}\ndisturbed: {disturbed}\nsingle turns: {shares[0]:.0%} to {shares[-1]:.0%}")
-    speed = disturbed.steps_per_s / control.steps_per_s
-    bench.target(speed >= least, f"{speed:.1%} of calm speed; at least {least:.0%}")
+    bench.speed_target(disturbed, control, least)
 
 
 def lost_machine(bench: Bench) -> None:
@@ -167,11 +171,11 @@ def flood(bench: Bench) -> None:
             sizes.append((len(run.steps()), memory_bytes(run), logged_bytes(run)))
     control, flooded = Pace(run.steps()[WARM_STEPS:start]), Pace(run.steps()[start:])
     print(f"calm: {control}\nflooded: {flooded}")
-    speed, summary = flooded.steps_per_s / control.steps_per_s, run.read("summary")
+    summary = run.read("summary")
     print(
         f"included: {summary['honest_included']:.2%} of honest, {summary['attackers_included']:.2%} of others"
     )
-    bench.target(speed >= 0.85, f"{speed:.1%} of calm speed; at least 85%")
+    bench.speed_target(flooded, control, FLOODED_SHARE)
     steps, memory, logged = zip(*sizes, strict=True)
     megabytes = ", ".join(f"{each / 1e6:.0f}" for each in memory)
     bench.target(memory[2] <= 1.05 * memory[1], f"hosts and keepers hold {megabytes} MB at steps {steps}")
@@ -197,7 +201,7 @@ def flood_in_turns(bench: Bench) -> None:
         with bench.run("calm-in-turns", "audit.expel=false") as control:
             turn(control)
             turns = [(turn(flooded), turn(control)) for _ in range(TURNS)]
-    compare_turns(bench, turns, 0.85)
+    compare_turns(bench, turns, FLOODED_SHARE)
 
 
 def memory_bytes(run: WatchedRun) -> int:
