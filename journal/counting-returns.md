@@ -14,3 +14,6 @@ On four local machines, one was paused for 71 s beyond a fault's recorded end, a
 
 The workers' logs of the fifth check were not kept. Without them the checker gives lower bounds, 48.0 and 55.1 s, and says that it never saw
 either machine return. It also withdraws the 0.4 s that it gave after a fault of 80 s. The other 67 returns are unchanged.
+
+Two reviews each found a case in which the first version was less strict than the old: a victim that had also missed the step before,
+and one still out since a disabling fault. Both are mended.

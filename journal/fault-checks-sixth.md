@@ -42,8 +42,6 @@ The stripes run reached no step that stores inputs. Full disks and protocol atta
 
 ## The checker
 
-It had counted a machine as back once every input was in, which is also so when its workers have moved. It now follows the workers
-that a fault struck until they run at home again, and no longer charges a gap to the fault before. Two reviews each found a case in which
-the first version was less strict than the old: a victim that had also missed the step before, and one still out since a disabling fault.
-With those mended it gave no shorter return than the old on these records, and agreed within 0.45 s with times taken from the ledger. It errs
+It now [follows each machine's own return](counting-returns.md).
+It gave no shorter return than the old on these records, and agreed within 0.45 s with times taken from the ledger. It errs
 on the strict side for a machine that is slow for over a minute without leaving, and prints `NOT SEEN BACK`.

@@ -62,7 +62,7 @@ that alternate 15 times. For the flood, a calm run and one that is flooded throu
 So a flood costs about 7%. In the run of 62.8% a flooded step took 441 ms, and a calm one in the next run 426. But drift does not explain all of it. It had a step of 3 s, lacked as many inputs as one machine
 sends in a step, and its hosts grew by 1 GB. Its logs were not kept. Pausing hosts until they were evicted added 0.4 to 0.5 GB each
 at first, with a flood or without, but no step took much over 1 s. The likely cause is a host that other tenants held up; they took 1 to 4.5 cores
-in the minutes after. That is not confirmed.
+in the minutes after. That is not confirmed, so this miss is still open.
 
 The growth slows but did not stop: 5.4 GB in hosts and keepers at the start, 6.8 after 4 evictions, 7.1 after 24 and 7.3 after 48. The
 first part fits blocks of new sizes, which the arena keeps for reuse. The rest was not traced.
