@@ -228,3 +228,21 @@ def test_a_notebooks_objects_stay_true_when_a_run_is_extended(tmp_path):
     (first.folder / "bundle" / "extensions.json").write_text("[40]")
     assert first.spec.steps == 40
     assert list(runs.summaries.defense) == [run.spec.defense.name for run in runs] == ["mean", "median"]
+
+
+def test_runs_that_were_opened_during_a_sweep_compare_the_cells_that_began_later(base):
+    def simulate(seed):
+        Experiment(base, **TINY, seed=seed).simulate(base / "runs" / str(seed), cores=1)
+
+    simulate(0)
+    write_planned(base / "runs", [planned(base, str(seed), "waiting", **TINY, seed=seed) for seed in (0, 1)])
+    early = Runs(base / "runs")
+    simulate(1)
+    assert early.table.equals(Runs(base / "runs").table)
+    assert len(early.summaries) == len(early) == 1
+
+
+def test_a_refused_cell_is_missing_although_its_folder_holds_a_run(base):
+    Experiment(base, **TINY).simulate(base / "runs" / "x", cores=1)
+    write_planned(base / "runs", [planned(base, "x", "failed", **TINY)])
+    assert [run.state for run in gather([base / "runs" / "planned.json"]).runs] == ["failed"]

@@ -110,15 +110,19 @@ def read_run(folder: Path) -> StoredRun:
 
 
 def find_runs(paths: Iterable[Path | str]) -> list[StoredRun]:
-    """The runs in or below folders, each once, and those that a list of planned runs names in vain."""
+    """The runs in or below folders, and all that a list of planned runs names, each once."""
     sources = _find_sources(paths)
     runs = [read_run(folder) for folder in sources if folder.is_dir()]
-    return runs + [
-        stand_in(planned, runs, folder, str(folder))
-        for file in filter(Path.is_file, sources)
-        for planned in read_planned(file)
-        if not _is_run(folder := file.parent / planned.folder)
-    ]
+    found, lacking = {run.folder.resolve() for run in runs}, []
+    for file in filter(Path.is_file, sources):
+        for planned in read_planned(file):
+            if (folder := file.parent / planned.folder).resolve() in found:
+                continue
+            if _is_run(folder) and planned.state != "failed":  # a refused cell's folder holds another run
+                runs.append(read_run(folder))
+            else:
+                lacking.append((planned, folder))
+    return runs + [stand_in(planned, runs, folder, str(folder)) for planned, folder in lacking]
 
 
 def planned_files(paths: Iterable[Path | str]) -> list[Path]:
