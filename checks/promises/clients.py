@@ -111,17 +111,25 @@ def watch(cluster_file: Path, job: str, record: Path, submit_every_s: float, sto
         thread.join()
 
 
+def _history(node: Node, job: str, until: float) -> tuple[list[Step], dict[str, Any]]:
+    """The job's steps, at least as far as they went at that time, and the job as it then is."""
+    steps: list[Step] = []
+    while True:
+        update = node.ask(f"jobs/{job}/steps?after={len(steps)}", None, SLOW_TIMEOUT_S)
+        steps += msgspec.convert(update["steps"], list[Step])
+        if not update["steps"] or steps[-1].time >= until:
+            return steps, update["job"]
+
+
 def recall(node: Node, job: str, record: Path) -> None:
     """Reads the whole history, at least as far as it went when this began."""
     asked = time.time()
-    steps: list[Step] = []
-    while not steps or steps[-1].time < asked:
-        update = node.ask(f"jobs/{job}/steps?after={len(steps)}", None, SLOW_TIMEOUT_S)
-        if not update["steps"]:
-            break
-        steps += msgspec.convert(update["steps"], list[Step])
+    steps, view = _history(node, job, asked)
     jobs = msgspec.convert(node.ask("jobs")["jobs"], list[Receipt])
-    view = update["job"]
+    for index, other in enumerate(jobs):
+        if other.owner != view["owner"] and other.started and (other.ended or asked) > view["submitted"]:
+            commits = [step.time for step in _history(node, other.id, asked)[0]]
+            jobs[index] = msgspec.structs.replace(other, commits=commits)
     outcome = f"{view['state']}: {view['reason']}" if view["ended"] else ""
     found = Recall(asked, steps, jobs, node.convicted(job, SLOW_TIMEOUT_S), outcome, view["owner"])
     record.mkdir(parents=True, exist_ok=True)

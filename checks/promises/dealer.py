@@ -89,8 +89,9 @@ class Dealer:
             if stop.wait(due - time.time()):
                 return
             self._look()
-            strike = partial(self._strike_worker, draw.choice([signal.SIGSTOP, signal.SIGKILL]))
-            self._deal(strike, draw.uniform(*STEADY_LENGTH_S))
+            sent = draw.choice([signal.SIGSTOP, signal.SIGKILL])
+            strike = partial(self._strike_worker, sent)
+            self._deal(strike, draw.uniform(*STEADY_LENGTH_S), pauses_worker=sent == signal.SIGSTOP)
             if number % MACHINE_EVERY == MACHINE_EVERY // 2:
                 self._deal(partial(next(machine_faults), self._any), draw.uniform(*STEADY_LENGTH_S))
 
@@ -99,12 +100,12 @@ class Dealer:
             lead = self._ledger.read()
             self._step, self._leader = lead.step, lead.leader or 0
 
-    def _deal(self, kind: Kind, length_s: float) -> None:
+    def _deal(self, kind: Kind, length_s: float, pauses_worker: bool = False) -> None:
         self._look()
         start, during = time.time(), f"step {self._step + 1}, led by {self._leader}"
         with kind() as (text, disabling):
             time.sleep(length_s)
-        fault = Fault(start, time.time(), f"{text} ({during})", disabling)
+        fault = Fault(start, time.time(), f"{text} ({during})", disabling, pauses_worker)
         append_line(self._record / FAULTS, msgspec.json.encode(fault))
 
     def _keeper(self) -> int:

@@ -57,6 +57,7 @@ class Receipt(Struct, frozen=True):
     owner: str = ""
     started: float | None = None
     ended: float | None = None
+    commits: list[float] = []  # their times, if it is another researcher's
 
 
 class Recall(Struct, frozen=True):
@@ -75,6 +76,7 @@ class Fault(Struct, frozen=True):
     end: float
     text: str
     disabling: bool = False  # it leaves no majority of keepers together with over two thirds of the workers
+    pauses_worker: bool = False  # while its host runs on, so that it is not started elsewhere
 
 
 class Measured(Struct, frozen=True):

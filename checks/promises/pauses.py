@@ -4,16 +4,17 @@ import math
 import re
 from typing import NamedTuple
 
-from checks.promises.evidence import Answer, Evidence, Step
+from checks.promises.evidence import Answer, Evidence, Receipt, Step
 
 LEAST_TURN_S = 10.0  # of commits before a pause
 NOTICE_S = 10.0  # from the last commit to a client's word of the pause
 START_S = 30.0  # from then to the start of the job that it gave way to
+LONGEST_PAUSE_S = 70 * 60.0  # in ln 3 hours, a rival of its size has come to twice its owner's usage
 
 
 class Pause(NamedTuple):
     breaches: list[str]
-    turns: list[tuple[float, float]]  # of others' jobs, during which no commit is due
+    signs: list[float]  # times at which the turn passed on, or another's job started, committed or ended
 
 
 def pause_after(evidence: Evidence, step: Step, end: float) -> Pause | None:
@@ -30,14 +31,17 @@ def pause_after(evidence: Evidence, step: Step, end: float) -> Pause | None:
         return Pause([], [])  # the job had stalled, which a pause does not excuse
     if (turn_s := first.answered - _turn_began(evidence, step)) < LEAST_TURN_S:
         breaches.append(f"{what} ends a turn of only {turn_s:.1f} s")
-    if min(rival.started or math.inf, rival.ended or math.inf, end) > first.answered + START_S:
+    later = [job for job in others.values() if job is rival or (job.started or 0) > step.time]
+    signs = [max(first.asked, step.time), *(time for job in later for time in _signs_of(job, step.time))]
+    if min([*_signs_of(rival, step.time), end]) > first.answered + START_S:
         breaches.append(f"{what} is for job {rival.id}, which did not start")
-    later = [job for job in others.values() if job.started and job.started > step.time and job is not rival]
-    turns = [
-        (step.time, rival.ended or math.inf),
-        *((job.started or 0, job.ended or math.inf) for job in later),
-    ]
-    return Pause(breaches, turns)
+    if end - step.time > LONGEST_PAUSE_S:
+        breaches.append(f"{what} lasts {(end - step.time) / 60:.0f} minutes")
+    return Pause(breaches, signs)
+
+
+def _signs_of(job: Receipt, since: float) -> list[float]:
+    return [time for time in (job.started, *job.commits, job.ended) if time and time > since]
 
 
 def _told_paused(evidence: Evidence, since: float, until: float) -> list[Answer]:

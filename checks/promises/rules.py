@@ -107,6 +107,16 @@ def bounded(evidence: Evidence) -> Iterator[str]:
             yield f"step {line.step} lies {line.distance} from the honest mean, over its bound {line.bound}"
 
 
+def _excuses(evidence: Evidence) -> Iterator[tuple[float, float, float]]:
+    """From when and until when a fault may stop the job, and how soon after that a commit is due."""
+    for fault in evidence.faults:
+        if fault.disabling:
+            yield fault.start, fault.end, RESUME_S
+        elif evidence.waits_for_all:
+            moved = fault.end if fault.pauses_worker else fault.start + evidence.away_s
+            yield fault.start, min(fault.end, moved), PROGRESS_S
+
+
 def live(evidence: Evidence) -> Iterator[str]:
     if (outcome := evidence.recall.outcome) and not outcome.startswith(WANTED_ENDS):
         yield f"the job ended early, so later faults tested nothing ({outcome})"
@@ -116,13 +126,13 @@ def live(evidence: Evidence) -> Iterator[str]:
             yield f"small job {job.id} has {job.state}"
     for step, end in evidence.gaps():
         due = step.time + PROGRESS_S
-        spells = [(f.start, f.end) for f in evidence.faults if f.disabling or evidence.waits_for_all]
+        excuses = list(_excuses(evidence))
         if pause := pause_after(evidence, step, end):
             yield from pause.breaches
-            spells += pause.turns
-        for start, until in sorted(spells):
+            excuses += [(time, time, RESUME_S) for time in pause.signs]
+        for start, until, grace_s in sorted(excuses):
             if start <= due and until >= step.time:
-                due = max(due, until + RESUME_S)
+                due = max(due, until + grace_s)
         if end > due:
             yield f"no commit for {end - step.time:.1f} s after step {step.step}, {end - due:.1f} s too long"
 

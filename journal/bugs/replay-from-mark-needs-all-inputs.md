@@ -8,4 +8,4 @@
   The file is allocated first, since a full disk would otherwise kill with SIGBUS, which counts against the code. Without room for it the replay goes to the next machine, and the status [says why](lasting-error-not-shown.md).
 - **Cost:** Disk for three inputs of each worker while it runs, a second start, and the disk's speed. That was not measured at 60M.
 - **Test:** `test_a_replay_that_does_not_fit_in_memory_gives_the_same_parents_from_the_disk` in tests/cli/test_parents.py, where the free memory is made to read as none.
-  It replaces an expected failure which asked for a plan without the other workers' inputs, and so could never have passed.
+  The next test does so from the mark, with aggregates thinned and every copy gone. They replace an expected failure which asked for a plan without the other workers' inputs, and so could never have passed.

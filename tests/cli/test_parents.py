@@ -1,10 +1,12 @@
 """Under default settings a crash makes workers late, and changes nothing that they send."""
 
 import re
+import shutil
 from itertools import chain
 from pathlib import Path
 
 from tests.support import eventually
+from turncoat.host.parent_copies import FOLDER
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
@@ -73,6 +75,14 @@ def build(shape, classes):
 FLAGS = ("--set", "workers=12", "--set", "steps=1000000", "--set", "audit.expel=false")
 
 
+def host_logs(experiment):
+    return "".join(path.read_text() for path in experiment.out.rglob("host.log"))
+
+
+def replayed_steps(logs):
+    return [int(steps) for steps in re.findall(r"replayed \d+ parents over (\d+) steps", logs)]
+
+
 def model_hash_without_a_crash(run: Path) -> str:
     """Of a single process that loses nothing, and admits the workers that each record does."""
     history = FolderHistory(run)
@@ -116,9 +126,8 @@ def test_killing_one_host_and_then_all_changes_no_input(experiment, monkeypatch)
     launcher.wait()
 
     assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)
-    logs = "".join(path.read_text() for path in experiment.out.rglob("host.log"))
-    replayed = [int(steps) for steps in re.findall(r"replayed \d+ parents over (\d+) steps", logs)]
-    assert replayed and max(replayed) <= MARK, logs
+    logs = host_logs(experiment)
+    assert replayed_steps(logs) and max(replayed_steps(logs)) <= MARK, logs
     assert "failed" not in logs
     assert max(map(len, stored_since_the_mark())) <= MACHINES
     experiment.turncoat("verify", experiment.out)
@@ -128,16 +137,49 @@ def test_an_attack_that_dies_of_a_shortcuts_made_up_state_is_replayed_in_full(ex
     experiment.spec.with_name("cautious.py").write_text(CAUTIOUS)
     experiment.add(CAUTIOUS_TABLES)
     experiment.run("--machines", 3, "--set", "workers=6", "--set", "steps=8", "--set", "audit.expel=false")
-    logs = "".join(path.read_text() for path in experiment.out.rglob("host.log"))
+    logs = host_logs(experiment)
     assert "the full replay follows" in logs and "parents failed" not in logs
 
 
-def test_a_replay_that_does_not_fit_in_memory_gives_the_same_parents_from_the_disk(experiment):
+def leave_no_memory(experiment):
     experiment.spec.with_name("model.py").write_text(WITHOUT_MEMORY)
     experiment.spec.write_text(experiment.spec.read_text().replace("hidden = [16]", 'file = "model.py"'))
+
+
+def test_a_replay_that_does_not_fit_in_memory_gives_the_same_parents_from_the_disk(experiment):
+    leave_no_memory(experiment)
     experiment.spec.with_name("cautious.py").write_text(CAUTIOUS)
     experiment.add(CAUTIOUS_TABLES)
-    experiment.run("--machines", 3, "--set", "workers=6", "--set", "steps=8", "--set", "audit.expel=false")
-    logs = "".join(path.read_text() for path in experiment.out.rglob("host.log"))
-    assert "go to the disk" in logs and "parents failed" not in logs
+    flags = [f"--set={each}" for each in ("workers=6", "steps=8", "audit.expel=false", "exchange.late=wait")]
+    experiment.run("--machines", 3, *flags)
+    assert "go to the disk" in host_logs(experiment) and "parents failed" not in host_logs(experiment)
+    assert [line["inputs"] for line in experiment.lines("steps")] == [6] * 8
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
     experiment.turncoat("verify", experiment.out, "--steps", "1-8")
+
+
+def test_so_does_one_from_the_mark_when_aggregates_are_thinned_and_every_copy_is_gone(experiment):
+    def is_thinned():
+        return not list(experiment.out.glob("machines/*/store/*/steps/*/00000005.aggregate.*"))
+
+    leave_no_memory(experiment)
+    experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 10\n")
+    flags = "--machines=3", "--set=workers=6", "--set=steps=1000000"
+    experiment.launch(*flags)
+    experiment.await_step(10)
+    assert not is_thinned()
+    eventually(is_thinned)
+    experiment.kill_launched()
+    eventually(lambda: not experiment.survivors())
+    for copies in list(experiment.out.glob(f"machines/*/runs/*/{FOLDER}")):
+        shutil.rmtree(copies)
+    head, before = FolderHistory(experiment.out).head()[0], host_logs(experiment)
+    launcher = experiment.launch(*flags)
+    eventually(lambda: any(line["inputs"] == 6 for line in experiment.lines("steps")[head + 5 :]))
+    launcher.terminate()
+    launcher.wait()
+
+    logs = host_logs(experiment)
+    assert logs.count("go to the disk") > before.count("go to the disk") and "failed" not in logs
+    assert max(replayed_steps(logs)) >= head - 1, logs
+    assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)

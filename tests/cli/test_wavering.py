@@ -61,7 +61,7 @@ def test_a_conviction_that_no_repeat_could_prevent_fails_the_run_before_it_commi
     )
     assert experiment.status()["state"] == "failed"
     if steps == 2:
-        experiment.turncoat("verify", experiment.out, "--cores", 2)
+        experiment.turncoat("verify", experiment.out, "--steps", 1, "--cores", 2)
 
 
 def test_liars_are_convicted_although_referees_and_the_leader_fail_during_the_repeats(experiment):

@@ -1,5 +1,7 @@
 """On the sums exchange, owners catch a fault planted in a host, and none of them is blamed for it."""
 
+import pytest
+
 from turncoat.ledger.history import FolderHistory
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import read_manifest
@@ -49,8 +51,9 @@ def run_with(experiment, monkeypatch, fault):
     return summary
 
 
-def test_a_slice_that_its_host_adds_up_wrongly_is_never_committed(experiment, monkeypatch):
-    assert run_with(experiment, monkeypatch, WRONG_TOTAL + UNBALANCED)["steps"] == 0
+@pytest.mark.parametrize("also", ["", UNBALANCED], ids=["alone", "if the hosts miss it"])
+def test_a_slice_that_its_host_adds_up_wrongly_is_never_committed(experiment, monkeypatch, also):
+    assert run_with(experiment, monkeypatch, WRONG_TOTAL + also)["steps"] == 0
 
 
 def test_a_wrong_partial_sum_is_never_committed(experiment, monkeypatch):

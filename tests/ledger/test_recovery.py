@@ -91,10 +91,13 @@ def plan(logs, missing):
     return whole_plan(logs, missing).start
 
 
-def whole_plan(logs, missing, current_terms=(2,) * 5):
+def whole_plan(logs, missing, current_terms=(2,) * 5, terms=(2,) * 5):
     voters = frozenset(map(str, range(len(logs))))
     disks = [
-        log and Disk(member=str(k), term=2, index=log, commit=1, voters=voters, current_term=current_terms[k])
+        log
+        and Disk(
+            member=str(k), term=terms[k], index=log, commit=1, voters=voters, current_term=current_terms[k]
+        )
         for k, log in enumerate(logs)
     ]
     reports = {k: Report(role="waiting", disk=disk) for k, disk in enumerate(disks) if k not in missing}
@@ -108,6 +111,12 @@ def test_those_that_lack_a_committed_write_are_no_majority_even_with_the_missing
             started = plan(logs, [missing])
             assert len(started) == 3 and any(logs[k] == 9 for k in started)
             assert sum(logs[k] < 9 for k in [*started, missing]) < 3
+
+
+def test_a_long_log_of_an_earlier_term_takes_no_place_from_one_with_a_committed_write():
+    for holder in range(4):
+        logs, terms = zip(*((9, 3) if k in (holder, 4) else (20, 2) for k in range(5)), strict=True)
+        assert holder in whole_plan(logs, [4], terms, terms).start
 
 
 def test_a_missing_keeper_is_awaited_where_one_old_disk_could_lose_a_write():

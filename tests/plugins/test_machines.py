@@ -88,7 +88,8 @@ def craft(self, view):
     assert_run_gives_the_simulated_model(experiment, attack_file(experiment.spec.parent, body))
 
 
-def test_a_hook_may_ask_for_distances_on_one_machine_only(experiment, monkeypatch):
+@pytest.mark.parametrize("path", ["stripes", "sums"])
+def test_a_hook_may_ask_for_distances_on_one_machine_only(experiment, monkeypatch, path):
     monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "30")
     lines = (
         "vector = -view.mean",
@@ -96,7 +97,7 @@ def test_a_hook_may_ask_for_distances_on_one_machine_only(experiment, monkeypatc
         "return vector",
     )
     assert_run_gives_the_simulated_model(
-        experiment, crafting(experiment.spec.parent, *lines), "exchange.path=sums"
+        experiment, crafting(experiment.spec.parent, *lines), f"exchange.path={path}"
     )
 
 

@@ -1,17 +1,21 @@
 """The recorders, on files and on a real cluster."""
 
 import json
+import math
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from checks.promises import clients
+from checks.promises import clients, pauses
 from checks.promises.__main__ import app
-from checks.promises.evidence import RECALL, RECEIPTS, WORKERS, Receipt, read_lines, read_log
+from checks.promises.evidence import RECALL, RECEIPTS, WORKERS, Receipt, read_evidence, read_lines, read_log
 from checks.promises.mirror import Mirror
+from checks.promises.rules import live
 from tests.service.lasting import ENDLESS, lasting_cluster
+from tests.service.test_cluster import with_cores
 from tests.support import eventually
 from turncoat.worker.adoptions import Adoption, AdoptionLog
 
@@ -83,3 +87,24 @@ def test_a_real_record_passes_until_it_is_doctored(tmp_path):
     verdict = invoke("check", "--spec", cluster.spec, "--set", "attack.0.ids=[2]")
     assert verdict.exit_code == 1
     assert all(f"{promise}: BROKEN" in verdict.output for promise in ("Durable", "Ordered", "Fair"))
+
+
+def test_a_real_pause_is_excused_only_while_the_rival_works(tmp_path, monkeypatch):
+    monkeypatch.setattr(pauses, "NOTICE_S", math.inf)  # the answer is taken late
+    with with_cores(tmp_path, 1, cores=0.1) as cluster:
+        node = clients.Node(cluster.out / "cluster.toml", 0)
+        [job] = cluster.researcher("ann").submit(cluster.spec, [ENDLESS])
+        cluster.await_job(job, lambda view: view.step)
+        [rival] = cluster.researcher("bob").submit(cluster.spec, [ENDLESS])
+        cluster.await_job(rival, lambda view: view.step)
+        told = eventually(lambda: (answer := node.steps(job, 0)).state == "paused" and answer)
+        clients.recall(node, job, tmp_path / "record")
+
+    evidence = read_evidence(tmp_path / "record", 6, set(), waits_for_all=True)
+    evidence.answers["client"] = [told]
+    last = [step for step in evidence.recall.steps if step.time < told.asked][-1]
+    [commits] = (each.commits for each in evidence.recall.jobs if each.id == rival)
+    pause = pauses.pause_after(evidence, last, told.answered + 1)
+    assert pause.breaches == [] and commits and set(commits) < set(pause.signs)
+    evidence.recall = replace(evidence.recall, steps=[last], asked=max(pause.signs) + 31)
+    assert any(each.startswith("no commit for") for each in live(evidence))

@@ -181,7 +181,7 @@ def paused(evidence):
     """After 20 s of steps the job gives way to another researcher's, which runs for 14 s."""
     evidence.faults.clear()
     evidence.answers["client"][1] = Answer(5, 5.1, "paused", "gave way to job 3; waits for memory")
-    evidence.recall.jobs.append(Receipt("rival", "3", owner="newcomer", started=6, ended=20))
+    evidence.recall.jobs.append(Receipt("rival", "3", owner="newcomer", started=6, ended=20, commits=[9, 19]))
     steps = evidence.recall.steps
     steps[:] = [replace(step, time=time) for step, time in zip(steps, [-15, -6, 3, 44, 45], strict=True)]
     evidence.answers["client"][0].steps[:] = steps[:3]
@@ -195,11 +195,21 @@ def test_a_pause_by_the_schedulers_rules_passes(paused):
 @pytest.mark.parametrize(
     "doctor",
     [
-        pytest.param(lambda e: change(e.recall.jobs, 1, ended=10), id="not resumed once the rival has ended"),
         pytest.param(
-            lambda e: change(e.recall.jobs, 1, started=None, ended=None), id="the rival never starts"
+            lambda e: change(e.recall.jobs, 1, ended=10, commits=[9]), id="not resumed after the rival"
         ),
-        pytest.param(lambda e: change(e.recall.jobs, 1, started=40, ended=42), id="the rival starts late"),
+        pytest.param(
+            lambda e: change(e.recall.jobs, 1, started=None, ended=None, commits=[]),
+            id="the rival never starts",
+        ),
+        pytest.param(
+            lambda e: change(e.recall.jobs, 1, started=40, ended=42, commits=[41]), id="the rival starts late"
+        ),
+        pytest.param(
+            lambda e: change(e.recall.jobs, 1, started=-99, ended=42, commits=[-90, 41]),
+            id="the rival resumes late",
+        ),
+        pytest.param(lambda e: change(e.recall.jobs, 1, ended=None, commits=[9]), id="the rival stalls"),
         pytest.param(lambda e: change(e.recall.jobs, 1, owner=""), id="for a job of its own owner"),
         pytest.param(lambda e: change(e.answers["client"], 1, reason="waits for disk"), id="for no job"),
         pytest.param(lambda e: change(e.answers["client"], 1, asked=20, answered=21), id="after a stall"),
@@ -211,9 +221,31 @@ def test_any_other_pause_breaks_live(paused, doctor):
     assert "Live" in broken(paused)
 
 
-def test_a_job_that_waits_for_all_goes_on_soon_after_any_fault(evidence):
+@pytest.mark.parametrize(("minutes", "expected"), [(60, set()), (80, {"Live"})])
+def test_a_rival_that_never_ends_has_only_a_turn(paused, minutes, expected):
+    del paused.recall.steps[3:], paused.answers["client"][2:]
+    change(paused.recall.jobs, 1, ended=None, commits=list(range(9, 60 * minutes)))
+    paused.recall = replace(paused.recall, asked=60 * minutes)
+    assert broken(paused) - {"Ordered"} == expected
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected"),
+    [
+        (Fault(3.5, 35, "a worker is paused", pauses_worker=True), set()),
+        (Fault(3.5, 30, "and the job is slow to go on", pauses_worker=True), {"Live"}),
+        (Fault(3.5, 43, "a machine is away, and its workers do not move"), {"Live"}),
+    ],
+)
+def test_a_job_that_waits_for_all_waits_only_while_a_worker_is_missing(evidence, fault, expected):
+    evidence.waits_for_all, evidence.faults = True, [fault]
+    assert broken(evidence) == expected
+
+
+def test_it_has_the_time_that_a_machines_workers_take_to_move(evidence):
+    evidence.faults, steps = [Fault(3.5, 100, "a machine is away")], evidence.recall.steps
+    steps[3:] = [replace(steps[3], time=18)]
+    evidence.recall = replace(evidence.recall, asked=19)
+    assert "Live" in broken(evidence)
     evidence.waits_for_all = True
-    change(evidence.faults, 0, disabling=False)
-    assert broken(evidence) == set()
-    change(evidence.faults, 0, end=10)
-    assert broken(evidence) == {"Live"}
+    assert "Live" not in broken(evidence)

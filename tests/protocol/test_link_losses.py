@@ -17,11 +17,11 @@ from turncoat.system.tcp import Segments
 CALM_S, CALM_REPORTS, SENT = 0.2, 10, 1000
 
 
-def named(machines, is_lossy, step_s=2 * CALM_S, reports=20):
+def named(machines, is_lossy, step_s=2 * CALM_S, reports=20, watched=30):
     """All that is named, while 5% are lost between some pairs and every probe is quick."""
     setting = Setting(Spec(workers=16, steps=10), 16, [1] * machines, [0, 1, 2])
     relief, found = Relief(setting, Timing(), [], 0.0), set()
-    for report in range(40):
+    for report in range(CALM_REPORTS + watched):
         is_struck = CALM_REPORTS <= report < CALM_REPORTS + reports
         for machine in range(machines):
             peers = set(range(machines)) - {machine}
@@ -37,6 +37,8 @@ def named(machines, is_lossy, step_s=2 * CALM_S, reports=20):
 @pytest.mark.parametrize("is_lossy", [lambda *pair: 2 in pair, lambda a, _: a == 2, lambda _, b: b == 2])
 def test_a_lossy_link_is_named_alone(machines, is_lossy):
     assert named(machines, is_lossy) == {(2, "link")}
+    assert named(machines, is_lossy, reports=5) == {(2, "link")}
+    assert named(machines, is_lossy, watched=7 if machines == 8 else 6) == {(2, "link")}
 
 
 def test_losses_blame_nobody_if_all_share_them_or_only_one_pair_has_them():
@@ -44,7 +46,8 @@ def test_losses_blame_nobody_if_all_share_them_or_only_one_pair_has_them():
 
 
 def test_losses_blame_nobody_if_they_are_brief_or_steps_keep_their_pace():
-    assert named(4, lambda *pair: 2 in pair, reports=3) == set()
+    for reports in (2, 3):
+        assert named(4, lambda *pair: 2 in pair, reports=reports) == set()
     assert named(4, lambda *pair: 2 in pair, step_s=CALM_S) == set()
 
 
