@@ -158,10 +158,11 @@ def test_a_replay_that_does_not_fit_in_memory_gives_the_same_parents_from_the_di
     experiment.turncoat("verify", experiment.out, "--steps", "1-8")
 
 
-def test_so_does_one_from_the_mark_when_aggregates_are_thinned_and_every_copy_is_gone(experiment):
+def test_so_does_one_from_the_mark_with_thinned_aggregates_and_no_copy(experiment, monkeypatch):
     def is_thinned():
         return not list(experiment.out.glob("machines/*/store/*/steps/*/00000005.aggregate.*"))
 
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     leave_no_memory(experiment)
     experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 10\n")
     flags = "--machines=3", "--set=workers=6", "--set=steps=1000000"
