@@ -9,6 +9,6 @@
 - **Cost:** `start`, `aggregate`, and the moments if a hook reads them, travel to every host at 4 bytes a value, and every host does the hook's
   arithmetic on the whole vector. `rows` and `each_slice` send the pieces to all hosts. A hook that asks from its own threads makes every host
   hold all inputs, up to 2 GiB. Built-in attacks are unchanged.
-- **Test:** tests/plugins/test_whole_view.py, and the first test of tests/plugins/test_machines.py.
+- **Test:** tests/plugins/test_whole_view.py (`test_craft_gives_the_bits_of_one_host`), and the first test of tests/plugins/test_machines.py.
 - **Tried:** the first fix rehearsed the hook on three make-believe machines, which was a sample. Calling it stripe by stripe on every cluster
   would be repeatable too, but would silently make a maximum one of 64, and do any work on a gathered vector 64 times.

@@ -9,4 +9,4 @@
 - **Beyond 10¹²** doubles ran out too. Where an input is over 2³³ times the median, DnC now takes inner products from cosines and lengths, which keep
   each row's own digits, and ranks by the squared offset less that of the mean. Earlier runs keep the flaw `drowned_offsets`. It costs a pass for the lengths.
 - **Krum, Bulyan and `nnm`** at that ratio: [drowned-neighbours](drowned-neighbours.md).
-- **Tests.** tests/defenses/test_far_inputs.py.
+- **Tests.** tests/defenses/test_far_inputs.py (`test_dnc_keeps_the_rows_that_a_singular_value_decomposition_does`).

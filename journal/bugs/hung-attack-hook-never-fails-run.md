@@ -7,5 +7,5 @@
   their errors count. The last step waits for that answer, unless the worker is paused. A hook that holds the GIL, or kills 8 processes in
   a row, ends the run too.
 - **Cost.** Each late attacker holds one state and its crafted vectors. The last step waits for hooks that still run.
-- **Test.** `tests/cli/test_late_hooks.py`, `tests/host/test_roll_call.py`.
+- **Test.** `tests/cli/test_late_hooks.py` (`test_a_hook_that_fails_after_the_deadline_fails_the_run`), `tests/host/test_roll_call.py`.
 - **Left.** A slice's buffers are too large to keep, so of a late `own` only a hang counts. Steps now [wait for slow hooks](slow-hook-loses-attack.md).

@@ -8,5 +8,5 @@
   four failures in a row in the code, on at least two machines if the run has them, the run fails with the error. A kill, a disk,
   a missing file or a silent keeper never counts, nor does the mending of a mark, on which no result depends.
 - **Cost:** none in a sound run.
-- **Test:** tests/host/test_failed_replays.py.
+- **Test:** tests/host/test_failed_replays.py (`test_an_error_in_the_shortcut_leaves_the_input_to_the_full_replay`).
 - **Later:** a plug-in that [kills its process](shortcut-crash-fails-run.md) on the made-up arguments.

@@ -5,4 +5,4 @@
 - **Fix.** The last scoring waits for the keepers. Failing that the run has `failed`, until the same command scores it. `verify` refuses a
   summary that says `finished` of unscored steps. See [true endings](../true-endings.md).
 - **Cost.** None in a calm run.
-- **Test.** `tests/lab/test_true_endings.py`, the cases of `lab`. Its keepers are away until `finish` has asked 30 times, so it always hits the window.
+- **Test.** `tests/lab/test_true_endings.py` (`test_the_last_scoring_waits_for_keepers_who_are_away`), the cases of `lab`. Its keepers are away until `finish` has asked 30 times, so it always hits the window.

@@ -5,5 +5,5 @@
 - **Fix.** A run that is over waits for its keepers. If they stay away it is `stopped`, which the same command mends, and a job's scorer
   writes no summary. [One rule](../true-endings.md) decides.
 - **Cost.** Up to 120 tries at the end, while keepers are away. Ctrl-C twice ends the wait.
-- **Test.** `tests/lab/test_true_endings.py`, the cases of `record`.
+- **Test.** `tests/lab/test_true_endings.py` (`test_a_run_that_could_not_be_read_is_not_finished_until_it_can`), the cases of `record`.
 - **Not `failed`,** because a failed run whose few lines are all measured counts as over, and would never be read again.
