@@ -9,5 +9,43 @@
 
 The rule before 72f1357 called every pause a breach, and so every turn that the fair scheduler gives to another researcher. That was wrong, and not applying it hid
 a job that waited 137 s for disk after its rival had ended. Now a pause is [held to the scheduler's rules](../checks/promises/README.md#pauses), which that one breaks.
-Under `"wait"` every fault stops the job by design, so each counts as disabling: steps must commit within 30 s of its end.
-The new rules have met only made-up records.
+A first version let a rival that had not ended excuse any gap. Now the rival must keep committing, and a pause has a limit. A test holds a real pause to that, but for its times.
+
+Under `"wait"` a first version took every fault for disabling. Now the usual 10 s hold, counted from the end of a worker's pause, or from when a machine's workers move.
+A real job on four machines kept that: its gaps were 15.1 s for a worker paused for 15 s, and 6 s for machines paused or killed for 25 s.
+
+## Second readings
+
+| Test | Verdict |
+| --- | --- |
+| test_parents, the replay from disk | Was weaker. It now waits for every worker and gives the simulated model. A second test replays from the mark, with aggregates thinned and no copy |
+| test_link_losses | Nothing bounded how soon a loss is named. Now that is by the sixth report (the seventh on 8 machines), one later than before [the fix for cuts](bugs/short-cut-named-as-loss.md). The shortest spell that is named has five reports, and had three |
+| test_recovery | Sound, see below. It fails without the raised term. No case had logs of different terms, so ranking by length alone passed. One does now |
+| test_owners | A wrong total was only tried with the hosts' own check turned off. Both are tried again |
+| test_machines | Refusals gave way to test_whole_view, which wants equal bits from such hooks. Distances on one machine had lost its run on `stripes`, which is back |
+| test_state | As strict: the two hooks that were refused must now give equal bits, in test_whole_view |
+| test_wavering | Stricter, but `verify` no longer recomputed a step. It does again. Void convictions are in test_simulate |
+| test_crafting | As strict: plug-ins run on forked hosts, against the same bytes |
+| test_gradients | As strict: every kind is still held to autograd. Four are exempt only from a new assertion on which path is taken |
+| test_rot | As strict, but for rot on a sole keeper before the upgrade, which [nothing can find](bugs/old-etcd-values-rot.md) |
+| test_known_issues | The two narrowed cases, an assignment and a file named in full, are tests in test_patches and test_read_files. The first expected failure was only renamed |
+
+The argument for [four keepers of five](bugs/four-of-five-wait-after-elections.md) rests on these, read in etcd's source:
+
+- `Step` takes no entry or heartbeat of a lower term, and answers so that the old leader steps down.
+- `MustSync` syncs a change of term or vote. So of the two others who elected the fifth keeper, one remembers the term even if a disk is old.
+- `ReadAll` and `loadState` take the last state in the log, and check only its commit index, which `raise_term` keeps.
+- A candidate takes its term plus one. So none of the three leads in the raised term, in which the fifth may have a forgotten vote.
+
+## Do the bugs' tests fail on 0.4.0?
+
+Each of the 138 bugs with a script has a file here that names an existing test. Those 142 tests were run against 0.4.0, with a missing import failing only where it is used.
+
+| On 0.4.0 | Tests | Bugs, by their best test |
+| --- | --- | --- |
+| An assertion fails (in five, once a use of something new is taken out) | 77 | 85 |
+| An error of the product, such as a wrong refusal | 18 | 17 |
+| No end within 90 to 270 s. Many of these bugs are hangs, but the computer was also loaded | 12 | 14 |
+| Stops at a new name, field or argument, which shows nothing about the bug | 31 | 22 |
+| Expected to fail today too | 3 | |
+| Passes: `test_an_outage_of_etcd_puts_nobody_out`, which guards against a first version of its fix | 1 | |
