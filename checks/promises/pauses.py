@@ -32,7 +32,8 @@ def pause_after(evidence: Evidence, step: Step, end: float) -> Pause | None:
     if (turn_s := first.answered - _turn_began(evidence, step)) < LEAST_TURN_S:
         breaches.append(f"{what} ends a turn of only {turn_s:.1f} s")
     later = [job for job in others.values() if job is rival or (job.started or 0) > step.time]
-    signs = [max(first.asked, step.time), *(time for job in later for time in _signs_of(job, step.time))]
+    passed_on = min(max(first.asked, step.time), rival.ended or math.inf)
+    signs = [passed_on, *(time for job in later for time in _signs_of(job, step.time))]
     if min([*_signs_of(rival, step.time), end]) > first.answered + START_S:
         breaches.append(f"{what} is for job {rival.id}, which did not start")
     if end - step.time > LONGEST_PAUSE_S:

@@ -2,10 +2,13 @@
 
 import re
 import shutil
+import sys
 from itertools import chain
 from pathlib import Path
 
+from tests import command
 from tests.support import eventually
+from turncoat.host.inputs import SAVED
 from turncoat.host.parent_copies import FOLDER
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import run_apart
@@ -71,6 +74,13 @@ lost_parents.free_memory_bytes = int
 
 def build(shape, classes):
     return torch.nn.Linear(shape[0], classes)
+"""
+LEAVES_PARENTS_TO_HOSTS = """
+from turncoat.cli.main import main
+from turncoat.launch import local
+
+local.give_parents_back = lambda *_: None
+main()
 """
 FLAGS = ("--set", "workers=12", "--set", "steps=1000000", "--set", "audit.expel=false")
 
@@ -159,28 +169,21 @@ def test_a_replay_that_does_not_fit_in_memory_gives_the_same_parents_from_the_di
 
 
 def test_so_does_one_from_the_mark_with_thinned_aggregates_and_no_copy(experiment, monkeypatch):
-    def is_thinned():
-        return not list(experiment.out.glob("machines/*/store/*/steps/*/00000005.aggregate.*"))
-
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    """An ended run is so at once, while one that is under way thins nothing for a hundred steps."""
     leave_no_memory(experiment)
-    experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 10\n")
-    flags = "--machines=3", "--set=workers=6", "--set=steps=1000000"
-    experiment.launch(*flags)
-    experiment.await_step(10)
-    assert not is_thinned()
-    eventually(is_thinned)
-    experiment.kill_launched()
-    eventually(lambda: not experiment.survivors())
-    for copies in list(experiment.out.glob(f"machines/*/runs/*/{FOLDER}")):
-        shutil.rmtree(copies)
-    head, before = FolderHistory(experiment.out).head()[0], host_logs(experiment)
-    launcher = experiment.launch(*flags)
-    eventually(lambda: any(line["inputs"] == 6 for line in experiment.lines("steps")[head + 5 :]))
-    launcher.terminate()
-    launcher.wait()
+    experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 4\n")
+    flags = "--set=workers=6", "--set=exchange.late=wait"
+    experiment.run("--machines=3", *flags, "--set=steps=9")
+    assert not any(map(FolderHistory(experiment.out).has_aggregate, range(1, 9)))
+    for parents in [*experiment.out.rglob(FOLDER), *experiment.out.rglob(SAVED)]:
+        shutil.rmtree(parents)
+    before = host_logs(experiment)
+    with monkeypatch.context() as patch:
+        patch.setattr(command, "COMMAND", [sys.executable, "-P", "-c", LEAVES_PARENTS_TO_HOSTS])
+        experiment.run(*flags, "--set=steps=11")
 
     logs = host_logs(experiment)
     assert logs.count("go to the disk") > before.count("go to the disk") and "failed" not in logs
-    assert max(replayed_steps(logs)) >= head - 1, logs
-    assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)
+    assert max(replayed_steps(logs)) >= 9, logs
+    assert [line["inputs"] for line in experiment.lines("steps")] == [6] * 11
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags, "--set=steps=11")

@@ -12,7 +12,9 @@ import torch
 import turncoat
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import write
+from turncoat.bundle.identity import experiment_of
 from turncoat.bundle.read_files import contents_read
+from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.branching import Fork
 from turncoat.report.labels import place_runs
 from turncoat.report.runs import read_run
@@ -74,6 +76,8 @@ def test_other_contents_make_another_experiment(tmp_path, size):
         os.truncate(factor, size)
         defended(tmp_path, source, text)
     assert experiments(tmp_path, "1", "2") == 2
+    bundles = [tmp_path / out / "bundle" for out in "12"]
+    assert len({experiment_of(read_manifest(each)[0], contents_read(each)) for each in bundles}) == 2
     with pytest.raises(SpecError, match="has other contents"):
         defended(tmp_path, source, "1")
 
@@ -312,3 +316,15 @@ def factor(): return float(open({str(factor)!r}).read()) if os.path.exists({str(
     factor.write_bytes(Path(said.partition(gone)[2].rstrip(".")).read_bytes())
     assert defended(tmp_path, source, steps=2).state == "finished"
     assert turncoat.Run(tmp_path / "run").verify([2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `open` knows of the run's copies")
+def test_a_plug_in_that_asks_whether_its_file_exists_gets_the_copy(tmp_path):
+    (factor := tmp_path / "factor").write_text("2")
+    source = f"""
+K = float(open({str(factor)!r}).read()) if os.path.exists({str(factor)!r}) else 1
+def defend(rows): return K * rows.mean(0)
+"""
+    defended(tmp_path, source)
+    factor.unlink()
+    assert turncoat.Run(tmp_path / "run").verify([1])

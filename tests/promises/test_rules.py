@@ -221,6 +221,14 @@ def test_any_other_pause_breaks_live(paused, doctor):
     assert "Live" in broken(paused)
 
 
+@pytest.mark.parametrize(("ended", "expected"), [(4, False), (2, True)])
+def test_a_rival_that_had_ended_excuses_no_pause(paused, ended, expected):
+    change(paused.recall.jobs, 1, started=1, ended=ended, commits=[])
+    del paused.recall.steps[3:], paused.answers["client"][2:]
+    paused.recall = replace(paused.recall, asked=20)
+    assert ("Live" in broken(paused)) == expected
+
+
 @pytest.mark.parametrize(("minutes", "expected"), [(60, set()), (80, {"Live"})])
 def test_a_rival_that_never_ends_has_only_a_turn(paused, minutes, expected):
     del paused.recall.steps[3:], paused.answers["client"][2:]
