@@ -18,7 +18,7 @@ A real job on four machines kept that: its gaps were 15.1 s for a worker paused 
 
 | Test | Verdict |
 | --- | --- |
-| test_parents, the replay from disk | Was weaker. It now waits for every worker and gives the simulated model. A second test replays from the mark, with aggregates thinned and no copy |
+| test_parents, the replay from disk | Was weaker. It now waits for every worker and gives the simulated model. A second test replays from the mark, with aggregates thinned and no copy. Its first form waited for a live run to thin, which takes over 100 steps, and so over 120 s on shared cores. Now it extends an ended run of 9 steps |
 | test_link_losses | Nothing bounded how soon a loss is named. Now that is by the sixth report (the seventh on 8 machines), one later than before [the fix for cuts](bugs/short-cut-named-as-loss.md). The shortest spell that is named has five reports, and had three |
 | test_recovery | Sound, see below. It fails without the raised term. No case had logs of different terms, so ranking by length alone passed. One does now |
 | test_owners | A wrong total was only tried with the hosts' own check turned off. Both are tried again |
@@ -29,6 +29,22 @@ A real job on four machines kept that: its gaps were 15.1 s for a worker paused 
 | test_gradients | As strict: every kind is still held to autograd. Four are exempt only from a new assertion on which path is taken |
 | test_rot | As strict, but for rot on a sole keeper before the upgrade, which [nothing can find](bugs/old-etcd-values-rot.md) |
 | test_known_issues | The two narrowed cases, an assignment and a file named in full, are tests in test_patches and test_read_files. The first expected failure was only renamed |
+
+Of the changes from ddd5af7 to 8cc2502, these removed or replaced something. The others only add tests, cases or assertions.
+
+| Test | Verdict |
+| --- | --- |
+| test_read_files, other contents | Stricter for reports and large files, but `experiment_of`, by which a branch knows its origin, was no longer checked. It is again |
+| test_read_files, a plug-in that asks whether its file exists | Weaker: an expected failure wanted the run to verify without the file, and its successor wants [a refusal by name](bugs/stored-file-seems-gone.md). Both are there now, and the README's row |
+| test_read_files, a call that writes | Stricter: the plug-in really writes a log, where it only had a method named like a write |
+| test_read_files, the copy's name and an earlier log | As strict: `contents_read` took the place of `pins_of` |
+| test_known_issues, a computed name | Stricter: it passes in test_read_files, also on a cluster and in an extension |
+| test_scheduler, an added machine | Stricter on which host starts. It now reads the new file for the node, but test_added_machine holds a real node to doing that itself |
+| test_rot | Stricter: the expected failure for a large store passes, with the same body. The rig's default keeper is unchanged |
+| test_patches | Stricter: the expected failure passes with two tables, and verifies |
+| test_misreads, test_api | Stricter: the old case is one of several |
+
+The rule for pauses had come to give 30 s to a pause for a rival that had already ended, which had 10 s before. It has 10 s again.
 
 The argument for [four keepers of five](bugs/four-of-five-wait-after-elections.md) rests on these, read in etcd's source:
 
