@@ -173,7 +173,7 @@ def test_so_does_one_from_the_mark_with_thinned_aggregates_and_no_copy(experimen
     leave_no_memory(experiment)
     experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 4\n")
     flags = "--set=workers=6", "--set=exchange.late=wait"
-    experiment.run("--machines=3", *flags, "--set=steps=9")
+    experiment.run("--machines=2", *flags, "--set=steps=9")
     assert not any(map(FolderHistory(experiment.out).has_aggregate, range(1, 9)))
     for parents in [*experiment.out.rglob(FOLDER), *experiment.out.rglob(SAVED)]:
         shutil.rmtree(parents)
