@@ -46,6 +46,9 @@ Of the changes from ddd5af7 to 8cc2502, these removed or replaced something. The
 
 The rule for pauses had come to give 30 s to a pause for a rival that had already ended, which had 10 s before. It has 10 s again.
 
+The first replay from disk in test_parents failed once, with four clusters on three cores of a computer at a load of 200. Machine 2's host took 116 s to start, so the run
+went on without it, its scripted kill never struck, and nothing was replayed. The run itself was right. That test and the one before it have always assumed that the kill strikes, and still do.
+
 The argument for [four keepers of five](bugs/four-of-five-wait-after-elections.md) rests on these, read in etcd's source:
 
 - `Step` takes no entry or heartbeat of a lower term, and answers so that the old leader steps down.
