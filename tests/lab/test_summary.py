@@ -28,3 +28,15 @@ def test_honest_inputs_that_are_left_out_show_in_the_attackers_share(tmp_path):
 def test_the_summary_names_a_step_in_which_the_attack_missed_an_input(tmp_path):
     summary = summary_with(tmp_path, misseen=[9])
     assert summary.steps_misseen == [7] and "step 7" in summary.notes[-1]
+
+
+def test_the_time_to_a_conviction_leaves_out_the_time_between_resumes(tmp_path):
+    run = make_run(tmp_path, attack=[{"name": "alie", "count": 2}], convicted_at=4)
+    metrics = [
+        replace(m, time=m.step + 3600.0 * (m.step >= 3), step_s=None if m.step in (1, 3) else 1.0)
+        for m in read_metrics(run)
+    ]
+    lines = [StepLine(step=m.step, record_hash="", model_hash="", inputs=m.inputs, time=0) for m in metrics]
+    given = *read_manifest(run / "bundle"), range(2), 2, Status("finished"), lines, metrics
+    assert summarize(*given).convicted[0].seconds_to_conviction == 2
+    assert summarize(*given, as_before=True).convicted[0].seconds_to_conviction == 3603

@@ -103,7 +103,7 @@ class Adversary(Lab):
     def poisons(self, worker: int) -> bool:
         """With no honest worker, nobody else could show that the model has diverged."""
         tables = self.roster.coalitions if self.roster.honest else []
-        return any(worker in each.members and each.attack.poisons() for each in tables)
+        return any(worker in each.members and each.poisons for each in tables)
 
     def held(self, step: int) -> Collection[int]:
         return self.roster.plan(step).held

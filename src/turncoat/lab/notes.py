@@ -148,7 +148,7 @@ def absent_strikers(roster: Roster, step: int, left_out: Iterable[int], caught: 
 
     def was_to_send(worker: int) -> bool:
         if (table := plan.deciding(worker, "input")) is None:
-            return any(each.attack.poisons() for each in plan.striking(worker))
+            return any(each.poisons for each in plan.striking(worker))
         return isinstance(table.attack, CraftedAttack) or not _means_absence(table)
 
     return set(filter(was_to_send, left_out)).difference(caught if roster.spec.audit.expel else ())
@@ -210,6 +210,8 @@ def _struck(
     for coalition, strikers in plan.strikers.items():
         if type(coalition.attack) is BadOwner and not as_before:
             continue  # one that is not caught was late or away, and its host stood in
+        if coalition.guard and coalition.is_idle and not as_before:
+            continue
         for worker in strikers & active - missed:
             target = targets.get(worker)
             if lies is not None and _decides_for_itself(coalition):

@@ -8,8 +8,9 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import lru_cache, partial
+from inspect import getmembers, isfunction
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
@@ -39,6 +40,19 @@ class Coalition:
     guard: Guard[Any] | None  # for a plug-in
     name: str  # of its table in the spec, and of its section in the run's memory
     flaws: list[str]
+
+    @property
+    def poisons(self) -> bool:
+        """A `poison` beside a hook for the input is that hook's helper."""
+        attack = self.attack
+        has_hook = attack.overrides("poison") and not attack.touches("input")
+        return attack.poisons() or (has_hook and "uncalled_poison" not in self.flaws)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether its workers do just what honest ones do."""
+        attack = self.attack
+        return not (self.poisons or attack.overrides("speak") or any(map(attack.touches, get_args(Kind))))
 
     def strikers(self, step: int) -> frozenset[int]:
         table, attack = self.table, self.attack
@@ -151,7 +165,7 @@ class Roster:
     @property
     def poison(self) -> Callable[[int, Any, Any, int], Batch | None] | None:
         """For one pass over the workers' shards, if any is poisoned."""
-        poisons = any(coalition.attack.poisons() for coalition in self.coalitions)
+        poisons = any(coalition.poisons for coalition in self.coalitions)
         return partial(self._poison, Counter()) if poisons else None
 
     @property
@@ -204,6 +218,8 @@ class Roster:
                     f"{coalition.name}.file",
                     "defines remember, whose memory a crash would lose. Define learn(self, view, state).",
                 )
+            if coalition.guard and (uncalled := _uncalled(coalition)):
+                raise SpecError(f"{coalition.name}.file", uncalled)
             if isinstance(attack, Mimic) and isinstance(attack.victim, int):
                 seen = len(self.honest if attack.sees == "all" else coalition.members)
                 if attack.victim >= seen > 0:
@@ -211,7 +227,7 @@ class Roster:
 
     def _poison(self, passed: Counter[str], worker: int, x: Any, y: Any, classes: int) -> Batch | None:
         """A backdoor's portion is of all its table's shards, so it counts the examples that it has passed."""
-        poisoners = [c for c in self.coalitions if worker in c.members and c.attack.poisons()]
+        poisoners = [c for c in self.coalitions if worker in c.members and c.poisons]
         for coalition in poisoners:
             with running(coalition.guard.modes if coalition.guard else {}):
                 if isinstance(coalition.attack, Backdoor):
@@ -259,9 +275,20 @@ class Roster:
             advice = 'so it needs exchange.late = "drop"'
             raise SpecError(where, f'"{table.name}" leaves requests unanswered, {advice}.')
         scheduled = (table.from_step, table.to_step, table.chance, attack.strikers) != (1, None, 1, None)
-        if attack.poisons() and (scheduled or attack.burst < attack.period):
+        if coalition.poisons and (scheduled or attack.burst < attack.period):
             raise SpecError(where, 'data is poisoned before step 1 and takes no schedule. Use via = "input".')
         if isinstance(attack, CraftedAttack) and attack.sees == "all" and not self.honest:
             raise SpecError(
                 where, 'there is no honest worker to see. Use fewer attackers or sees = "coalition".'
             )
+
+
+def _uncalled(coalition: Coalition) -> str:
+    """What is wrong with a plug-in whose code would never run."""
+    attack = coalition.attack
+    if hasattr(attack, "craft") and not attack.touches("input"):
+        return "defines craft, which is called only on a subclass of CraftedAttack."
+    own = [name for name, _ in getmembers(type(attack), isfunction) if not hasattr(Attack, name)]
+    if own and coalition.is_idle and not attack.learns():
+        return f"defines {', '.join(own)}, but none of write_input, audit, own, speak and poison."
+    return ""

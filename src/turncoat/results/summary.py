@@ -5,6 +5,7 @@ The scorer writes their results, and `verify` calls them again to check what was
 
 import math
 from collections.abc import Collection, Sequence
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -94,13 +95,22 @@ def summarize(
     status: Status,
     lines: Sequence[StepLine],
     metrics: Sequence[Metrics],
+    as_before: bool = False,
 ) -> Summary:
-    """`tolerated` is the defense's breakdown point. `metrics` is short if the store went away too soon."""
+    """`tolerated` is the defense's breakdown point. `metrics` is short if the store went away too soon.
+
+    `as_before` counts the time between resumes towards a conviction, as releases up to 0.4.0 did.
+    """
     spec = manifest.spec
     last = metrics[-1] if metrics and len(metrics) == len(lines) else Evaluation()
     times = np.array([step.step_s for step in metrics if step.step_s is not None])
     first_strikes = {worker: step for step in reversed(metrics) for worker in step.struck}
-    recorded = [_caught(c, step, first_strikes.get(c.worker)) for step in metrics for c in step.convicted]
+    stops = {now.step: now.time - then.time for then, now in pairwise(metrics) if now.step_s is None}
+    recorded = [
+        _caught(conviction, step, first_strikes.get(conviction.worker), {} if as_before else stops)
+        for step in metrics
+        for conviction in step.convicted
+    ]
     # Code that is wrong only now and then makes an honest worker look like a liar, until it is found out.
     convicted, void = ([], recorded) if failed_to_repeat(status) else (recorded, [])
     guilty = {conviction.worker for conviction in convicted}
@@ -191,14 +201,18 @@ def _misseen_notes(steps: Sequence[int]) -> list[str]:
     ]
 
 
-def _caught(conviction: Convicted, step: Metrics, first_strike: Metrics | None) -> Caught:
+def _caught(
+    conviction: Convicted, step: Metrics, first_strike: Metrics | None, stops: dict[int, float]
+) -> Caught:
+    """`stops` are the seconds before each step with which the run was resumed."""
     if first_strike is not None and first_strike.step > step.step:
         first_strike = None
+    stopped_s = sum(seconds for at, seconds in stops.items() if (first_strike or step).step < at <= step.step)
     return Caught(
         **msgspec.structs.asdict(conviction),
         first_strike=first_strike.step if first_strike else None,
         steps_to_conviction=step.step - first_strike.step if first_strike else None,
-        seconds_to_conviction=step.time - first_strike.time if first_strike else None,
+        seconds_to_conviction=step.time - first_strike.time - stopped_s if first_strike else None,
     )
 
 

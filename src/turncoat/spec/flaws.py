@@ -30,7 +30,7 @@ def _has_rounded_portion(spec: Spec) -> bool:
     return any(
         table.settings.get("via", "input") != "input" or portion * spec.data.batch % 1 or portion * 2**16 % 1
         for table in spec.attack
-        if (table.name, table.file) == ("backdoor", None)
+        if (table.settings.keys() & {"portion", "via"} if table.file else table.name == "backdoor")
         and isinstance(portion := table.settings.get("portion", 0.5), int | float)
     )
 
@@ -247,6 +247,7 @@ FLAWS = (
         _has_plugin,
         "a plug-in's patch to a library reaches all code in the processes that load it",
     ),
+    Flaw("uncalled_poison", "attack", lambda spec: any(table.file for table in spec.attack), ""),
 )
 EDITION = len(FLAWS)
 

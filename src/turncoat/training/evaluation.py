@@ -41,9 +41,9 @@ class TestSet:
             if tamper is not None:
                 logits, y = logits[y != UNSCORED], y[y != UNSCORED]
             best, guess = logits.max(1)
-            loss += network.criterion(logits, y).item() * len(y)
             right += int(((guess == y) & ~best.isnan()).sum())
             labels += len(y)
+            loss += len(y) * network.criterion(logits, y).item()  # last, since a loss may work in place
         return (loss / labels, right / labels) if labels else (np.nan, np.nan)
 
     def try_sizes(self, network: Network) -> None:

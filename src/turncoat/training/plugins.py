@@ -1,5 +1,6 @@
 """Calling a function from a researcher's file, with its table's settings."""
 
+import copy
 import inspect
 from collections import ChainMap
 from collections.abc import Mapping
@@ -46,7 +47,7 @@ def bind_plugin(
             if key not in known:
                 message = f"is not a parameter of {name}() in {path.name}.{suggestion(key, known)}"
                 raise SpecError(f"{where}.{key}", message)
-    keywords = {key: value for key, value in offered.items() if key in known} | dict(settings)
+    keywords = {key: value for key, value in offered.items() if key in known} | copy.deepcopy(dict(settings))
     try:
         signature.bind(*[None] * arguments, **keywords)
     except TypeError as error:

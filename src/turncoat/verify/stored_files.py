@@ -146,9 +146,19 @@ class StoredFiles:
             return [*problems, f"step {len(lines) + 1}: its line in {STEPS_FILE} is missing"]
         status = Status(summary.state, summary.reason)
         tolerated = self._defense.tolerated(self.manifest.spec.workers)
-        expected = summarize(
-            self.manifest, self._genesis, self.roster.attackers, tolerated, status, lines, self.metrics
+        summed_up = partial(
+            summarize,
+            self.manifest,
+            self._genesis,
+            self.roster.attackers,
+            tolerated,
+            status,
+            lines,
+            self.metrics,
         )
+        expected = summed_up()
+        if summary.convicted + summary.void_convictions != expected.convicted + expected.void_convictions:
+            expected = summed_up(as_before=not self.manifest.edition)
         expected = self._as_then(summary, expected)
         if summary.notes != expected.notes and len(self.metrics) < len(lines):
             return [*problems, f"step {len(self.metrics) + 1}: its line in {METRICS_FILE} is missing"]

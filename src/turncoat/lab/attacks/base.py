@@ -88,7 +88,9 @@ class Attack(Struct, kw_only=True, dict=True):
 
     def touches(self, kind: Kind) -> bool:
         """Whether it decides the content of this kind of statement."""
-        hook = {"input": "write_input", "audit": "audit", "slice": "own"}[kind]
+        return self.overrides({"input": "write_input", "audit": "audit", "slice": "own"}[kind])
+
+    def overrides(self, hook: str) -> bool:
         return getattr(type(self), hook) is not getattr(Attack, hook)
 
     def had_occasion(self, *, audited: bool, false_target: bool) -> bool:
@@ -107,7 +109,7 @@ class Attack(Struct, kw_only=True, dict=True):
         """Change `state` in the light of a sealed step, whether or not anybody struck in it."""
 
     def learns(self) -> bool:
-        return type(self).learn is not Attack.learn
+        return self.overrides("learn")
 
     def write_input(self, job: InputJob, turn: Turn) -> float | None:
         """Fill `job.out` and return a loss, or return None to send nothing."""

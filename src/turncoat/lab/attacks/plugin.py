@@ -43,7 +43,7 @@ def built_attack(
     kind: type[A], path: Path, settings: Mapping[str, Any], where: str, noted: dict[str, Any] | None = None
 ) -> A:
     with running(modes_of(path), noted, "setting up"):
-        return build(kind, settings, where)
+        return build(kind, copy.deepcopy(dict(settings)), where)
 
 
 class Guard(Generic[A]):
@@ -121,9 +121,7 @@ class Guard(Generic[A]):
 
     def loaded_anew(self) -> Any:
         """The attack from a module of its own, in which nothing has been left behind."""
-        return built_attack(
-            loaded_anew(self._path).attack, self._path, copy.deepcopy(self._settings), "attack"
-        )
+        return built_attack(loaded_anew(self._path).attack, self._path, self._settings, "attack")
 
     def _keeps_state(self, names: list[str]) -> PluginError:
         return PluginError(

@@ -5,6 +5,7 @@ shard is changed before the run. It then follows the protocol, and no audit can 
 """
 
 from collections.abc import Collection
+from contextvars import ContextVar
 from fractions import Fraction
 from functools import partial
 from typing import Annotated, Any, Literal
@@ -19,6 +20,8 @@ from turncoat.spec.schema import Count, Positive, Spec
 from turncoat.spec.seeds import derive
 from turncoat.training.stored import UNSCORED
 from turncoat.worker.hooks import InputJob
+
+_PLACE: ContextVar[tuple[int, Collection[str]]] = ContextVar("a backdoor's place", default=(0, ()))
 
 
 class Poisoning(Attack, kw_only=True):
@@ -80,11 +83,16 @@ class Backdoor(Poisoning, kw_only=True):
 
         return write_scaled(job, self.factor, tamper)
 
-    def poison(self, x: Any, y: Any, classes: int) -> Batch:
-        return self.poison_from(0, (), x, y, classes)
-
     def poison_from(self, first: int, flaws: Collection[str], x: Any, y: Any, classes: int) -> Batch:
-        """Poison examples that come after `first` others."""
+        """Poison examples that come after `first` others, through `poison`, which a subclass may replace."""
+        token = _PLACE.set((first, flaws))
+        try:
+            return self.poison(x, y, classes)
+        finally:
+            _PLACE.reset(token)
+
+    def poison(self, x: Any, y: Any, classes: int) -> Batch:
+        first, flaws = _PLACE.get()
         self.check(classes, "attack", tokens=not x.is_floating_point(), is_vocabulary=y.ndim > 1)
         if "rounded_portion" in flaws:
             chosen = [row for row in range(len(y)) if row * self.portion % 1 < self.portion]

@@ -1,0 +1,129 @@
+"""A plug-in that is right in an ordinary training script gives the experiment and the scores of one."""
+
+import numpy as np
+import pytest
+import torch
+
+from tests.lab.small_runs import simulated, small_spec
+from tests.plugins.files import write
+from turncoat import Run, SpecError
+from turncoat.lab.roster import Roster
+from turncoat.spec.flaws import as_of
+
+CACHING = """
+class Scaled(nn.Linear):
+    weights = None
+    def train(self, mode=True):
+        if mode and self.dropped_by == "train":
+            self.elsewhere.__dict__.clear()
+        return super().train(mode)
+    def forward(self, x):
+        if self.training:
+            self.weights = None
+            self.table.clear()
+            return nn.functional.linear(x, 2 * self.weight, self.bias)
+        if self.weights is None:
+            self.weights = 2 * self.weight
+        kept = {"train": vars(self.elsewhere), "table": self.table}.get(self.dropped_by, {})
+        return nn.functional.linear(x, kept.setdefault("weights", self.weights), self.bias)
+def build(shape, classes, dropped_by):
+    layer = Scaled(shape[0], classes)
+    layer.dropped_by, layer.table, layer.elsewhere = dropped_by, {}, type("Cache", (), {})()
+    return layer
+"""
+IN_PLACE = """
+def loss(logits, labels):
+    value = nn.functional.cross_entropy(logits, labels.clone())
+    labels[labels == 0] = -1
+    return value
+"""
+POPPING = {
+    "model": """
+def build(shape, classes, options):
+    width = options.pop("width", 2)
+    return nn.Sequential(nn.Linear(shape[0], width), nn.ReLU(), nn.Linear(width, classes))
+""",
+    "data": """
+def load(sizes):
+    y = np.arange(sizes.pop()) % 2
+    return {"x": np.eye(2, len(y) // 10)[y], "y": y}
+""",
+}
+ZEROING = "    def poison(self, x, y, classes):\n        return x, 0 * y"
+FLIPPING = "    def poison(self, x, y, classes):\n        return x, classes - 1 - y"
+
+
+def attack_of(base, body, parent="Attack", **keys):
+    first_lines = (
+        "from turncoat.lab.attacks import Attack",
+        "from turncoat.lab.attacks.poison import Backdoor",
+    )
+    file = write(base, "mine", f"class Mine({parent}):\n{body}\nattack = Mine", *first_lines)
+    return [{"file": file, "count": 3, **keys}]
+
+
+def true_scores(run, factor=1):
+    with np.load(run.parent / "data.npz") as data:
+        x, y = torch.from_numpy(data["test_x"]), torch.from_numpy(data["test_y"])
+    weight, bias = Run(run).state_dict().values()
+    logits = x @ (factor * weight).T + bias
+    loss, accuracy = torch.nn.functional.cross_entropy(logits, y), (logits.argmax(1) == y).double().mean()
+    return pytest.approx((float(loss), float(accuracy)), rel=1e-3)
+
+
+RAW = {"data": {"name": "arrays", "path": "data.npz", "normalize": False}, "workers": 4, "evaluate_every": 1}
+
+
+@pytest.mark.parametrize("dropped_by", ["train", "attribute", "table"])
+def test_what_a_model_caches_as_it_is_scored_does_not_reach_the_next_score(tmp_path, dropped_by):
+    model = {"file": write(tmp_path, "model", CACHING), "dropped_by": dropped_by}
+    run, summary = simulated(tmp_path, cores=1, steps=4, model=model, **RAW)
+    assert (summary.loss, summary.accuracy) == true_scores(run, factor=2)
+
+
+def test_a_loss_that_changes_its_labels_does_not_change_the_accuracy(tmp_path):
+    loss = {"file": write(tmp_path, "loss", IN_PLACE)}
+    run, summary = simulated(tmp_path, cores=1, steps=4, model={"hidden": []}, loss=loss, **RAW)
+    assert (summary.loss, summary.accuracy) == true_scores(run)
+
+
+def test_each_call_of_a_plug_in_gets_the_settings_as_they_were_written(tmp_path):
+    model = {"file": write(tmp_path, "model", POPPING["model"]), "options": {"width": 7}}
+    data = {"file": write(tmp_path, "data", POPPING["data"]), "sizes": [20, 30, 40, 50]}
+    run = Run(simulated(tmp_path, cores=1, workers=4, steps=1, model=model, data=data)[0])
+    assert next(iter(run.state_dict().values())).shape == (7, 5)
+    assert run.spec.model.settings == {"options": {"width": 7}}
+    assert run.spec.data.settings == {"sizes": [20, 30, 40, 50]}
+
+
+@pytest.mark.parametrize(("parent", "via"), [("Attack", "data"), ("Backdoor", "data"), ("Backdoor", "input")])
+def test_an_attacks_own_poison_is_what_its_workers_train_on(tmp_path, parent, via):
+    def model_hash(name, attack):
+        return simulated(tmp_path, name, cores=1, steps=2, attack=attack, audit={"expel": False})[
+            1
+        ].model_hash
+
+    own = attack_of(tmp_path, FLIPPING, parent, **({"via": via} if parent == "Backdoor" else {}))
+    ids = {"count": None, "ids": [0, 1, 2]}
+    assert model_hash("own", [own[0] | ids]) == model_hash("twin", [{"name": "label_flip", "via": via} | ids])
+
+
+def test_poison_changes_no_shard_as_a_helper_nor_in_a_job_of_an_earlier_release(tmp_path):
+    spec = small_spec(tmp_path, attack=attack_of(tmp_path, ZEROING))
+    assert Roster(spec, tmp_path).poison and not Roster(as_of(0, spec), tmp_path).poison
+    (other := tmp_path / "other").mkdir()
+    helped = attack_of(other, f"{ZEROING}\n    def write_input(self, job, turn): ...")
+    assert not Roster(small_spec(other, attack=helped), other).poison
+
+
+@pytest.mark.parametrize(
+    ("hook", "said"), [("craft", "CraftedAttack"), ("write_inputs", "write_inputs, but")]
+)
+def test_an_attack_whose_code_would_never_run_is_refused(tmp_path, hook, said):
+    with pytest.raises(SpecError, match=said):
+        simulated(tmp_path, attack=attack_of(tmp_path, f"    def {hook}(self, *given): ..."))
+
+
+def test_an_attack_with_no_hook_does_not_strike(tmp_path):
+    _, summary = simulated(tmp_path, cores=1, steps=2, attack=attack_of(tmp_path, "    pass"))
+    assert (summary.state, summary.strikes, summary.never_caught) == ("finished", 0, [])
