@@ -15,18 +15,14 @@ from tests.attacks.scene import make_spec
 from tests.attacks.test_aim import TUNED, uneven_inputs
 from tests.cli.test_promises import plug_in
 from tests.defenses.made import all_of
-from tests.lab.small_runs import simulated, small_spec
+from tests.lab.small_runs import simulated
 from tests.lab.test_true_endings import NORMED
 from tests.service.lasting import lasting_cluster
-from tests.spec.test_flaws import prepared
 from turncoat.bundle.needs import store_bytes
 from turncoat.defenses import combine
 from turncoat.kernels.codec import encode_input
 from turncoat.lab.adversary import make_lab
 from turncoat.launch.sandboxes import for_a_job
-from turncoat.queue.bundle_builder import BundleBuilder
-from turncoat.queue.submission import pack
-from turncoat.spec.flaws import EDITION
 from turncoat.system.sandbox import landlock_version
 from turncoat.training.stored import read_description
 from turncoat.worker.adoptions import last_adopted
@@ -118,19 +114,6 @@ def test_a_run_verifies_after_a_file_that_its_defense_looks_for_has_appeared(exp
     experiment.simulated_hash(plug_in(experiment, "defense", source), "--set=steps=1")
     flag.touch()
     holds(turncoat.Run(experiment.out.with_name("simulated")).verify([1]))
-
-
-@known("a job's files are pinned when it is prepared")
-def test_a_job_reads_a_file_as_it_was_when_it_was_submitted(tmp_path, tmp_path_factory):
-    (factor := tmp_path_factory.mktemp("own") / "factor").write_text("1")
-    source = f"K = float(open({str(factor)!r}).read())\ndef defend(rows):\n    return K * rows.mean(0)"
-    (tmp_path / "d.py").write_text(source)
-    spec = small_spec(tmp_path, defense={"file": "d.py"})
-    (tmp_path / "package").write_bytes(pack([spec], tmp_path))
-    BundleBuilder().check(tmp_path / "package", tmp_path / "checked")
-    factor.write_text("2")
-    [copy] = (prepared(tmp_path, spec, edition=EDITION) / "read").glob("?" * 64)
-    holds(copy.read_text() == "1")
 
 
 @known("a rule of Landlock holds its file")

@@ -23,6 +23,10 @@ BACKDOOR = [{"name": "backdoor", "count": 1, "portion": 0.1}]
 def prepared(folder, spec, **queued):
     """The bundle of a job that was queued with these fields."""
     (folder / "package").write_bytes(pack([spec], folder))
+    return prepared_from_package(folder, spec, **queued)
+
+
+def prepared_from_package(folder, spec, **queued):
     names = {"id": "1", "run": "1-a", "name": "", "owner": "", "submission": "1", "package": ""}
     sizes = {"workers": spec.workers, "steps": 1, "step_s": 1.0, "submitted": 0.0}
     job = Job(format=FORMAT, need=Room(), whole_by_default=True, **names, **sizes, **queued)

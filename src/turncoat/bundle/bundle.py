@@ -10,14 +10,14 @@ import shutil
 from collections.abc import Iterator
 from contextlib import nullcontext
 from pathlib import Path, PurePosixPath
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from blake3 import blake3
 from msgspec.structs import replace
 
 from turncoat.bundle.identity import experiment_of, shown
 from turncoat.bundle.needs import with_marks_that_fit
-from turncoat.bundle.read_files import changed_read, contents_read, storing_reads
+from turncoat.bundle.read_files import Plugin, changed_read, contents_read, storing_reads
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
 from turncoat.defenses.tables import stages_by_key, with_stage_files
@@ -45,9 +45,13 @@ from turncoat.spec.schema import (
 )
 from turncoat.spec.seeds import derive
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
+from turncoat.system.pins import NOT_SUBMITTED, Submitted
 from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.state import initial_state, make_optimizer
 from turncoat.training.stored import Form, Start, read_description
+
+if TYPE_CHECKING:
+    from turncoat.training.prepare import TaskInfo
 
 Pluggable = TypeVar("Pluggable", ModelSpec, DataSpec, LossSpec, OptimizerSpec, DefenseSpec, AttackSpec)
 
@@ -176,6 +180,7 @@ def build_bundle(
     start: Start | None = None,
     durable: bool = True,
     edition: int = EDITION,
+    submitted: Submitted = NOT_SUBMITTED,
 ) -> Manifest:
     """Write a checked spec's bundle, in a clean process.
 
@@ -193,9 +198,12 @@ def build_bundle(
     make_folder(draft)
     try:
         with watched(PREPARE_PATIENCE):
-            if whole_by_default and "defense.scope" not in unset:
-                spec = replace(spec, defense=with_scope_to_store(spec, base))
-            manifest = _fill(draft, as_of(edition, spec), base, run_id, secret, start, not defaults_of_0_4)
+            spec = _copy_plugins(draft, spec, base, edition)
+            with storing_reads(draft, plugins_of_steps(spec, draft), submitted):
+                if whole_by_default and "defense.scope" not in unset:
+                    spec = replace(spec, defense=with_scope_to_store(spec, draft))
+                spec, task = _fill(draft, as_of(edition, spec), base, start, not defaults_of_0_4)
+            manifest = _write_manifest(draft, spec, task, run_id, secret, start)
         for path in [*draft.rglob("*"), draft] if durable else ():
             sync(path)
         draft.rename(folder)
@@ -227,29 +235,36 @@ def bundle_problems(
             yield f"the bundle's {name} is {'changed' if name in found else 'missing'}"
 
 
-def _fill(
-    folder: Path, given: Spec, base: Path, run_id: str, secret: bytes, start: Start | None, before_0_4: bool
-) -> Manifest:
-    from turncoat.training.prepare import prepare_task  # loads PyTorch
-
+def _copy_plugins(folder: Path, given: Spec, base: Path, edition: int) -> Spec:
     for where, file in plugin_files(given).items():
         copy = folder / _place(where, file)
         copy.parent.mkdir(parents=True)
         shutil.copyfile(base / file, copy)
-        if "shared_patches" not in given.flaws:
+        if "shared_patches" not in as_of(edition, given).flaws:
             (folder / PLUGINS / OWN_PATCHES).touch()
-    spec = _bundled(given)
-    with storing_reads(folder, _settings_by_file(spec)):
-        roster = Roster(spec, folder)
-        task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
-        form = read_description(folder).form
-        roster.check_backdoors(form.classes, form.tokens)
-        spec = with_marks_that_fit(spec, task.size)
-        if before_0_4:
-            check_exact_delays(spec, task.size)
-        else:
-            make_defense(spec, folder).vet(spec.workers, task.size)
-    spec = with_delays_that_fit(spec, task.size)
+    return _bundled(given)
+
+
+def _fill(
+    folder: Path, spec: Spec, base: Path, start: Start | None, before_0_4: bool
+) -> tuple[Spec, "TaskInfo"]:
+    from turncoat.training.prepare import prepare_task  # loads PyTorch
+
+    roster = Roster(spec, folder)
+    task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
+    form = read_description(folder).form
+    roster.check_backdoors(form.classes, form.tokens)
+    spec = with_marks_that_fit(spec, task.size)
+    if before_0_4:
+        check_exact_delays(spec, task.size)
+    else:
+        make_defense(spec, folder).vet(spec.workers, task.size)
+    return with_delays_that_fit(spec, task.size), task
+
+
+def _write_manifest(
+    folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: Start | None
+) -> Manifest:
     if has_own_imports():
         run_apart(_load_plugins, spec, folder)
     manifest = Manifest(
@@ -296,12 +311,13 @@ def plugin_files(spec: Spec) -> dict[str, str]:
     return {where: file for where, file in files.items() if file}
 
 
-def _settings_by_file(spec: Spec) -> dict[str, object]:
-    """Of the plug-ins that run in steps."""
-    tables: list[Any] = [spec.model, spec.loss, spec.optimizer, spec.defense, *spec.attack]
-    stages = stages_by_key(spec.defense.settings.get("before", [])).values()
-    found: dict[str, object] = {table.file: table.settings for table in tables if table.file}
-    return found | {stage["file"]: stage for stage in stages if "file" in stage}
+def plugins_of_steps(spec: Spec, base: Path) -> list[Plugin]:
+    tables: dict[str, Any] = {name: getattr(spec, name) for name in ("model", "loss", "optimizer", "defense")}
+    tables |= {f"attack.{index}": table for index, table in enumerate(spec.attack)}
+    settings: dict[str, object] = {where: table.settings for where, table in tables.items()}
+    settings |= stages_by_key(spec.defense.settings.get("before", []))
+    files = plugin_files(spec).items()
+    return [Plugin(where, base / file, settings[where]) for where, file in files if where != "data"]
 
 
 def _place(where: str, file: str) -> str:

@@ -5,35 +5,60 @@ One that is only named is pinned so that every machine has it. That binds nobody
 
 import ast
 import sys
+import tempfile
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
-from turncoat.spec.plugins import files_given, module_of
-from turncoat.system.pins import ABSENT, FOLDER, IMPORT, INDEX, NAMING, Pins, digest_of
+from turncoat.spec.plugins import files_given, give_files, module_of, plugin_errors
+from turncoat.system.pins import ABSENT, FOLDER, IMPORT, INDEX, NAMING, Pins, Submitted, digest_of
 from turncoat.system.read_files import ReadFiles, imported, name_of, what_became_of
 
 MAX_NAMED = 4
 
 
+class Plugin(NamedTuple):
+    table: str
+    path: Path
+    settings: object
+
+
 @contextmanager
-def storing_reads(bundle: Path, plugins: Mapping[str, object]) -> Iterator[None]:
-    """For the block that tries a new bundle's `plugins`, which are their files with their settings."""
+def storing_reads(bundle: Path, plugins: Sequence[Plugin], submitted: Submitted) -> Iterator[None]:
+    """For the block that tries a new bundle's `plugins`."""
     if not plugins:
         yield
         return
     (folder := bundle / FOLDER).mkdir()
     (folder / INDEX).touch()
-    files = ReadFiles(bundle, Pins([folder], folder))
+    files = ReadFiles(bundle, Pins([folder], folder), submitted=submitted)
     with files_given(bundle, files):
         yield
-        named = {Path(file).parent.name: [_constants(bundle / file), plugins[file]] for file in plugins}
+        with plugin_errors():
+            _pin_the_rest(files, plugins)
+
+
+@contextmanager
+def noting_reads(base: Path, plugins: Sequence[Plugin]) -> Iterator[Pins]:
+    """For the block that checks the `plugins` of a submission, which lies in `base`."""
+    folder = Path(tempfile.mkdtemp(dir=base))
+    (folder / INDEX).touch()
+    files = ReadFiles(folder, Pins([folder], folder))
+    for plugin in plugins:
+        give_files(plugin.path, files, plugin.table)
+    yield files.pins
+    _pin_the_rest(files, plugins)
+
+
+def _pin_the_rest(files: ReadFiles, plugins: Sequence[Plugin]) -> None:
+    constants = {path: _constants(path) for path in dict.fromkeys(plugin.path for plugin in plugins)}
     modules = [sys.modules.get(name) for name in sorted(imported) if not name.startswith("turncoat_plugin_")]
     for name in _names([getattr(module, "__dict__", {}).get("__file__") for module in modules]):
         files.reads(name, IMPORT)
-    for table, values in named.items():
-        for name in _names(values):
+    for table, path, settings in plugins:
+        for name in _names([constants[path], settings]):
             files.reads(name, table + NAMING)
     files.pins.noted_in = None
 

@@ -11,18 +11,27 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import Struct
 
-from turncoat.bundle.bundle import PREPARE_PATIENCE, build_bundle, bundle_problems, check_here, plugin_files
+from turncoat.bundle.bundle import (
+    PREPARE_PATIENCE,
+    build_bundle,
+    bundle_problems,
+    check_here,
+    plugin_files,
+    plugins_of_steps,
+)
+from turncoat.bundle.read_files import noting_reads
 from turncoat.faults.script import check_faults, reaches_other_runs
 from turncoat.ledger.signing import secret_of_job
 from turncoat.process.clean_process import CleanProcess, watched
 from turncoat.protocol.manifest import read_manifest
 from turncoat.queue.job import Job
 from turncoat.queue.places import NOBODY, Asker, Places
-from turncoat.queue.submission import file_settings, unpack
+from turncoat.queue.submission import MAX_FILES, READ_FILE, file_settings, read_in, unpack
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION
 from turncoat.spec.shadowed import settings_in
+from turncoat.system.pins import Submitted
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.data.sources import fetch_examples
 
@@ -44,19 +53,21 @@ class BundleBuilder:
         self._sandbox = sandbox
         self._places = {plugins: Places() for plugins in (False, True)}
 
-    def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> list[Checked]:
+    def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> tuple[list[Checked], Submitted]:
         """Unpack a submission into `base` and check each of its specs. Raises SpecError."""
         submission = unpack(package, base)
+        if len(submission.files) > MAX_FILES or (base / READ_FILE).exists():
+            raise SpecError("files", f"accepts at most {MAX_FILES}, and none named {READ_FILE!r}.")
         specs = [_spec_within(tables, base) for tables in submission.specs]
         plugins = [any(key == "file" for _, key in file_settings(spec_to_dict(spec))) for spec in specs]
         for spec, tables in zip(specs, submission.specs, strict=True):
             _check_momentum(spec, tables, base)
             fetch_examples(spec.data)
-        costs = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
+        costs, read = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
         return [
             Checked(spec, *cost, has_plugins, submission.machines or None)
             for spec, cost, has_plugins in zip(specs, costs, plugins, strict=True)
-        ]
+        ], read
 
     def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
         """Build a job's bundle somewhere in `scratch`, as the release that took the job would have."""
@@ -75,7 +86,7 @@ class BundleBuilder:
         spec = _spec_within(unpack(package, base).specs[int(job.id) - int(job.submission)], base)
         whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
         durable = False  # only the files that become new blobs are synced
-        options = whole, job.defaults_of_0_4, None, durable, job.edition
+        options = whole, job.defaults_of_0_4, None, durable, job.edition, read_in(base)
         bundle, own_secret = scratch / BUNDLE, secret_of_job(secret, job.run)
         fetch_examples(spec.data)
         sandbox = self._sandbox(scratch, job.edition)
@@ -104,8 +115,15 @@ class BundleBuilder:
             return process.call(function, *arguments)
 
 
-def check_all(specs: list[Spec], base: Path) -> list[tuple[int, float]]:
-    """Runs in a clean process, and returns each spec's parameter count and the time of a gradient."""
+def check_all(specs: list[Spec], base: Path) -> tuple[list[tuple[int, float]], Submitted]:
+    """Runs in a clean process, and returns the specs' costs and what their plug-ins read."""
+    with noting_reads(base, [plugin for spec in specs for plugin in plugins_of_steps(spec, base)]) as pins:
+        costs = _costs(specs, base)
+    return costs, pins.as_submitted()
+
+
+def _costs(specs: list[Spec], base: Path) -> list[tuple[int, float]]:
+    """Each spec's parameter count, and the time of a gradient."""
     from turncoat.training.cost import gradient_s  # loads PyTorch
 
     costs, times_s = [], {}

@@ -17,6 +17,7 @@ from turncoat.defenses.tables import stage_tables
 from turncoat.spec import Spec, SpecError, spec_to_dict
 from turncoat.spec.load import without_later_defaults
 from turncoat.spec.schema import TASK_TABLES
+from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 FORMAT = 1
 MAX_BYTES = 256 << 20  # as sent, with its files in base64
@@ -25,12 +26,13 @@ MAX_JOBS = 1000
 MAX_FILES = 1000
 MAX_NAME_BYTES = 255
 MAX_PATH_PARTS = 16
+READ_FILE = "read-by-plugins.msgpack"  # the one file that a node adds, after its check
 
 
 class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: int
     specs: Annotated[list[dict[str, Any]], Meta(min_length=1, max_length=MAX_JOBS)]
-    files: Annotated[dict[str, bytes], Meta(max_length=MAX_FILES)] = {}
+    files: Annotated[dict[str, bytes], Meta(max_length=MAX_FILES + 1)] = {}
     machines: Annotated[int, Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET  # for each job
     folders: Annotated[list[str], Meta(max_length=MAX_FILES)] | msgspec.UnsetType = (
         msgspec.UNSET
@@ -106,6 +108,18 @@ def unpack(package: Path, base: Path) -> Submission:
         except (FileExistsError, NotADirectoryError, IsADirectoryError) as error:
             raise SpecError("files", f"has a file and a folder of one name, in {name!r}.") from error
     return submission
+
+
+def add_read(package: Path, read: Submitted) -> None:
+    submission = msgspec.json.decode(package.read_bytes(), type=Submission)
+    submission.files[READ_FILE] = msgspec.msgpack.encode(read)
+    package.write_bytes(msgspec.json.encode(submission))
+
+
+def read_in(base: Path) -> Submitted:
+    """Of a submission that was unpacked there."""
+    file = base / READ_FILE
+    return msgspec.msgpack.decode(file.read_bytes(), type=Submitted) if file.exists() else NOT_SUBMITTED
 
 
 def _is_plain_name(part: str) -> bool:

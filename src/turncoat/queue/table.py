@@ -212,10 +212,12 @@ class Table:
         jobs_from: Callable[[int], list[Job]],
         by: Grant | None = None,
         store: Callable[[], None] = lambda: None,
+        sent: str = "",
     ) -> Receipt:
         """Add the jobs, numbered from the next free id, unless the key has a receipt already.
 
-        `store` puts their blobs on a majority of keepers, and may be called again.
+        `store` puts their blobs on a majority of keepers, and may be called again. `sent` is the hash of the
+        package as it came, if the node has added to it.
         """
         fence = self._fence()
         store()
@@ -234,7 +236,9 @@ class Table:
                     raise WrongState(
                         f"a researcher has at most {MAX_LIVE_JOBS_EACH:,} jobs that have not ended"
                     )
-                receipt = Receipt(FORMAT, int(jobs[0].id), len(jobs), jobs[0].package, jobs[0].submitted)
+                receipt = Receipt(
+                    FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, jobs[0].submitted
+                )
                 writes = writes_of({JOBS + job.id: job for job in jobs})
                 writes += [etcd.put(_receipt_key(owner, key), encode(receipt))]
                 self._write(

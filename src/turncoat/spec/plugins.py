@@ -36,6 +36,7 @@ COPIES_AT_ONCE = 8  # fresh modules that pickle can find by their names
 _copies = cycle(range(COPIES_AT_ONCE))
 _modes: dict[Path, dict[str, Any]] = defaultdict(dict)
 _files_given: dict[Path, ReadFiles | None] = {}
+_calls_given: dict[Path, Call] = {}
 _modes_of_packages: dict[str, dict[str, Any]] = defaultdict(dict)
 
 
@@ -82,6 +83,8 @@ def _shares_patches(path: Path) -> bool:
 
 def _files_of(path: Path) -> Modes:
     """The files that its bundle holds for it. All that a data plug-in has read is in the arrays."""
+    if call := _calls_given.get(_identity(path)):
+        return {FILES: call}
     table = path.absolute().parent
     if table.parent.name != PLUGINS or table.name == "data":
         return {}
@@ -99,6 +102,11 @@ def files_given(bundle: Path, files: ReadFiles | None) -> Iterator[None]:
         yield
     finally:
         del _files_given[bundle.absolute()]
+
+
+def give_files(path: Path, files: ReadFiles, table: str) -> None:
+    """To a plug-in that lies in no bundle, before this process loads it."""
+    _calls_given[_identity(path)] = Call(files, table)
 
 
 def _read(path: Path) -> tuple[bytes, str]:

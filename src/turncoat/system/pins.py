@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 FOLDER, NOTES, INDEX = "read", "reads", "index.jsonl"
 MAX_COPIES, MAX_COPIED_BYTES = 256, 64 << 20  # in one folder. Of further files only the hash is kept
@@ -26,6 +27,16 @@ class Pin(msgspec.Struct, frozen=True):
     place: str  # absolute
     digest: str = ""  # none if a plug-in writes the file, which makes it its own
     reader: str = ""  # a table, and a kind of call
+
+
+class Submitted(msgspec.Struct, frozen=True):
+    """The files as a submission's check saw them. Its jobs pin these contents, however long they wait."""
+
+    pins: dict[str, Pin] = {}  # by name and by place. The reader is NAMING if all only name the file
+    copies: dict[str, bytes] = {}  # by hash
+
+
+NOT_SUBMITTED = Submitted()
 
 
 class Pins:
@@ -82,6 +93,23 @@ class Pins:
             with suppress(OSError):  # the hash is enough
                 self._copy(Path(name), self.noted_in / digest)
             self.note(Pin(name, str(Path(name).absolute()), digest, reader))
+
+    def add_earlier(self, pin: Pin, contents: bytes | None) -> None:
+        """Pin the file as it once was."""
+        if self.noted_in and contents is not None:
+            (self.noted_in / pin.digest).write_bytes(contents)
+        elif digest_of(pin.name) == pin.digest:
+            self.add(pin.name, pin.reader)
+        self.note(pin)
+
+    def as_submitted(self) -> Submitted:
+        pins, copies = {}, {}
+        for pin in filter(None, map(self.get, self.first)):
+            reader = NAMING if self.is_only_named(pin.name) else ""
+            pins[pin.name] = pins[pin.place] = replace(pin, reader=reader)
+            if copy := self.copy_of(pin):
+                copies[pin.digest] = copy.read_bytes()
+        return Submitted(pins, copies)
 
     def release(self, name: str) -> None:
         """For a file that a plug-in writes."""

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from turncoat.system.pins import ABSENT, IMPORT, NAMING, Pin, Pins, digest_of
+from turncoat.system.pins import ABSENT, IMPORT, NAMING, NOT_SUBMITTED, Pin, Pins, Submitted, digest_of
 
 OF_THE_SYSTEM = ("/proc", "/sys", "/etc", "/usr/lib", "/usr/share", "/usr/local/lib", "/var/cache")
 OF_PACKAGES = ("/site-packages/", "/dist-packages/")
@@ -36,9 +36,11 @@ class ChangedFile(RuntimeError):
 class ReadFiles:
     """Those of one bundle, in this process."""
 
-    def __init__(self, bundle: Path, pins: Pins, insists: bool = True) -> None:
+    def __init__(
+        self, bundle: Path, pins: Pins, insists: bool = True, submitted: Submitted = NOT_SUBMITTED
+    ) -> None:
         """A replay need not insist, since its results are compared with the run's."""
-        self.pins, self._insists = pins, insists
+        self.pins, self._insists, self._submitted = pins, insists, submitted
         run = bundle.absolute().parent
         self._others = (*_installed(), *(f"{each}/" for each in (run, os.path.normpath(run), run.resolve())))
         self._began = time.clock_gettime_ns(CLOCK_OF_FILES)
@@ -58,13 +60,21 @@ class ReadFiles:
         name = self.pins.names.get(place, name)
         reader = IMPORT if name.endswith(".py") and not reader.endswith(NAMING) else reader
         if name not in self.pins.first:
-            if may_lack and reader != IMPORT and self.pins.noted_in and not os.access(name, os.F_OK):
+            earlier = self._submitted.pins.get(name) or self._submitted.pins.get(place)
+            if earlier and (may_lack or earlier.digest != ABSENT):
+                self._pin_as_submitted(Pin(name, place, earlier.digest, reader), earlier)
+            elif may_lack and reader != IMPORT and self.pins.noted_in and not os.access(name, os.F_OK):
                 self.pins.note(Pin(name, place, ABSENT, reader))
             elif os.path.isfile(name) and not _has_changed(name, self._began):  # noqa: PTH113 (it never raises)
                 self.pins.add(name, reader)
         elif name not in self.pins.read_by[reader]:
             self.pins.note(replace(self.pins.first[name], reader=reader))
         return self.pins.get(name)
+
+    def _pin_as_submitted(self, pin: Pin, earlier: Pin) -> None:
+        if pin.reader.endswith(NAMING) and earlier.reader != NAMING and not os.access(pin.name, os.F_OK):
+            raise self._changed(pin)  # a call that read it then has now gone on without it
+        self.pins.add_earlier(pin, self._submitted.copies.get(pin.digest))
 
     def copy_for(self, name: str, call: "Call") -> Path | None:
         self._release_written()
@@ -86,7 +96,7 @@ class ReadFiles:
         self._release_written()
         pin = self.reads(name, call.reader)
         if pin and self._insists and digest_of(name) not in (pin.digest, None):
-            self._refusals.append(error := ChangedFile(what_became_of(pin, self.pins)))
+            self._refusals.append(error := self._changed(pin))
             raise error
 
     def may_write(self, name: str, call: "Call") -> None:
@@ -119,9 +129,15 @@ class ReadFiles:
                 continue
             self.pins.catch_up()
             if (pin := self.pins.get(name)) and pin.digest != ABSENT and self._given.get(name, 0) < began:
-                raise ChangedFile(what_became_of(pin, self.pins))
+                raise self._changed(pin)
             self._not_missed.add(name)
         self.pins.save(durable=True)
+
+    def _changed(self, pin: Pin) -> ChangedFile:
+        if self._submitted.pins.keys() & {pin.name, pin.place}:
+            fate = f"has {'changed' if digest_of(pin.name) else 'gone'} since the job was submitted"
+            return ChangedFile(f"{pin.place}, which a plug-in reads, {fate}. Submit it again.")
+        return ChangedFile(what_became_of(pin, self.pins))
 
     def _is_users(self, place: str) -> bool:
         """Not so what belongs to the run, the system or a library."""

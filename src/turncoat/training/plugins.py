@@ -11,13 +11,13 @@ from typing import Any
 from turncoat.spec.errors import SpecError, suggestion
 from turncoat.spec.plugins import load_plugin, modes_of, plugin_errors, running
 from turncoat.spec.schema import LossSpec, ModelSpec
-from turncoat.system.modes import GRADIENTS, PATCHES, SURROUNDINGS, Modes
+from turncoat.system.modes import FILES, GRADIENTS, PATCHES, SURROUNDINGS, Modes
 
 
 def call_plugin(path: Path, name: str, where: str, settings: Mapping[str, Any], *arguments: Any) -> Any:
     """For a function that sets things up. What it sets in the process lasts, as that of the file does."""
     function, modes = bind_plugin(path, name, where, settings, len(arguments)), modes_of(path)
-    with running(modes, modes, name):
+    with running(modes | {FILES: None} if name == "load" else modes, modes, name):  # data is never pinned
         return function(*arguments)
 
 

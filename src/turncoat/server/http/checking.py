@@ -28,6 +28,7 @@ from turncoat.queue.places import Asker
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.wire import receive
 from turncoat.spec import PluginError, SpecError
+from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 T = TypeVar("T")
 
@@ -56,6 +57,7 @@ TURNS = web.AppKey("turns", Turns)
 
 class _Verdict(Struct):
     checked: list[Checked] = []
+    read: Submitted = NOT_SUBMITTED
     refusal: str | None = None
 
 
@@ -63,7 +65,7 @@ def asker_of(request: web.Request, name: str) -> Asker:
     return Asker(name, lambda: request.transport is None)
 
 
-def check(context: Context, asker: Asker, package: Path) -> list[Checked]:
+def check(context: Context, asker: Asker, package: Path) -> tuple[list[Checked], Submitted]:
     if context.index in context.cluster.keepers:
         return _check_here(context, asker, package)
     with suppress(*REFUSALS, OSError):
@@ -76,11 +78,13 @@ def check(context: Context, asker: Asker, package: Path) -> list[Checked]:
             verdict = msgspec.msgpack.decode(told.read(), type=_Verdict)
             if verdict.refusal is not None:
                 raise BadRequest(verdict.refusal)
-            return verdict.checked
+            return verdict.checked, verdict.read
     raise NotNow("no keeper's node can check the submission")
 
 
-def _check_here(context: Context, asker: Asker, package: Path, tries: int = TRIES) -> list[Checked]:
+def _check_here(
+    context: Context, asker: Asker, package: Path, tries: int = TRIES
+) -> tuple[list[Checked], Submitted]:
     began = time.monotonic()
     try:
         with context.job_files.blobs.scratch() as scratch:
@@ -101,7 +105,7 @@ async def check_for_a_peer(request: web.Request) -> web.Response:
         try:
             name = request.query.get("asker", "")
             work = partial(_check_here, context, asker_of(request, name), package)
-            verdict = _Verdict(await request.app[TURNS].take(name, work))
+            verdict = _Verdict(*await request.app[TURNS].take(name, work))
         except REFUSALS as error:
             verdict = _Verdict(refusal=str(error))
     return web.Response(body=msgspec.msgpack.encode(verdict))

@@ -51,14 +51,17 @@ def _accept(context: Context, owner: str, by: Grant | None, key: str, package: P
     name = name_of(package)
     receipt = context.table.receipt(owner, key)
     if receipt is None:
-        checked = check(context, asker, package)
+        checked, read = check(context, asker, package)
         demands = [
             demand_of(each.spec, each.size, each.gradient_s, context.cluster, each.machines)
             for each in checked
         ]
         for each, demand in zip(checked, demands, strict=True):
             _refuse_if_too_large(context, each, demand)
-        store = partial(context.job_files.share, [context.job_files.blobs.adopt(package)])
+        if read.pins:
+            submission.add_read(package, read)
+        stored = context.job_files.blobs.adopt(package)
+        store = partial(context.job_files.share, [stored])
         now = time.time()
 
         def jobs_from(first: int) -> list[Job]:
@@ -70,7 +73,7 @@ def _accept(context: Context, owner: str, by: Grant | None, key: str, package: P
                     name=each.spec.name,
                     owner=owner,
                     submission=str(first),
-                    package=name,
+                    package=stored,
                     plugins=each.plugins,
                     whole_by_default=True,
                     defaults_of_0_4=True,
@@ -86,7 +89,7 @@ def _accept(context: Context, owner: str, by: Grant | None, key: str, package: P
                 for job_id, (each, demand) in enumerate(zip(checked, demands, strict=True), first)
             ]
 
-        receipt = context.table.submit(owner, key, jobs_from, by, store)
+        receipt = context.table.submit(owner, key, jobs_from, by, store, name)
     if receipt.package != name:
         raise WrongState(f"the key {key!r} was used for another submission, which became job {receipt.first}")
     return receipt
