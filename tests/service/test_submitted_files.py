@@ -70,8 +70,13 @@ def test_a_job_fails_by_name_if_it_cannot_have_the_submitted_contents(tmp_path, 
         prepare()
 
 
-def test_the_jobs_of_a_cluster_run_as_submitted(tmp_path, own):
-    source = f"def defend(rows): return float(open({str(own / 'factor')!r}).read()) * rows.mean(0)"
+def test_a_job_runs_as_submitted_and_its_log_is_no_part_of_its_experiment(tmp_path, own):
+    (own / "log").touch()
+    source = f"""
+def defend(rows, step):
+    print(step, file=open({str(own / "log")!r}, "a"), flush=True)
+    return float(open({str(own / "factor")!r}).read()) * rows.mean(0)
+"""
     with lasting_cluster(tmp_path, "--machines", 1) as cluster:
         sets = [f"defense.file={write(cluster.spec.parent, 'd', source)}", "steps=2", "workers=4"]
         expected = cluster.simulated_hash(*(f"--set={each}" for each in sets))
@@ -79,4 +84,5 @@ def test_the_jobs_of_a_cluster_run_as_submitted(tmp_path, own):
         (own / "factor").write_text("2")
         assert cluster.admin.submit(cluster.spec, sets, key="once") == [job]
         assert cluster.admin.wait(job).state == "finished"
-        assert read_summary(cluster.admin.fetch(job, tmp_path / "first")).model_hash == expected
+        assert read_summary(run := cluster.admin.fetch(job, tmp_path / "run")).model_hash == expected
+    assert list(contents_read(run / "bundle")) == [str(own / "factor")]

@@ -24,10 +24,11 @@ from turncoat.queue.job_files import JobFiles
 from turncoat.queue.own_folders import is_of_a_job
 from turncoat.queue.table import Table
 from turncoat.results.files import BUNDLE
+from turncoat.system.pins import INDEX, NOTES
 
 LEAVE_S = 5.0  # for a host to see the end of its run
 KEEP_LOGS_S = 86_400.0
-LOG_PATTERNS = ("*.log", "*.jsonl", "adopted")
+LOG_PATTERNS = ("*.log", "*.jsonl", "adopted", f"{NOTES}/{INDEX}")
 CHORES = 8
 RETRY_S = 0.5
 MAX_PROBLEM_LENGTH = 1000

@@ -17,6 +17,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 FOLDER, NOTES, INDEX = "read", "reads", "index.jsonl"
+WRITTEN = "written"  # of an ended job: its machines' notes of which pinned files its plug-ins wrote
 MAX_COPIES, MAX_COPIED_BYTES = 256, 64 << 20  # in one folder. Of further files only the hash is kept
 ABSENT = "absent"  # in place of a hash
 NAMING, IMPORT = " naming", " import"  # how a reader ends if it has only the file's name, or imports it
@@ -55,7 +56,8 @@ class Pins:
     @classmethod
     def of(cls, bundle: Path, may_note: bool = False) -> "Pins":
         notes = bundle.with_name(NOTES)
-        folders = [bundle / FOLDER, notes, *sorted(bundle.parent.glob(f"machines/*/runs/*/{NOTES}"))]
+        folders = [bundle / FOLDER, bundle.with_name(WRITTEN), notes]
+        folders += sorted(bundle.parent.glob(f"machines/*/runs/*/{NOTES}"))
         folders = [folder for folder in folders if os.access(folder / INDEX, os.R_OK)]
         return cls(folders, notes if may_note and notes in folders else None)
 
@@ -72,6 +74,9 @@ class Pins:
     def get(self, name: str) -> Pin | None:
         pin = self.first.get(name)
         return pin if pin and not self._own & {name, pin.place} else None
+
+    def written(self) -> list[str]:
+        return sorted(self._own)
 
     def is_only_named(self, name: str) -> bool:
         readers = [reader for reader, names in self.read_by.copy().items() if name in names]

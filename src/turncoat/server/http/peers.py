@@ -1,4 +1,4 @@
-"""What nodes ask of each other: blobs, the newest lines of a live job's logs, and what a keeper lacks."""
+"""What nodes ask of each other: blobs, a live job's newest lines and notes, and what a keeper lacks."""
 
 import asyncio
 from typing import Annotated
@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from turncoat.queue import job_logs
 from turncoat.queue.blobs import NAME_PATTERN, WrongBlob
 from turncoat.queue.errors import BadRequest, NotFound
+from turncoat.queue.written_files import written_here
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.wire import answer, read_query, receive
 
@@ -57,6 +58,12 @@ async def get_tails(request: web.Request) -> web.Response:
     return web.Response(
         body=msgspec.msgpack.encode(await asyncio.to_thread(job_logs.read_tails, folder, ends))
     )
+
+
+@routes.get("/peer/written/{run:[0-9a-f-]+}")
+async def list_written(request: web.Request) -> web.Response:
+    disk = request.app[CONTEXT].folder.parent
+    return answer(await asyncio.to_thread(written_here, disk, request.match_info["run"]))
 
 
 @routes.get("/peer/lacking")
