@@ -18,13 +18,14 @@ from tests.defenses.made import all_of
 from tests.lab.small_runs import simulated
 from tests.lab.test_true_endings import NORMED
 from tests.service.lasting import lasting_cluster
+from tests.service.test_submitted_files import submitted
 from turncoat.bundle.needs import store_bytes
 from turncoat.defenses import combine
 from turncoat.kernels.codec import encode_input
 from turncoat.lab.adversary import make_lab
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.system.sandbox import landlock_version
-from turncoat.training.stored import read_description
+from turncoat.training.stored import map_array, read_description
 from turncoat.worker.adoptions import last_adopted
 from turncoat.worker.hooks import crafted_seed
 
@@ -114,6 +115,19 @@ def test_a_run_verifies_after_a_file_that_its_defense_looks_for_has_appeared(exp
     experiment.simulated_hash(plug_in(experiment, "defense", source), "--set=steps=1")
     flag.touch()
     holds(turncoat.Run(experiment.out.with_name("simulated")).verify([1]))
+
+
+@known("a job's data is read when it is prepared")
+def test_a_job_has_its_data_as_it_was_when_it_was_submitted(tmp_path, tmp_path_factory):
+    (count := tmp_path_factory.mktemp("own") / "count").write_text("100")
+    source = f"""
+def load():
+    y = np.arange(int(open({str(count)!r}).read())) % 2
+    return dict(train_x=y[:, None] + 0.0, train_y=y, test_x=y[:, None] + 0.0, test_y=y)
+"""
+    prepare = submitted(tmp_path, source, "data")
+    count.write_text("200")
+    holds(len(map_array(prepare(), "train_y")) == 100)
 
 
 @known("a rule of Landlock holds its file")

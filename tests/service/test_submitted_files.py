@@ -23,9 +23,9 @@ def own(tmp_path_factory):
     return folder
 
 
-def submitted(folder, source):
+def submitted(folder, source, table="defense"):
     """Returns what prepares the job."""
-    spec = small_spec(folder, defense={"file": write(folder, "d", source)})
+    spec = small_spec(folder, **{table: {"file": write(folder, "d", source)}})
     (package := folder / "package").write_bytes(pack([spec], folder))
     add_read(package, BundleBuilder().check(package, folder / "checked")[1])
     return lambda: prepared_from_package(folder, spec, edition=EDITION)
