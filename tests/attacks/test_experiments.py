@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 
 from tests.attacks.scene import make_spec
+from tests.lab.small_runs import small_spec
+from turncoat import SpecError
 from turncoat.lab.attacks import ATTACKS
 from turncoat.lab.roster import Roster
 from turncoat.launch.local import run
@@ -105,3 +107,13 @@ def test_a_plug_in_that_raises_ends_the_run_and_convicts_nobody(tmp_path):
     summary = simulate(spec, tmp_path, tmp_path / "out", cores=CORES)
     assert (summary.state, summary.steps, summary.convicted) == ("failed", 2, [])
     assert "ZeroDivisionError" in summary.reason and "broken.py" in summary.reason
+
+
+def test_rush_is_refused_where_the_input_that_it_would_repeat_is_not_kept(tmp_path):
+    def vet(**schedule):
+        attack = [{"name": "rush", "count": 1, **schedule}]
+        Roster(small_spec(tmp_path, attack=attack, optimizer={"worker_momentum": 0}), tmp_path).vet()
+
+    vet()
+    with pytest.raises(SpecError, match="worker_momentum"):
+        vet(from_step=3)

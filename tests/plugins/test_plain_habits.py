@@ -31,6 +31,16 @@ def build(shape, classes, dropped_by):
     layer.dropped_by, layer.table, layer.elsewhere = dropped_by, {}, type("Cache", (), {})()
     return layer
 """
+CENTRING = """
+class Centred(nn.Linear):
+    moving = 0.0
+    def forward(self, x):
+        if self.training:
+            self.moving = 0.9 * self.moving + 0.1 * x.mean().item()
+        return super().forward(x - (x.mean() if self.training else self.moving))
+def build(shape, classes):
+    return nn.Sequential(Centred(shape[0], classes))
+"""
 IN_PLACE = """
 def loss(logits, labels):
     value = nn.functional.cross_entropy(logits, labels.clone())
@@ -79,6 +89,11 @@ def test_what_a_model_caches_as_it_is_scored_does_not_reach_the_next_score(tmp_p
     model = {"file": write(tmp_path, "model", CACHING), "dropped_by": dropped_by}
     run, summary = simulated(tmp_path, cores=1, steps=4, model=model, **RAW)
     assert (summary.loss, summary.accuracy) == true_scores(run, factor=2)
+
+
+def test_running_statistics_in_a_plain_attribute_are_refused_by_name(tmp_path):
+    with pytest.raises(SpecError, match=r'running statistics .* "0\.moving"'):
+        simulated(tmp_path, model={"file": write(tmp_path, "model", CENTRING)})
 
 
 def test_a_loss_that_changes_its_labels_does_not_change_the_accuracy(tmp_path):

@@ -246,3 +246,10 @@ def test_a_refused_cell_is_missing_although_its_folder_holds_a_run(base):
     Experiment(base, **TINY).simulate(base / "runs" / "x", cores=1)
     write_planned(base / "runs", [planned(base, "x", "failed", **TINY)])
     assert [run.state for run in gather([base / "runs" / "planned.json"]).runs] == ["failed"]
+
+
+@pytest.mark.parametrize("state", ["finished", "diverged"])
+def test_a_job_that_has_a_result_and_was_not_fetched_is_named_in_its_cell(base, state):
+    make_run(base / "runs" / "1", seed=1)
+    write_planned(base / "runs", [planned(base, "2", state, seed=2)])
+    assert set(Runs(base / "runs").table.caveat) == {f"1 {state} but absent"}

@@ -254,3 +254,10 @@ def test_a_table_that_is_given_twice_is_set_once(base):
     table = {"name": "alie", "count": 1}
     spec = turncoat.Experiment(base, **SIZE, attack=[table, table]).set({"attack.1.count": 2}).spec
     assert [attack.count for attack in spec.attack] == [1, 2]
+
+
+@pytest.mark.parametrize("path", ["a\0b", "x" * 300, "/" + "x" * 300, "x/" * 3000])
+@pytest.mark.parametrize("key", ["path", "file"])
+def test_a_submitted_path_that_no_file_can_have_is_the_specs_fault(tmp_path, key, path):
+    with pytest.raises(SpecError, match="accepts a path of at most"):
+        _spec_within({"workers": 4, "steps": 1, "data": {"name": "arrays", key: path}}, tmp_path)

@@ -18,6 +18,7 @@ from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
 from turncoat.lab.attacks.plugin import Guard
 from turncoat.lab.attacks.poison import Backdoor
+from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import may_ask
 from turncoat.protocol.draw import shuffled, without_secrets
 from turncoat.protocol.statements import Kind
@@ -53,6 +54,13 @@ class Coalition:
         """Whether its workers do just what honest ones do."""
         attack = self.attack
         return not (self.poisons or attack.overrides("speak") or any(map(attack.touches, get_args(Kind))))
+
+    @property
+    def is_scheduled(self) -> bool:
+        """Whether any of its workers rests in any step."""
+        table, attack = self.table, self.attack
+        always = (table.from_step, table.to_step, table.chance, attack.strikers) == (1, None, 1, None)
+        return not always or attack.burst < attack.period
 
     def strikers(self, step: int) -> frozenset[int]:
         table, attack = self.table, self.attack
@@ -220,6 +228,16 @@ class Roster:
                 )
             if coalition.guard and (uncalled := _uncalled(coalition)):
                 raise SpecError(f"{coalition.name}.file", uncalled)
+            if (
+                isinstance(attack, Rush)
+                and coalition.is_scheduled
+                and not self.spec.optimizer.worker_momentum
+            ):
+                raise SpecError(
+                    coalition.name,
+                    "rush would repeat an honest input, and none is kept with optimizer.worker_momentum = 0. "
+                    "Without a schedule it sends zeros from the first step.",
+                )
             if isinstance(attack, Mimic) and isinstance(attack.victim, int):
                 seen = len(self.honest if attack.sees == "all" else coalition.members)
                 if attack.victim >= seen > 0:
@@ -274,8 +292,7 @@ class Roster:
         if self.spec.exchange.late == "wait" and attack.withholds():
             advice = 'so it needs exchange.late = "drop"'
             raise SpecError(where, f'"{table.name}" leaves requests unanswered, {advice}.')
-        scheduled = (table.from_step, table.to_step, table.chance, attack.strikers) != (1, None, 1, None)
-        if coalition.poisons and (scheduled or attack.burst < attack.period):
+        if coalition.poisons and coalition.is_scheduled:
             raise SpecError(where, 'data is poisoned before step 1 and takes no schedule. Use via = "input".')
         if isinstance(attack, CraftedAttack) and attack.sees == "all" and not self.honest:
             raise SpecError(

@@ -30,6 +30,7 @@ from turncoat.queue.submission import MAX_FILES, READ_FILE, file_settings, read_
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION
+from turncoat.spec.load import check_path
 from turncoat.spec.shadowed import settings_in
 from turncoat.system.pins import Submitted
 from turncoat.system.sandbox import Sandbox
@@ -163,6 +164,7 @@ def _spec_within(tables: dict[str, Any], base: Path) -> Spec:
     base.mkdir(exist_ok=True)
     spec = spec_from_dict(_without_filled_in_momentum(tables), base)
     for table, key in file_settings(spec_to_dict(spec)):
+        check_path(key, table[key])
         if table[key].startswith("~") or not (base / table[key]).resolve().is_relative_to(base.resolve()):
             raise SpecError(key, f"accepts only files of the submission, not {table[key]!r}.")
     return spec

@@ -32,6 +32,7 @@ from turncoat.spec import Spec, SpecError
 MAX_DEPTH = 3  # of folders searched below the one given
 PANEL_POINTS = 75
 UNFINISHED = "unfinished"
+WITH_RESULT = ("finished", "diverged")
 
 
 @dataclass(frozen=True)
@@ -52,6 +53,8 @@ class StoredRun:
         known = self.summary or self.planned
         if known and known.state == "stopped" and known.reason.startswith(CANCELLED):
             return "cancelled"  # as the queue calls it
+        if self.planned and self.planned.state in WITH_RESULT:
+            return f"{self.planned.state} but absent"  # as a job that ended while others were fetched
         return known.state if known else UNFINISHED
 
     @property
@@ -62,7 +65,7 @@ class StoredRun:
     @property
     def complete(self) -> bool:
         """Whether its result stands for its spec. Divergence is a result; being stopped is not."""
-        return self.summary is not None and self.state in ("finished", "diverged")
+        return self.summary is not None and self.state in WITH_RESULT
 
     @cached_property
     def steps_not_delivered(self) -> int | None:

@@ -21,6 +21,7 @@ from turncoat.spec.shadowed import check_defaults
 
 MAX_FILE_BYTES = 1 << 20
 MAX_DEPTH = 16
+MAX_NAME_BYTES, MAX_PATH_BYTES = 255, 3072  # Linux takes 4,096, of which a job's folder needs some
 NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
 LATER_KEYS = (
     "audit.key",
@@ -164,6 +165,15 @@ def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = 
     return build(Spec, values, "")
 
 
+def check_path(field: str, path: Any) -> None:
+    """Refuse what no file can be called, which would else pass for a fault of the machine."""
+    if isinstance(path, str):
+        name = path.encode(errors="replace")
+        if b"\0" in name or len(name) > MAX_PATH_BYTES or max(map(len, name.split(b"/"))) > MAX_NAME_BYTES:
+            limits = f"{MAX_PATH_BYTES} bytes, with {MAX_NAME_BYTES} in each name"
+            raise SpecError(field, f"accepts a path of at most {limits}, and no NUL.")
+
+
 def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
     if not isinstance(table, dict):
         raise SpecError(
@@ -177,6 +187,9 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
     if len(common) + len(settings) < len(table):
         raise SpecError(where, "has one key twice, in different letter case.")
     file = common.get("file")
+    check_path(dotted(where, "file"), file)
+    if where == "data":
+        check_path("data.path", settings.get("path"))
     if isinstance(file, str):
         if not (base / file).is_file():
             raise SpecError(dotted(where, "file"), f"{base / file} is not a file.")

@@ -19,6 +19,7 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import plugin_errors
 from turncoat.training.network import Network
+from turncoat.training.randomness import seeded
 
 GET_DATA = vars(torch._C.TensorBase)["data"].__get__
 TYING_ADVICE = "To tie weights, assign the parameter (a.weight = b.weight), or take the view in forward()."
@@ -133,6 +134,7 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
     module = network.module
     before = {name: _fingerprint(tensor) for name, tensor in _tensors(module)}
     with plugin_errors(), DataAliases() as aliases:
+        untrained, attributes = {_evaluated(network, x) for _ in range(2)}, _attributes(module)
         outputs = [module(x.clone())]
         with network.evaluating():
             outputs.append(module(x.clone()))
@@ -147,6 +149,31 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
             layer = type(module.get_submodule(name.rpartition(".")[0])).__name__
             message = f'its layer {layer} changes "{name}" as it runs, which no audit can follow.'
             raise SpecError("model", message)
+    with plugin_errors():
+        remembers = len(untrained) == 1 and _evaluated(network, x) not in untrained
+    if remembers:
+        names = [f'"{name}"' for name, now in _attributes(module).items() if attributes.get(name) != now]
+        raise SpecError(
+            "model",
+            f"keeps running statistics or other state in {', '.join(names[:3]) or 'its code'} as it trains, "
+            "but is scored in a process that never does. Use GroupNorm, LayerNorm or the batch's statistics.",
+        )
+
+
+def _evaluated(network: Network, x: Tensor) -> bytes | None:
+    with seeded(bytes(32)), network.evaluating():
+        logits = network.module(x.clone())
+    return _fingerprint(logits)[1] if isinstance(logits, Tensor) else None
+
+
+def _attributes(module: nn.Module) -> dict[str, object]:
+    """The numbers and tensors that layers hold without having registered them."""
+    return {
+        f"{path}.{name}".lstrip("."): (id(value), value._version) if isinstance(value, Tensor) else value
+        for path, layer in module.named_modules()
+        for name, value in vars(layer).items()
+        if isinstance(value, Tensor | float | int)
+    }
 
 
 def vet_loss(network: Network, x: Tensor, y: Tensor) -> None:
