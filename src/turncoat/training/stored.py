@@ -12,7 +12,6 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.spec.schema import Encoding, LossSpec, ModelSpec, Spec
 from turncoat.spec.seeds import derive
-from turncoat.system.room import free_memory_bytes
 
 FORMAT = 1
 TASK_FILE = "task.json"
@@ -20,7 +19,6 @@ ARRAYS_FOLDER = "arrays"
 INITIAL_MODEL = "initial_model"
 INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a branch
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
-HELD_SHARE = 1 / 8  # of the free memory, for one array
 UNSCORED = -1  # in place of a test label that is to count in no score
 
 Shortcuts = Literal["loose", "checked", "watched", "none"]  # see `shortcuts.py`. The first two are flaws
@@ -99,19 +97,14 @@ def read_description(folder: Path) -> Description:
     return msgspec.json.decode(text, type=Description)
 
 
+def array_path(folder: Path, name: str) -> Path:
+    return folder / ARRAYS_FOLDER / f"{name}.npy"
+
+
 def write_array(folder: Path, name: str, array: NDArray[Any]) -> None:
     (folder / ARRAYS_FOLDER).mkdir(parents=True, exist_ok=True)
-    np.save(folder / ARRAYS_FOLDER / f"{name}.npy", np.ascontiguousarray(array), allow_pickle=False)
-
-
-def hold_array(folder: Path, name: str) -> NDArray[Any]:
-    """For a process that lasts. The kernel reads a mapped file from the disk again whenever it likes."""
-    array = map_array(folder, name)
-    if array.nbytes <= HELD_SHARE * free_memory_bytes():
-        array = array.copy()
-        array.flags.writeable = False
-    return array
+    np.save(array_path(folder, name), np.ascontiguousarray(array), allow_pickle=False)
 
 
 def map_array(folder: Path, name: str) -> NDArray[Any]:
-    return np.asarray(np.load(folder / ARRAYS_FOLDER / f"{name}.npy", mmap_mode="r", allow_pickle=False))
+    return np.asarray(np.load(array_path(folder, name), mmap_mode="r", allow_pickle=False))

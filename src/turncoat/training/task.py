@@ -54,7 +54,7 @@ WAVERS = (
 
 class Task:
     def __init__(self, folder: Path, in_memory: bool = False) -> None:
-        """What is `in_memory` trains on, whatever happens to the bundle afterwards."""
+        """What is `in_memory` never trains on a bundle that has rotted since. See `checked_rows.py`."""
         torch.set_num_threads(1)
         self._folder, self._in_memory = folder, in_memory
         self._description = description = read_description(folder)

@@ -15,11 +15,12 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from torch import Tensor
 
-from turncoat.kernels.batches import WORD_BYTES, Room, Table
+from turncoat.kernels.batches import WORD_BYTES, Room
 from turncoat.spec.errors import PluginError
+from turncoat.training.data.checked_rows import lasting_rows, make_table
 from turncoat.training.data.examples import Array, Examples, Scaling
 from turncoat.training.data.splits import Indexes
-from turncoat.training.stored import Form, hold_array, map_array, write_array
+from turncoat.training.stored import Form, map_array, write_array
 
 # Given a worker, its examples and labels as a model sees them, and the number of classes.
 Poison = Callable[[int, Tensor, Tensor, int], tuple[Tensor, Tensor] | None]
@@ -77,15 +78,20 @@ def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> 
 
 class Shards:
     def __init__(self, folder: Path, form: Form, in_memory: bool = False) -> None:
-        read = hold_array if in_memory else map_array
+        read = lasting_rows if in_memory else map_array
         self._ranges: list[list[int]] = map_array(folder, "shards").tolist()
         self._train, poisoned = (
             (read(folder, f"{t}_x"), read(folder, f"{t}_y")) for t in ("train", "poisoned")
         )
         self._test = map_array(folder, "test_x"), map_array(folder, "test_y")
-        scaling = None if form.tokens else (read(folder, "mean"), read(folder, "gain"))
+        scaling = (
+            None if form.tokens else (map_array(folder, "mean").copy(), map_array(folder, "gain").copy())
+        )
         self._scaling = Scaling(*scaling or ())
-        self._tables = Table(*self._train, read(folder, "order"), scaling), Table(*poisoned, None, None)
+        self._tables = (
+            make_table(*self._train, read(folder, "order"), scaling),
+            make_table(*poisoned, None, None),
+        )
         self.room = self._tables[0].room
         self.test_count = len(self._test[0])
 

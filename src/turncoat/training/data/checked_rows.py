@@ -1,0 +1,107 @@
+"""Training data that is too large to hold, and so is read from a disk that may rot while a run goes on.
+
+Each block is hashed as a host starts, just after a job's bundle was checked, and again whenever it is read.
+A process that meets a changed block must give no answer, not even an error, since that could end the run.
+So it ends, and so does the process that loaded the data. The host then starts again, on a mended bundle.
+"""
+
+import logging
+import os
+import signal
+import weakref
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from turncoat.kernels.batches import Room, Table
+from turncoat.spec.layout import Floats
+from turncoat.system.room import free_memory_bytes
+from turncoat.training.stored import array_path, map_array
+
+log = logging.getLogger(__name__)
+
+HELD_SHARE = 1 / 8  # of the free memory, for one array
+BLOCK_BYTES = 16 << 10  # or one row, if that is more
+
+
+class CheckedRows:
+    def __init__(self, path: Path) -> None:
+        mapped = np.load(path, mmap_mode="r", allow_pickle=False)
+        self._path, self._loader = path, os.getpid()
+        self._shape, self._dtype, self._offset = mapped.shape, mapped.dtype, mapped.offset
+        self._block_rows = max(1, BLOCK_BYTES // mapped[:1].nbytes)
+        self._block_bytes = self._block_rows * mapped[:1].nbytes
+        self._file = os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._file)
+        blocks = range(-(-len(self) // self._block_rows))
+        self._digests = np.fromiter((_digest(self._read(block)) for block in blocks), np.uint64, len(blocks))
+
+    def __len__(self) -> int:
+        return int(self._shape[0])
+
+    def __getitem__(self, rows: NDArray[np.int64]) -> NDArray[Any]:
+        taken = np.empty((len(rows), *self._shape[1:]), self._dtype)
+        for place, row in enumerate(rows.tolist()):
+            block, within = divmod(row, self._block_rows)
+            taken[place] = np.frombuffer(self._sound(block), self._dtype).reshape(-1, *self._shape[1:])[
+                within
+            ]
+        return taken
+
+    def _read(self, block: int) -> bytes:
+        return os.pread(self._file, self._block_bytes, self._offset + block * self._block_bytes)
+
+    def _sound(self, block: int) -> bytes:
+        with suppress(OSError):
+            if _digest(data := self._read(block)) == int(self._digests[block]):
+                return data
+        log.error("%s has changed or cannot be read, so this host starts again", self._path)
+        try:
+            os.kill(self._loader, signal.SIGKILL)
+        finally:
+            os._exit(1)
+
+
+Rows = NDArray[Any] | CheckedRows
+
+
+def _digest(data: bytes) -> int:
+    return int.from_bytes(blake3(data).digest(8))
+
+
+def lasting_rows(folder: Path, name: str) -> Rows:
+    """For a process that lasts. The kernel reads a mapped file from the disk again whenever it likes."""
+    array = map_array(folder, name)
+    if array.nbytes > HELD_SHARE * free_memory_bytes():
+        return CheckedRows(array_path(folder, name))
+    array = array.copy()
+    array.flags.writeable = False
+    return array
+
+
+class GatheringTable:
+    """Draws the same batches as a `Table`, from a copy of just their rows."""
+
+    def __init__(self, x: Rows, y: Rows, order: Rows | None, scaling: tuple[Floats, Floats] | None) -> None:
+        self._x, self._y, self._order, self._scaling = x, y, order, scaling
+        self.room = self._of_rows(np.empty(0, np.int64)).room
+
+    def draw(self, first: int, count: int, words: bytes, room: Room) -> None:
+        places = first + np.frombuffer(words, "<i8") % count
+        table = self._of_rows(places if self._order is None else self._order[places])
+        table.draw(0, len(places), np.arange(len(places), dtype="<i8").tobytes(), room)
+
+    def _of_rows(self, rows: NDArray[np.int64]) -> Table:
+        return Table(self._x[rows], self._y[rows], None, self._scaling)
+
+
+def make_table(
+    x: Rows, y: Rows, order: Rows | None, scaling: tuple[Floats, Floats] | None
+) -> Table | GatheringTable:
+    if isinstance(x, CheckedRows) or isinstance(y, CheckedRows) or isinstance(order, CheckedRows):
+        return GatheringTable(x, y, order, scaling)
+    return Table(x, y, order, scaling)
