@@ -55,6 +55,26 @@ def test_a_keeper_thins_only_what_a_job_has_saved_also_after_the_end_and_a_resta
     assert label().floor == oldest_aggregate() == 20
 
 
+NEVER_SCRUBS = "from turncoat.ledger import keeper; keeper.Replicas.scrub = lambda *_: None; keeper.main()"
+
+
+def test_a_keeper_that_was_down_when_the_last_steps_were_scored_frees_them_as_it_starts(rig):
+    def label():
+        return read_label(rig.disk(2) / "store/run")
+
+    writer = Writer(rig.cluster, storage=NO_BUDGET)
+    eventually(lambda: writer.ledger.note_scored(0) or True)
+    writer.write(22)
+    eventually(lambda: writer.ledger.end(writer.epoch, Status("finished")))
+    eventually(lambda: (rig.disk(2) / "store/run/label").exists() and label().closed)
+    rig.kill(2)
+    assert not label().floor
+    eventually(lambda: writer.ledger.note_scored(22) or True)
+    rig.start(2, program=("-c", NEVER_SCRUBS))
+    eventually(lambda: label().ended)
+    assert label().floor == 20
+
+
 @pytest.mark.parametrize("rig", [1], indirect=True)
 def test_what_is_scored_only_grows_and_goes_with_its_run(rig):
     with closing(Ledger(rig.cluster, "run")) as ledger:

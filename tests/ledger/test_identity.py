@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -18,8 +19,11 @@ from turncoat.ledger.cluster import (
     write_local_cluster,
     write_machines,
 )
+from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.moving import refresh_local_cluster
+from turncoat.ledger.signing import secret_of_job, signing_secret
 from turncoat.ledger.wal import stamp_of
+from turncoat.protocol.statements import Signer, key_seed
 from turncoat.system.claims import Claims
 from turncoat.system.files import FolderBusy
 
@@ -141,3 +145,16 @@ def test_a_rotation_writes_over_no_retired_secret(tmp_path):
             keys.retired_files(tmp_path)[0].unlink()
         keys.retire_secret(tmp_path)
     assert [keys.read_secret(path) for path in keys.retired_files(tmp_path)] == used[1:]
+
+
+def test_a_job_whose_retired_secret_is_gone_says_where_it_belongs_and_goes_on_once_it_is_back(tmp_path):
+    folder = tmp_path / keys.KEYS_FOLDER
+    secret = secret_of_job(keys.write_secret(folder / keys.SECRET_NAME), "1-job")
+    manifest = SimpleNamespace(run="1-job", public_keys=[Signer(key_seed(secret, "1-job", 0)).public])
+    keys.retire_secret(folder)
+    keys.write_secret(folder / keys.SECRET_NAME)
+    (folder / keys.RETIRED_FOLDER).rename(tmp_path / "backup")
+    with pytest.raises(ClusterError, match="keys/retired"):
+        signing_secret(tmp_path, manifest)
+    (tmp_path / "backup").rename(folder / keys.RETIRED_FOLDER)
+    assert signing_secret(tmp_path, manifest) == secret

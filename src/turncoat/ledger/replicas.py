@@ -165,7 +165,7 @@ class Replicas:
                     self._deleted[run] = time.monotonic()
                 self._remove(run)
                 continue
-            if run in self._open or self._revision or not self._is_closed_at(run, head):
+            if run in self._open or self._revision or not self._has_ended_at(run, head):
                 with self._lock:
                     self._owed.setdefault(run, deque()).append(Owed(head.step, self._swept_at))
                 if replica := self._open.get(run):
@@ -369,14 +369,14 @@ class Replicas:
                 if not heads:
                     del self._owed[run]
 
-    def _is_closed_at(self, run: str, head: Head) -> bool:
+    def _has_ended_at(self, run: str, head: Head) -> bool:
         store_reader = self.store_reader(run)
         try:
             label = read_label(store_reader.folder)
         except FormatError:
             return False
         return (
-            label.closed and label.whole == head.step and store_reader.log_bytes() == head.step * ENTRY_BYTES
+            label.ended and label.whole == head.step and store_reader.log_bytes() == head.step * ENTRY_BYTES
         )
 
     def _remove(self, run: str) -> None:

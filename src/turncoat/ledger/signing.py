@@ -18,6 +18,8 @@ from turncoat.ledger.cluster import LOOPBACK
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.keys import (
     KEYS_FOLDER,
+    RETIRED_FOLDER,
+    ROTATED_NAME,
     SECRET_NAME,
     read_secret,
     retired_files,
@@ -43,6 +45,11 @@ def signing_secret(cluster_folder: Path, manifest: Manifest) -> bytes:
             for secret in (stored := read_secret(path), secret_of_job(stored, manifest.run)):
                 if _signs(secret, manifest):
                     return secret
+    if (keys / ROTATED_NAME).exists():
+        raise ClusterError(
+            f"the job was begun under a secret that is not in {keys / RETIRED_FOLDER}. Copy that folder "
+            "from another machine or a backup, or cancel the job and submit it again"
+        )
     raise ClusterError(
         "the run's workers' keys are not here: they stay with the user who began it. Copy the file "
         f"{next(_own_files(manifest.run))} from there, or go on in a new folder with `run --from DIR@STEP`"
