@@ -13,7 +13,6 @@
   after five tries, as it did at its end, and a `run` stops. A run without the key is neither held nor kept until its next scorer writes it.
 - **Cost:** A run goes at its scorer's pace once it is 100 to 1,000 steps ahead, and `simulate` once it is 10 ahead, or in both cases by what
   fits in `aggregates_mb` if that is more. At 2M parameters a keeper is asked for about 1.4 GB more. `run` syncs two files and writes one key a second.
-  A keeper that is down when a job closes frees the backlog at its next daily scrub.
 - **Tests:** tests/ledger/test_backlog.py, tests/cli/test_late_scores.py, and
   `test_a_running_job_fails_only_if_it_waits_for_a_scorer_that_keeps_crashing` in tests/service/test_scheduler.py.
 

@@ -16,6 +16,7 @@ from typing import Self
 import msgspec
 import psutil
 
+from turncoat.bundle.rot import check_arrays
 from turncoat.launch.crashes import loop_in
 from turncoat.launch.machine import Machine
 from turncoat.ledger.client import Ledger
@@ -88,11 +89,13 @@ class Launcher:
         (self._out / FALSE_START_FILE).unlink(missing_ok=True)
         (self._out / SUMMARY_FILE).unlink(missing_ok=True)
         sync(self._out)
+        bundle = self._out / BUNDLE
+        check = partial(check_arrays, bundle, manifest)
         for machine, home in zip(self._machines, homes_for(len(self._machines)), strict=True):
             if self._cpus:
-                machine.start_host(manifest.run, self._out / BUNDLE, len(self._cpus[machine.index]))
+                machine.start_host(manifest.run, bundle, len(self._cpus[machine.index]), check=check)
             else:
-                machine.start_host(manifest.run, self._out / BUNDLE, home=home)
+                machine.start_host(manifest.run, bundle, home=home, check=check)
         ledger = Ledger(self.cluster, manifest.run)
         troubles = partial(self._troubles, manifest.run)
         with (

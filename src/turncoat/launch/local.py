@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from turncoat.bundle.bundle import check_sources, check_spec, open_bundle
 from turncoat.bundle.extending import check_extension, extend
 from turncoat.bundle.needs import check_folder, check_room
+from turncoat.bundle.rot import refuse_rotten
 from turncoat.faults.script import check_faults
 from turncoat.launch.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
 from turncoat.launch.reopening import give_parents_back, take_end_back
@@ -116,6 +117,7 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
         assert manifest is not None
         if not (out / CLUSTER_FILE).exists():
             raise SpecError("--out", f"{out} holds a simulated or fetched run, which `run` cannot resume.")
+        refuse_rotten(out / BUNDLE, manifest)
         check_sources(spec, base, out / BUNDLE)
         drop_keys(out, manifest)
         if more_steps := spec.steps - manifest.spec.steps:

@@ -26,6 +26,7 @@ from turncoat.bundle.bundle import (
 )
 from turncoat.bundle.needs import check_folder, estimate
 from turncoat.bundle.planned import plan, write_planned
+from turncoat.bundle.rot import refuse_rotten
 from turncoat.process.clean_process import CleanProcess, Crashed
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, read_manifest
@@ -118,6 +119,7 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
     for cell in cells:
         with _naming(cell):
             if manifest := open_bundle(cell.spec, base, _folder_of(cell, out) / BUNDLE):
+                refuse_rotten(_folder_of(cell, out) / BUNDLE, manifest)
                 sizes[cell.key] = manifest.size
             else:
                 check_settings(cell.spec, base)

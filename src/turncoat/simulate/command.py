@@ -14,6 +14,7 @@ import msgspec
 from turncoat.bundle.bundle import check_here, check_sources, open_bundle
 from turncoat.bundle.extending import check_extension, extend
 from turncoat.bundle.needs import check_simulation_room
+from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.process.pool import usable_cores
@@ -73,6 +74,7 @@ def _ended_already(spec: Spec, base: Path, out: Path) -> Summary | None:
         return None
     if manifest.run != RUN_ID:
         raise SpecError("--out", f"{out} holds a cluster's run, which `simulate` cannot resume.")
+    refuse_rotten(out / BUNDLE, manifest)
     check_sources(spec, base, out / BUNDLE)
     if (more_steps := spec.steps - manifest.spec.steps) > 0:
         check_extension(out, manifest.spec)

@@ -1,0 +1,26 @@
+"""A run's folder has only one original of its arrays, so rot in them can be found but not mended."""
+
+from hashlib import file_digest
+from pathlib import Path
+
+from blake3 import blake3
+
+from turncoat.protocol.manifest import Manifest
+from turncoat.spec import SpecError
+from turncoat.training.stored import ARRAYS_FOLDER
+
+
+def check_arrays(bundle: Path, manifest: Manifest) -> None:
+    """Raises OSError for one that cannot be read, or is not what the run began with."""
+    for name, digest in manifest.files.items():
+        if name.startswith(f"{ARRAYS_FOLDER}/"):
+            with (bundle / name).open("rb") as file:
+                if file_digest(file, blake3).digest() != digest:  # type: ignore[type-var]
+                    raise OSError(f"{bundle / name} has changed since the run began")
+
+
+def refuse_rotten(bundle: Path, manifest: Manifest) -> None:
+    try:
+        check_arrays(bundle, manifest)
+    except OSError as error:
+        raise SpecError("--out", f"{error}. Restore that file, or name another folder.") from error

@@ -1,0 +1,43 @@
+"""A run's folder has one original of its data. Nothing trains on it, or copies it, once it has rotted."""
+
+import os
+import signal
+
+import pytest
+
+from tests.cli.test_run import ENDLESS
+from tests.support import eventually
+
+
+def flip_last_row(experiment):
+    path = experiment.out / "bundle/arrays/train_x.npy"
+    sound = path.read_bytes()
+    path.write_bytes(sound[:-4] + bytes([sound[-4] ^ 1]) + sound[-3:])
+    return path, sound
+
+
+@pytest.mark.parametrize("command", ["run", "simulate"])
+def test_a_resume_on_rotten_data_is_refused_until_the_file_is_restored(experiment, command):
+    def go(steps, code=0):
+        flags = "--out", experiment.out, "--set", f"steps={steps}"
+        return experiment.turncoat(command, experiment.spec, *flags, code=code)
+
+    go(2)
+    (experiment.spec.parent / "blobs.npz").unlink()  # with which it could be compared
+    path, sound = flip_last_row(experiment)
+    assert "train_x.npy has changed" in go(4, code=2)
+    path.write_bytes(sound)
+    go(4)
+
+
+def test_a_host_does_not_start_again_on_rotten_data(experiment):
+    experiment.launch(*ENDLESS, "--machines", 1)
+    experiment.await_step(1)
+    path, sound = flip_last_row(experiment)
+    [host] = eventually(lambda: experiment.listed(role="host"))
+    os.kill(host.pid, signal.SIGKILL)
+    eventually(lambda: "train_x.npy has changed" in experiment.status()["reason"])
+    assert [copy.read_bytes() for copy in experiment.out.glob(f"machines/**/{path.name}")] == [sound]
+    step = len(experiment.lines("steps"))
+    path.write_bytes(sound)
+    experiment.await_step(step + 3)
