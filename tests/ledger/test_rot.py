@@ -30,6 +30,7 @@ from turncoat.ledger.store_reader import StoreReader
 from turncoat.ledger.wal import read_disk
 from turncoat.protocol.lead import Status
 from turncoat.protocol.record import decode_record, encode_record
+from turncoat.queue.kept import CHANGE
 from turncoat.server.own_etcd import OwnEtcd
 
 TRUE, ROTTEN, LATER = b"accuracy 0.265", b"accuracy 0.365", b"a later value"
@@ -182,6 +183,21 @@ def test_a_stopped_database_reads_as_etcd_serves_it_and_no_changed_byte_passes_f
                 assert all(entries[key].value == served[key].value for key in entries.keys() & served.keys())
             os.pwrite(file.fileno(), data[at : at + 1], at)
     assert found > 10
+
+
+@pytest.mark.parametrize("rig", [1], indirect=True)
+def test_a_value_that_rot_has_emptied_does_not_pass_for_one_of_an_earlier_release(rig):
+    stored_everywhere(rig)
+    put_as_of_earlier_releases(rig, CHANGE, b"")
+    put_as_of_earlier_releases(rig, "last", b"written by 0.4.0")
+    eventually(lambda: holds(rig, 0, b"written by 0.4.0"))
+    rig.stop()
+    folder, sound = rig.disk(0) / "etcd", database(rig, 0).read_bytes()
+    assert not read_disk(folder).damage
+    rest = bytes([len(checksums.with_checksum(b"job", TRUE))]) + TRUE
+    for bit in range(8):  # of the byte that says which of protobuf's fields follows
+        database(rig, 0).write_bytes(sound.replace(b"\x2a" + rest, bytes([0x2A ^ 1 << bit]) + rest))
+        assert read_disk(folder).damage
 
 
 def bad_sector(*_):

@@ -6,7 +6,7 @@ nothing and nodes read nothing until it is done. Any keeper may do it, stop anyw
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice
@@ -21,6 +21,7 @@ from turncoat.ledger.keyspace import ROOT
 
 DONE = f"{ROOT}checksums"
 COUNTERS = (b"/lead/epoch", b"/incarnation")  # keys whose version is what they say
+WAS_EMPTY = b"queue/now/change"  # which a node of 0.4.0 that was left running may write again
 BATCH_BYTES = 500_000
 WAITING = "the keepers are checking the values in etcd"
 
@@ -50,6 +51,14 @@ def add_checksums(cluster: Cluster, client: Etcd) -> None:
         else:
             start = last and last + b"\0"
     client.txn([etcd.version_is(DONE, 0)], [etcd.put(DONE, b"")], repeatable=True)
+
+
+def lost_value(entries: Mapping[bytes, Stored]) -> str:
+    """One changed bit beside a value can take it away with its checksum, and it then looks old and empty."""
+    for key, entry in entries.items() if DONE.encode() in entries else ():
+        if not entry.value and key != WAS_EMPTY and _is_old(entry):
+            return f"the value of {key[:100].decode(errors='replace')} is gone"
+    return ""
 
 
 def _is_old(entry: Stored) -> bool:

@@ -19,6 +19,7 @@ from msgspec import Struct, json
 
 from turncoat.ledger.database import Database, read_database
 from turncoat.ledger.errors import ROT
+from turncoat.ledger.old_values import lost_value
 from turncoat.ledger.protobuf import BYTES, Message, encode_numbers
 from turncoat.system.files import sync
 
@@ -283,6 +284,7 @@ def read_disk(data_folder: Path) -> Disk | None:
     folder = data_folder / "member"
     try:
         database = read_database(data_folder)
+        database = database._replace(damage=database.damage or lost_value(database.entries))
     except (ValueError, OSError) as error:
         if isinstance(error, OSError) and error.errno not in (*ROT, errno.ENOENT):
             raise
