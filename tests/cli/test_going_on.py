@@ -8,6 +8,8 @@ def test_a_finished_run_is_extended_and_branched_to_the_bits_of_one_long_run(exp
     flags = ["--set", lion, "--set", "exchange.late=wait", "--set", "storage.inputs_every=6"]
     experiment.run(*flags, "--set", "steps=12")
     before = experiment.lines("steps")
+    for log in experiment.out.rglob("host.log"):
+        log.unlink()  # a machine that started late there had to fetch its workers' parents
     experiment.run(*flags)
     summary, lines = experiment.read("summary"), experiment.lines("steps")
     assert lines[:12] == before and [line["step"] for line in lines] == list(range(1, 21))
