@@ -9,8 +9,8 @@ from tests.cli.test_run import ENDLESS
 from tests.support import eventually
 
 
-def flip_last_row(experiment):
-    path = experiment.out / "bundle/arrays/train_x.npy"
+def flip_last_row(experiment, name="arrays/train_x.npy"):
+    path = experiment.out / "bundle" / name
     sound = path.read_bytes()
     path.write_bytes(sound[:-4] + bytes([sound[-4] ^ 1]) + sound[-3:])
     return path, sound
@@ -25,9 +25,18 @@ def test_a_resume_on_rotten_data_is_refused_until_the_file_is_restored(experimen
     go(2)
     (experiment.spec.parent / "blobs.npz").unlink()  # with which it could be compared
     path, sound = flip_last_row(experiment)
+    go(2)  # which trains no more
     assert "train_x.npy has changed" in go(4, code=2)
     path.write_bytes(sound)
     go(4)
+
+
+def test_rotten_frozen_weights_reach_neither_an_extension_nor_a_branch(experiment):
+    experiment.turncoat("simulate", experiment.spec, "--out", experiment.out, "--set", "steps=2")
+    path, _ = flip_last_row(experiment, "fixed_tensors.safetensors")
+    for where in ([experiment.out], [experiment.out.with_name("branch"), "--from", f"{experiment.out}@2"]):
+        said = experiment.turncoat("simulate", experiment.spec, "--set", "steps=4", "--out", *where, code=2)
+        assert f"{path.name} has changed" in said
 
 
 def test_a_host_does_not_start_again_on_rotten_data(experiment):

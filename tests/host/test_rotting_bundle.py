@@ -30,6 +30,14 @@ def test_a_lasting_task_gives_the_same_inputs_after_its_data_has_rotted(tmp_path
     assert np.array_equal(before, [new_input(task, model, 1, worker) for worker in range(5)])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scorer maps its test set")
+def test_a_scorers_task_gives_the_same_scores_after_its_data_has_rotted(tmp_path):
+    task = make_task(tmp_path)
+    before = task.evaluate(task.initial_model)
+    spoil(tmp_path / "arrays/test_x.npy")
+    assert task.evaluate(task.initial_model) == before
+
+
 @pytest.mark.parametrize("free_bytes", [0, 100_000], ids=["nothing is held", "the labels are held"])
 @pytest.mark.parametrize("dtype", [np.float32, np.uint8])
 def test_data_that_is_too_large_to_hold_gives_the_same_bits(tmp_path, monkeypatch, free_bytes, dtype):

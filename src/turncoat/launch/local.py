@@ -117,12 +117,15 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
         assert manifest is not None
         if not (out / CLUSTER_FILE).exists():
             raise SpecError("--out", f"{out} holds a simulated or fetched run, which `run` cannot resume.")
-        refuse_rotten(out / BUNDLE, manifest)
+        more_steps = spec.steps - manifest.spec.steps
+        summary = None if more_steps else _final_summary(out, spec.steps)
+        if not summary:
+            refuse_rotten(out / BUNDLE, manifest)
         check_sources(spec, base, out / BUNDLE)
         drop_keys(out, manifest)
-        if more_steps := spec.steps - manifest.spec.steps:
+        if more_steps:
             check_extension(out, manifest.spec)
-        elif summary := _final_summary(out, spec.steps):
+        elif summary:
             write_status(out, summary.state, summary.steps, summary.reason)
             return summary
         had = len(read_machines(out / CLUSTER_FILE))

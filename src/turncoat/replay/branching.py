@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import build_bundle
+from turncoat.bundle.rot import refuse_rotten
 from turncoat.lab.attacks.encoded import zero_input
 from turncoat.lab.roster import Roster
 from turncoat.ledger.history import FolderHistory
@@ -20,7 +21,7 @@ from turncoat.replay.inheritance import Inheritance
 from turncoat.replay.rebuild import last_admitted, replayed
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, SpecError
-from turncoat.training.stored import Start
+from turncoat.training.stored import FIXED_TENSORS_FILE, Start
 
 FLAG = "--from"
 
@@ -45,6 +46,8 @@ def with_origin(spec: Spec, base: Path, fork: Fork | None, out: Path) -> Spec:
         record_hash = _record_hash(fork)
         inheritance = _inheritance(spec, base, fork.run)
         inheritance.check(fork.run)
+        theirs = fork.run / BUNDLE  # no replay need read the frozen weights that a branch copies
+        refuse_rotten(theirs, read_manifest(theirs)[0], FLAG, (FIXED_TENSORS_FILE,))
         return inheritance.branch(fork.step, record_hash)
     stored = read_manifest(out / BUNDLE)[0].spec.origin
     is_gone = fork and stored and stored.step == fork.step and not fork.run.exists()

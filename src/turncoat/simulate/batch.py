@@ -31,7 +31,7 @@ from turncoat.process.clean_process import CleanProcess, Crashed
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress
-from turncoat.simulate.command import simulate
+from turncoat.simulate.command import final_summary, simulate
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.sweep import Cell
 from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
@@ -119,7 +119,9 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
     for cell in cells:
         with _naming(cell):
             if manifest := open_bundle(cell.spec, base, _folder_of(cell, out) / BUNDLE):
-                refuse_rotten(_folder_of(cell, out) / BUNDLE, manifest)
+                with suppress(FormatError):  # a spoilt summary fails only its own cell
+                    if not final_summary(cell.spec, manifest, _folder_of(cell, out)):
+                        refuse_rotten(_folder_of(cell, out) / BUNDLE, manifest)
                 sizes[cell.key] = manifest.size
             else:
                 check_settings(cell.spec, base)

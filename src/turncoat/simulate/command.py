@@ -18,6 +18,7 @@ from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.process.pool import usable_cores
+from turncoat.protocol.manifest import Manifest
 from turncoat.replay.branching import Fork, with_origin
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
 from turncoat.results.score import Scorer
@@ -74,13 +75,20 @@ def _ended_already(spec: Spec, base: Path, out: Path) -> Summary | None:
         return None
     if manifest.run != RUN_ID:
         raise SpecError("--out", f"{out} holds a cluster's run, which `simulate` cannot resume.")
-    refuse_rotten(out / BUNDLE, manifest)
+    if not (summary := final_summary(spec, manifest, out)):
+        refuse_rotten(out / BUNDLE, manifest)
     check_sources(spec, base, out / BUNDLE)
     if (more_steps := spec.steps - manifest.spec.steps) > 0:
         check_extension(out, manifest.spec)
         check_simulation_room(msgspec.structs.replace(spec, steps=more_steps), manifest.size, 1, out)
         extend(out, spec.steps)
-    summary = read_summary(out) if (out / SUMMARY_FILE).exists() else None
+    return summary
+
+
+def final_summary(spec: Spec, stored: Manifest, out: Path) -> Summary | None:
+    """That of the run in `out`, if `spec` leaves it nothing to do."""
+    has_one = spec.steps <= stored.spec.steps and (out / SUMMARY_FILE).exists()
+    summary = read_summary(out) if has_one else None
     return summary if summary and summary.state in ("finished", "diverged") else None
 
 

@@ -47,9 +47,8 @@ class CheckedRows:
         taken = np.empty((len(rows), *self._shape[1:]), self._dtype)
         for place, row in enumerate(rows.tolist()):
             block, within = divmod(row, self._block_rows)
-            taken[place] = np.frombuffer(self._sound(block), self._dtype).reshape(-1, *self._shape[1:])[
-                within
-            ]
+            values = np.frombuffer(self._sound(block), self._dtype)
+            taken[place] = values.reshape(-1, *self._shape[1:])[within]
         return taken
 
     def _read(self, block: int) -> bytes:
