@@ -8,15 +8,15 @@ def test_a_finished_run_is_extended_and_branched_to_the_bits_of_one_long_run(exp
     flags = ["--set", lion, "--set", "exchange.late=wait", "--set", "storage.inputs_every=6"]
     experiment.run(*flags, "--set", "steps=12")
     before = experiment.lines("steps")
-    for log in experiment.out.rglob("host.log"):
-        log.unlink()  # a machine that started late there had to fetch its workers' parents
     experiment.run(*flags)
     summary, lines = experiment.read("summary"), experiment.lines("steps")
     assert lines[:12] == before and [line["step"] for line in lines] == list(range(1, 21))
     assert (summary["state"], summary["model_hash"]) == ("finished", experiment.simulated_hash(*flags))
-    assert "lost parents" not in "".join(log.read_text() for log in experiment.out.rglob("host.log"))
     experiment.turncoat("verify", experiment.out, "--steps", "11-14", "--cores", 2)
 
     origin, experiment.out = experiment.out, experiment.out.with_name("branch")
-    experiment.run(*flags, "--set", "steps=5", "--from", f"{origin}@15", "--machines", 1)
+    for steps in (3, 5):
+        experiment.run(*flags, "--set", f"steps={steps}", "--from", f"{origin}@15", "--machines", 1)
     assert experiment.read("summary")["model_hash"] == summary["model_hash"]
+    [log] = experiment.out.rglob("host.log")  # of several hosts, one would fetch a late one's parents
+    assert "lost parents" not in log.read_text()
