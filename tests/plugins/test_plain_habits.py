@@ -142,3 +142,12 @@ def test_an_attack_whose_code_would_never_run_is_refused(tmp_path, hook, said):
 def test_an_attack_with_no_hook_does_not_strike(tmp_path):
     _, summary = simulated(tmp_path, cores=1, steps=2, attack=attack_of(tmp_path, "    pass"))
     assert (summary.state, summary.strikes, summary.never_caught) == ("finished", 0, [])
+
+
+def test_a_sliced_defense_adds_other_noise_to_each_slice(tmp_path):
+    file = write(tmp_path, "noisy", "def defend(rows):\n    return np.random.normal(size=rows.shape[1])")
+    run, _ = simulated(tmp_path, cores=2, workers=4, steps=1, defense={"file": file, "scope": "slice"})
+    before, after = (torch.cat([*map(torch.flatten, Run(run).state_dict(step).values())]) for step in (0, 1))
+    noise = (after - before).numpy()
+    assert not any(np.allclose(noise[:8], noise[at : at + 8], rtol=1e-2) for at in range(1, len(noise) - 8))
+    assert Run(run).verify()

@@ -25,6 +25,7 @@ from turncoat.spec import PluginError, SpecError, load_plugin
 from turncoat.spec.errors import suggestion
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory, pack_state, unpack_state
+from turncoat.spec.seeds import derive
 from turncoat.system.modes import usual_floats
 from turncoat.training.repeating import Function
 
@@ -137,7 +138,11 @@ class Hook:
             return self._on_whole(pieces, start, known, context)
         if self.first == ROWS:
             on_slice = partial(self._on_slice, pieces, start, known)
-            return np.stack(self.own.call_each(on_slice, len(pieces.slices), context.step, context.seed)), {}
+            draws_alike = self.per_coordinate or "unseeded_defense" in context.flaws
+            seeds = [
+                context.seed if draws_alike else derive(context.seed, "slice", at) for at in pieces.slices
+            ]
+            return np.stack(self.own.call_each(on_slice, context.step, seeds)), {}
 
         def on_pairs(pairs: Array) -> Array:
             given = {**known, DISTANCES: pairs}

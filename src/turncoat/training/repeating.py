@@ -84,14 +84,16 @@ class Function:
         return result
 
     def call_each(
-        self, make: Callable[[int, Any], Array], count: int, step: int, seed: Seed
+        self, make: Callable[[int, Any], Array], step: int, seeds: Sequence[Seed]
     ) -> Sequence[Array]:
-        """As `call` with each number below `count`, on all cores."""
+        """As `call` with each of the seeds and its index, on all cores."""
         with running(self._modes):
             results = side_by_side(
-                lambda index: make(index, self.function), count, partial(self._running, step, seed)
+                lambda index: make(index, self.function),
+                len(seeds),
+                lambda index: self._running(step, seeds[index]),
             )
-        self._insist(partial(make, 0), results[0], step, seed)
+        self._insist(partial(make, 0), results[0], step, seeds[0])
         return results
 
     def _insist(
@@ -122,14 +124,14 @@ def _watch_of(module: ModuleType) -> Watch:
 def side_by_side(
     work: Callable[[int], T],
     count: int,
-    alone: Callable[[], AbstractContextManager[None]] | None = None,
+    alone: Callable[[int], AbstractContextManager[None]] | None = None,
     batches: Callable[[], Iterable[range]] | None = None,
 ) -> Sequence[T]:
     """`work` of each number below `count`, on all cores, for a thread that is `running` a plug-in.
 
     If the work turns out to use the global generators or to change a setting, it is done again in turn,
-    each time within `alone()`. Work without that is an attack's closure, which may share anything between
-    its calls, so it is always done in turn.
+    each time within `alone(number)`. Work without that is an attack's closure, which may share anything
+    between its calls, so it is always done in turn.
     `batches()` gives the numbers in runs, for work that has only one run's data.
     """
     modes = current_modes()
@@ -152,6 +154,6 @@ def side_by_side(
                 return [result for each in runs for result in each]
     results = []
     for index in chain.from_iterable(batches()):
-        with alone() if alone else holding(modes), plugin_call():
+        with alone(index) if alone else holding(modes), plugin_call():
             results.append(work(index))
     return results
