@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.host.rig import Rig
+from tests.host.rig import Rig, until
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import NOTHING
@@ -37,3 +37,19 @@ def test_a_paused_worker_skips_no_step(tmp_path, steps):
     assert [(each.step, each.joined) for each in asyncio.run(scene())] == [
         (step, False) for step in range(1, steps + 1)
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers are told of a host's long replay")
+def test_a_new_worker_joins_at_the_end_of_its_hosts_replay(tmp_path):
+    async def scene():
+        rig = Rig(tmp_path)
+        try:
+            await until(lambda: rig.host_workers.started)
+            rig.socket.recv(MAX_ORDER_BYTES)  # who it is
+            adopt(rig, range(540))
+            rig.host_workers.tell_everyone()
+            return decode_order(rig.socket.recv(MAX_ORDER_BYTES)).adoptions
+        finally:
+            rig.close()
+
+    assert [each.step for each in asyncio.run(scene())] == [539]
