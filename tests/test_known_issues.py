@@ -19,6 +19,7 @@ from tests.lab.small_runs import simulated
 from tests.lab.test_true_endings import NORMED
 from tests.service.lasting import lasting_cluster
 from tests.service.test_submitted_files import submitted
+from tests.support import eventually
 from turncoat.bundle.needs import store_bytes
 from turncoat.defenses import combine
 from turncoat.kernels.codec import encode_input
@@ -34,6 +35,16 @@ import numpy as np
 
 def defend(rows, state):
     state["history"] = np.arange(100_000)
+    return rows.mean(0)
+"""
+FREEZING = """
+import contextlib, ctypes, os
+
+def defend(rows, step):
+    with contextlib.suppress(FileExistsError):
+        if step == 2:
+            os.mkdir(FLAG)
+            ctypes.PyDLL(None).sleep(10)
     return rows.mean(0)
 """
 DELETING = """
@@ -169,3 +180,13 @@ def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
         assert cluster.admin.wait(job).state == "finished"
     logs = cluster.out.rglob("adopted/*.log")
     holds(len({log.stem for log in logs if last_adopted(log) == 10}) == 6)
+
+
+@known("a host times its plug-ins on its own loop, which needs the GIL")
+def test_a_defense_that_holds_the_gil_beyond_the_limit_fails_the_run(experiment, tmp_path):
+    experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "3"
+    defense = plug_in(experiment, "defense", FREEZING.replace("FLAG", repr(str(tmp_path / "flag"))))
+    run = experiment.launch(defense, "--set=steps=2", "--machines=1")
+    eventually(lambda: run.poll() is not None)
+    assert (tmp_path / "flag").exists()
+    holds(len(experiment.lines("steps")) == 1 and "hangs" in experiment.read("summary")["reason"])

@@ -17,9 +17,17 @@ def verdicts(folder, lives):
             (folder / CRASH_FILE).write_text(crash)
 
 
-def test_crashes_on_one_step_end_the_run(tmp_path):
-    *before, last = verdicts(tmp_path, [(9, True, SEGFAULT)] * (MAX_CRASHES + 1))
-    assert not any(before) and "step 10" in last and SEGFAULT in last
+@pytest.mark.parametrize(
+    "crash",
+    [
+        SEGFAULT,
+        "exited with code 1 (FileNotFoundError: [Errno 2] No such file or directory: 'table')",
+        "exited with code 1 (PermissionError: [Errno 13] Permission denied: 'table')",
+    ],
+)
+def test_crashes_on_one_step_end_the_run(tmp_path, crash):
+    *before, last = verdicts(tmp_path, [(9, True, crash)] * (MAX_CRASHES + 1))
+    assert not any(before) and "step 10" in last and crash in last
 
 
 @pytest.mark.parametrize(
@@ -34,3 +42,21 @@ def test_crashes_on_one_step_end_the_run(tmp_path):
 )
 def test_other_deaths_do_not(tmp_path, lives):
     assert not any(verdicts(tmp_path, lives))
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "OSError: [Errno 122] Disk quota exceeded",
+        "FileNotFoundError: [Errno 2] No usable temporary directory found in ['/tmp']",
+        "OSError: [Errno 30] Read-only file system",
+        "PermissionError: [Errno 13] Permission denied: 'steps'",
+        "OSError: [Errno 5] Input/output error",
+        "OSError: [Errno 12] Cannot allocate memory",
+        "OSError: [Errno 24] Too many open files",
+        "OSError: [Errno 98] Address already in use",
+        "socket.gaierror: [Errno -3] Temporary failure in name resolution",
+    ],
+)
+def test_an_error_of_the_machine_ends_nothing(tmp_path, words):
+    assert not any(verdicts(tmp_path, [(9, True, f"exited with code 70 ({words})")] * 20))

@@ -24,6 +24,7 @@ from turncoat.system import room
     [
         (-11, "", "", "signal 11"),
         (1, "ValueError: no", "", "ValueError: no"),
+        (1, "FileNotFoundError: [Errno 2] No such file or directory", "", "No such file"),
         (1, "OSError: [Errno 12] Cannot allocate memory", "", "allocate memory"),
         (-9, "", "the kernel kills", "ran out of memory"),
         (-9, "", "", ""),
@@ -53,6 +54,14 @@ def test_a_machine_turns_a_job_away_only_for_crashes_of_its_own_that_last(
         machine._on_host_exit(RUNNING.run, code)
         told.append(loops.given_up().get("1", ""))
     assert [bool(each) for each in told] == [False] * 6 + [bool(reason)] * 2 and reason in told[-1]
+
+
+@pytest.mark.parametrize(
+    ("words", "is_loop"), [("[Errno 2] No such file", True), ("[Errno 28] No space left on device", False)]
+)
+def test_quick_crashes_are_a_loop_unless_their_error_may_pass(words, is_loop):
+    machine = SimpleNamespace(_hosts={"run": SimpleNamespace(child=SimpleNamespace(trouble=words))})
+    assert bool(Machine.crash_loop(machine, "run")) == is_loop
 
 
 def test_a_job_that_is_turned_away_tries_every_machine_and_then_fails_with_the_cause(tmp_path):

@@ -11,13 +11,13 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from turncoat.host.passing_errors import may_pass
 from turncoat.system.files import write_atomically
 
 ENDED, TURNED_AWAY = 96, 97  # a host's exit codes, which a library that calls exit() is unlikely to give
 CRASH_FILE = "crash.txt"  # how the last process ended, from its supervisor, unless it was killed
 NOTE_FILE = "crashes.json"
 MAX_CRASHES = 4
-SYSTEM_ERROR = "[Errno "
 FORK_SERVER_DIED = "the fork server died"
 
 
@@ -42,7 +42,7 @@ class CrashLoop:
         if self._has_head:
             return None
         last, self._has_head = self._note, True
-        is_excused = SYSTEM_ERROR in self._crash or FORK_SERVER_DIED in self._crash
+        is_excused = may_pass(self._crash) or FORK_SERVER_DIED in self._crash
         counts = last.head == head and self._crash and not is_excused
         self._write(_Note(head, last.crashes + last.has_worked if counts else 0))
         if self._note.crashes < MAX_CRASHES:

@@ -4,11 +4,11 @@ import errno
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from turncoat.host.crash_loop import SYSTEM_ERROR
+from turncoat.host.passing_errors import may_pass
 
 CRASHES = 4  # without a commit
 FORGOTTEN_S = 300.0  # after the last
-NO_MEMORY = f"{SYSTEM_ERROR}{errno.ENOMEM}]"
+NO_MEMORY = f"[Errno {errno.ENOMEM}]"
 
 
 class Crash(NamedTuple):
@@ -19,8 +19,6 @@ class Crash(NamedTuple):
 def loop_in(crashes: Iterable[Crash], since: float, now: float) -> list[Crash]:
     """The crashes after `since`, if they are a loop. An error that may pass, as a full disk, is none."""
     own = [
-        crash
-        for crash in crashes
-        if crash.at > since and (SYSTEM_ERROR not in crash.how or NO_MEMORY in crash.how)
+        crash for crash in crashes if crash.at > since and (not may_pass(crash.how) or NO_MEMORY in crash.how)
     ]
     return own if len(own) >= CRASHES and now - own[-1].at < FORGOTTEN_S else []

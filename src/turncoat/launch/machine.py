@@ -23,7 +23,8 @@ import msgspec
 
 from turncoat.faults.script import STRIKES_FILE, Strike
 from turncoat.faults.strikes import Strikes
-from turncoat.host.crash_loop import CRASH_FILE, ENDED, SYSTEM_ERROR, TURNED_AWAY
+from turncoat.host.crash_loop import CRASH_FILE, ENDED, TURNED_AWAY
+from turncoat.host.passing_errors import may_pass
 from turncoat.host.troubles import read_trouble
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
@@ -189,7 +190,7 @@ class Machine:
     def crash_loop(self, run_id: str) -> str:
         """The last words of a host that keeps crashing, unless they name an error that may pass."""
         trouble = (host := self._hosts.get(run_id)) and host.child.trouble
-        return trouble if trouble and SYSTEM_ERROR not in trouble else ""
+        return trouble if trouble and not may_pass(trouble) else ""
 
     def crashes(self, run_id: str) -> list[Crash]:
         """A host's last ends by itself, or for want of memory."""
