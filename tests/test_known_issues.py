@@ -190,3 +190,16 @@ def test_a_defense_that_holds_the_gil_beyond_the_limit_fails_the_run(experiment,
     eventually(lambda: run.poll() is not None)
     assert (tmp_path / "flag").exists()
     holds(len(experiment.lines("steps")) == 1 and "hangs" in experiment.read("summary")["reason"])
+
+
+@known("a host's heartbeats need the GIL")
+def test_a_defense_that_holds_the_gil_for_seconds_goes_on(experiment, tmp_path):
+    def leaders():
+        return sum(event["kind"] == "leader" for event in experiment.lines("events"))
+
+    source = FREEZING.replace("mkdir(FLAG)", f"makedirs({str(tmp_path / 'flag')!r}, exist_ok=True)")
+    run = experiment.launch(plug_in(experiment, "defense", source), "--set=steps=2", "--machines=4")
+    eventually((tmp_path / "flag").exists)
+    before = leaders()
+    eventually(lambda: run.poll() is not None or leaders() > before + 1)
+    holds(run.poll() == 0)

@@ -26,7 +26,7 @@ from turncoat.ledger.identity import DiskOwner
 from turncoat.ledger.items import Commit
 from turncoat.ledger.keyspace import RunKeys, Tombstone, pack
 from turncoat.ledger.store import Store
-from turncoat.ledger.store_reader import StoreReader
+from turncoat.ledger.store_reader import StoreReader, read_label
 from turncoat.ledger.wal import read_disk
 from turncoat.protocol.lead import Status
 from turncoat.protocol.record import decode_record, encode_record
@@ -291,6 +291,14 @@ def test_no_keeper_is_shown_ready_with_a_file_that_has_rotted_since_its_scrub(ri
             path.write_bytes(b"rot")
         eventually(lambda: not any(problems_now(rig.cluster).values()))
         assert len({path.read_bytes() for path in paths}) == 1
+
+
+def test_a_label_that_rots_under_a_live_keeper_is_written_anew(rig):
+    Writer(rig.cluster).write(4)
+    eventually(lambda: StoreReader(rig.disk(1) / "store/run").commit(4))
+    (label := rig.disk(1) / "store/run/label").write_bytes(b"rot")
+    eventually(lambda: not any(problems_now(rig.cluster).values()))
+    assert read_label(label.parent).genesis == GENESIS
 
 
 SWEEPS_ONCE = """

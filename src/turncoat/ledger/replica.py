@@ -247,6 +247,10 @@ class Replica:
     def scrub(self, step: int) -> int:
         """Hash a settled step's files, restore those that are lost or changed, and count the bytes."""
         outline = self._outline(Item(step, "record", self._commit(step).record_hash))
+        if step == 1:
+            with self._ledger_lock:
+                self._require_kept()
+                self.store.mend_label()
         size = 0
         for item in self.store.wanted(outline):
             if (data := self.store.read(item)) is not None:

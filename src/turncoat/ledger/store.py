@@ -247,6 +247,14 @@ class Store(StoreReader):
         if is_new:
             sync(self.folder)
 
+    def mend_label(self) -> None:
+        """One that is gone stays so, since that is how a lost folder is noticed."""
+        try:
+            read_label(self.folder)
+        except Damaged:
+            if (self.folder / LABEL_NAME).exists():
+                files.write_atomically(self.folder / LABEL_NAME, self.label.encode())
+
     def _save_label(self, closed: bool = False, ended: bool = False) -> None:
         label = replace(self.label, whole=self.whole, floor=self.floor, closed=closed, ended=ended)
         make_folder(self.folder)
