@@ -121,8 +121,8 @@ def test_an_event_is_saved_in_the_next_round_and_other_lines_wait(lines, tmp_pat
 class Ledger:
     """A job that commits at each read, unless the test has it otherwise."""
 
-    def __init__(self):
-        self.times, self.is_away = [0.0, time.time()], False
+    def __init__(self, behind_s=0.0):
+        self.times, self.is_away, self.behind_s = [0.0, time.time()], False, behind_s
 
     def read(self):
         if self.is_away:
@@ -134,7 +134,7 @@ class Ledger:
         return Resumes(1, frozenset())
 
     def history(self):
-        return SimpleNamespace(commit_time=self.times.__getitem__)
+        return SimpleNamespace(commit_time=lambda step: self.times[step] - self.behind_s)
 
 
 @pytest.fixture
@@ -202,3 +202,46 @@ def test_a_scorer_that_was_cut_off_logs_a_stall_only_if_the_job_stood_still(tmp_
         eventually(lambda: shows("running"))
     stalls = find_stalls(read_events(tmp_path))
     assert [stall.seconds is not None for stall in stalls] == ([] if goes_on else [True])
+
+
+def stalls_after_a_blind_spell(folder, step_s, gaps_s, behind_s):
+    """The last gap lasts until the scorer can read again."""
+    ledger, now = Ledger(behind_s), time.monotonic() - sum(gaps_s)
+    ledger.is_away, ledger.times = True, [time.time() - sum(gaps_s) + step_s * (k - 9) for k in range(10)]
+    heard = follow.Heard(0.0, 0.0)
+    for step in range(1, 10):
+        heard = heard.after(Lead(step=step, record_hash=bytes(32)), now + step_s * (step - 9))
+    for gap_s in gaps_s[:-1]:
+        ledger.times.append(ledger.times[-1] + gap_s)
+    log_event(folder, Event(kind="state", step=1, state="running"))
+    with follow.Follower(folder, ledger, is_job=True) as follower:
+        follower.close()
+        for thread in follower._threads:
+            thread.join()
+        follower._closed.clear()
+        follower._heard = heard
+        follower._log_unseen_stall(Lead(step=len(ledger.times) - 1, record_hash=bytes(32)))
+    return find_stalls(read_events(folder))
+
+
+@pytest.mark.parametrize("behind_s", [0, 6000, -6000])
+@pytest.mark.parametrize(
+    ("step_s", "gaps_s", "lengths_s"),
+    [(60, [60, 60, 0], []), (60, [60, 603, 0], [600]), (1, [1, 600], [None])],
+)
+def test_an_unseen_stall_rests_neither_on_the_scorers_date_nor_on_slow_steps(
+    tmp_path, no_scoring, behind_s, step_s, gaps_s, lengths_s
+):
+    stalls = stalls_after_a_blind_spell(tmp_path, step_s, gaps_s, behind_s)
+    assert [stall.seconds and round(stall.seconds) for stall in stalls] == lengths_s
+    assert all(abs(time.time() - stall.time) < 3000 for stall in stalls)
+
+
+@pytest.mark.xfail(strict=True, reason="each scheduler dates events by its own clock")
+def test_a_stall_has_its_true_length_if_the_last_schedulers_date_was_wrong(tmp_path, no_scoring):
+    ledger = Ledger()
+    ledger.times = [0.0, 1000.0, 1020.0, 1027.0]
+    log_event(tmp_path, Event(time=1023.0 - 600, kind="state", step=2, state="stalled"))
+    with follow.Follower(tmp_path, ledger, is_job=True):
+        eventually(lambda: find_stalls(read_events(tmp_path))[0].is_over)
+    assert find_stalls(read_events(tmp_path))[0].seconds <= 7

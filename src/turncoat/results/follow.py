@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Self
@@ -20,6 +20,7 @@ from turncoat.ledger.keyspace import Election
 from turncoat.protocol.lead import Lead, State, Status
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.protocol.stalls import AWAITS_SCORER
+from turncoat.protocol.step_time import StepTime
 from turncoat.protocol.timing import Timing
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import BUNDLE, Summary, write_status
@@ -35,6 +36,7 @@ LAST_TRIES = 120  # in a row, to read the last steps of a run that is over
 LEADS = "leads in epoch "
 BLIND = "the ledger cannot be reached"
 UNSEEN_STEPS = 8  # that may commit between the last read of the ledger and a fault
+STALL_STEPS = 3  # usual ones, for which a job whose steps are slow must have stood still unseen
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,7 @@ class Heard:
     error: str = ""
     committed_at: float | None = None  # the earliest that the last commit we saw can have been
     new_leader: bool = False  # since that commit; it repeats the status of the one before it
+    step_time: StepTime = field(default_factory=StepTime)
 
     def after(self, lead: Lead, now: float) -> "Heard":
         if self.lead is None or lead == self.lead:
@@ -56,7 +59,11 @@ class Heard:
         committed = lead.step != self.lead.step
         committed_at = self.read_at if committed else self.committed_at
         new_leader = not committed and (self.new_leader or lead.epoch != self.lead.epoch)
-        return Heard(now, now, lead, self.alive or fresh, "", committed_at, new_leader)
+        step_time = self.step_time
+        if lead.step > self.lead.step and self.committed_at is not None:
+            took_s = (now - self.committed_at) / (lead.step - self.lead.step)
+            step_time = step_time.after(took_s, SILENCE_S / STALL_STEPS)
+        return Heard(now, now, lead, self.alive or fresh, "", committed_at, new_leader, step_time)
 
 
 def judge(
@@ -233,15 +240,18 @@ class Follower:
         if (before := self.lead) is None or not before.step or before.status.ended:
             return
         steps = range(before.step, min(lead.step, before.step + UNSEEN_STEPS) + 1)
-        times = [self._history.commit_time(step) for step in steps]
+        stamps = [self._history.commit_time(step) for step in steps]  # on the run's clock, not on ours
+        last_moved = time.time() - (time.monotonic() - self._heard.moved_at)
+        times = [last_moved + (stamp - stamps[0]) for stamp in stamps]
         times += [time.time()] if steps[-1] == lead.step and not lead.status.ended else []
         gaps = [
             (end - began, step, began) for step, (began, end) in zip(steps, pairwise(times), strict=False)
         ]
         gap_s, step, began = max(gaps, default=(0.0, 0, 0.0))
         text = f"{BLIND} ({self._heard.error or 'no keeper answers'})"
+        is_stall = gap_s > max(SILENCE_S, STALL_STEPS * self._heard.step_time.usual_s)
         with self._writing:
-            if gap_s > SILENCE_S and self._logged.state == "running" and not self._closed.is_set():
+            if is_stall and self._logged.state == "running" and not self._closed.is_set():
                 self._log_state(
                     Event(time=began + SILENCE_S, kind="state", step=step, state="stalled", text=text)
                 )
