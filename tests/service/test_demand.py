@@ -12,8 +12,16 @@ from turncoat.protocol.placement import place_workers
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import quorum
 from turncoat.queue.bundle_builder import check_all
-from turncoat.queue.demand import Experience, demand_of, restart_s, starts_allowed, task_of
-from turncoat.queue.job import Pace
+from turncoat.queue.demand import (
+    Experience,
+    demand_of,
+    restart_s,
+    starts_allowed,
+    starts_with_memory,
+    task_of,
+)
+from turncoat.queue.job import Health, Pace
+from turncoat.queue.pool import Room, Task
 from turncoat.spec import spec_from_dict
 
 COST = 2_000_000, 0.0016  # parameters, and the time of a gradient
@@ -57,6 +65,28 @@ def test_jobs_that_are_starting_or_have_just_stalled_hold_up_more_starts_on_thei
     assert starts_allowed(cluster, starts, settled) == ["a", "b", "c", "d"]
     assert starts_allowed(cluster, starts, [*settled, ([0], Pace(state="starting"))]) == ["a", "b"]
     assert starts_allowed(cluster, starts, [([1], Pace(state="stalled", silent_s=5))] * 2) == []
+
+
+@pytest.mark.parametrize(
+    ("pace", "free_bytes", "allowed"),
+    [
+        (Pace(), 25, ["a"]),
+        (Pace(1, "running", worked_s=1), 25, ["a"]),
+        (Pace(), 34, ["a", "b"]),
+        (Pace(), 51, ["a", "b", "c"]),
+        (Pace(9, "running", worked_s=9), 34, ["a", "b", "c"]),
+        pytest.param(
+            Pace(silent_s=99), 25, ["a"], marks=pytest.mark.xfail(strict=True, reason="it starts too slowly")
+        ),
+    ],
+)
+def test_memory_that_a_starting_job_has_yet_to_take_goes_to_no_other(pace, free_bytes, allowed):
+    def task(name, machine):
+        return Task(name, "ann", Room(memory_bytes=17), 1, 10.0, 1.0, (machine,))
+
+    healths = dict.fromkeys(range(2), Health(memory_bytes=160, memory_free_bytes=free_bytes))
+    starts, running = [task("a", 1), task("b", 0), task("c", 0)], [(task("first", 0), pace)]
+    assert starts_with_memory(cluster_of([8, 8]), healths, starts, running) == allowed
 
 
 def test_a_job_queued_by_an_earlier_release_keeps_all_machines():

@@ -30,6 +30,7 @@ START_STEPS = 5  # the time of so many is lost to a start, when all memory is to
 RESTART_BYTES_PER_S = 4e9  # of a job's memory, for saving and loading its parents
 SLOW_START_S = 15.0  # a start on busy machines; until then a short job is still expected to end soon
 UNSETTLED_S = 60.0  # a job that is silent for longer has troubles of its own, and holds up no start
+REPORTED_S = 3.0  # after a job's first commit, by when its machines have reported the memory that it took
 REMEMBERED_JOBS = 200
 LIKE_JOBS = 5
 MEMORY_MARGIN = 1.25  # for activations, which the estimate leaves out
@@ -183,6 +184,33 @@ def starts_allowed(
             break
         unsettled.update(machines)
         allowed.append(job_id)
+    return allowed
+
+
+def starts_with_memory(
+    cluster: Cluster,
+    healths: Mapping[int, Health],
+    starts: Iterable[Task],
+    running: Iterable[tuple[Task, Pace]],
+) -> list[str]:
+    """The first of these jobs, each on its machines, that fit beside the jobs that are starting.
+
+    Memory that those have yet to take is still reported as free.
+    """
+    cores = [machine.cores for machine in cluster.machines]
+    promised: dict[int, float] = defaultdict(float)
+    for task, pace in running:
+        if pace.worked_s < REPORTED_S and pace.silent_s < UNSETTLED_S:
+            for machine, memory_bytes in memory_of(task.need, task.machines, cores).items():
+                promised[machine] += memory_bytes
+    allowed: list[str] = []
+    for task in starts:
+        for machine, memory_bytes in memory_of(task.need, task.machines, cores).items():
+            is_contested = machine in promised and machine in healths
+            promised[machine] += memory_bytes
+            if is_contested and promised[machine] > healths[machine].memory_free_bytes:
+                return allowed
+        allowed.append(task.id)
     return allowed
 
 

@@ -17,7 +17,7 @@ from msgspec.structs import asdict, replace
 from turncoat.ledger.cluster import Cluster
 from turncoat.queue import fair
 from turncoat.queue.access import url_of
-from turncoat.queue.demand import Experience, capacity_of, task_of
+from turncoat.queue.demand import Experience, capacity_of, starts_with_memory, task_of
 from turncoat.queue.forecast import forecast
 from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Pace
 from turncoat.queue.pool import Pool, Task
@@ -45,6 +45,7 @@ class Outlook:
         experience = Experience(*table.jobs_and_last_id(), paces)
         self._task = task = partial(task_of, machines=len(cluster.machines), experience=experience)
         self._usage, self._jobs, self._hosted = table.board.usage, jobs, hosted
+        self._cluster, self._healths, self._paces = cluster, healths, paces
         self.capacity = capacity_of(cluster, healths, [*running, *leaving], paces.values())
         self.running = {job.id: task(job, paces.get(job.id)) for job in running}
         self._leaving = [task(job, None) for job in leaving]
@@ -71,6 +72,14 @@ class Outlook:
         if not self.capacity.memory_bytes:
             return fair.Plan(waits={task.id: NO_MACHINE for task in waiting})
         return fair.plan(waiting, [*self.running.values()], self._leaving, self.capacity, self._usage)
+
+    def starts_now(self, decided: fair.Plan) -> dict[str, tuple[int, ...]]:
+        """The planned starts that need not wait to see what memory earlier ones leave."""
+        tasks = {job.id: self._task(job, None) for job in self.front if job.id in decided.start}
+        starts = [dataclasses.replace(tasks[key], machines=places) for key, places in decided.start.items()]
+        running = [(task, self._paces.get(task.id, Pace())) for task in self.running.values()]
+        allowed = starts_with_memory(self._cluster, self._healths, starts, running)
+        return {key: decided.start[key] for key in allowed}
 
     def waits(self, decided: fair.Plan, jobs: Iterable[Job]) -> dict[str, str]:
         """Why each of these does not run."""

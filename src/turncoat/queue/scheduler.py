@@ -241,7 +241,7 @@ class Scheduler:
                 reason=f"gave way to job {rival}",
             )
         running = [(task.machines, paces[task.id]) for task in outlook.running.values()]
-        for job_id in starts_allowed(self._cluster, decided.start, running)[:STARTS_AT_ONCE]:
+        for job_id in starts_allowed(self._cluster, outlook.starts_now(decided), running)[:STARTS_AT_ONCE]:
             table.start(by_id[job_id], decided.start[job_id])
 
     def _prepare_ahead(self, jobs: list[Job]) -> None:
