@@ -153,12 +153,15 @@ def test_an_overflow_on_poisoned_data_is_absence(tmp_path, poisoned, state, step
 
 @pytest.mark.parametrize(
     ("mischief", "words"),
-    [("time.sleep(1000)", "hung"), (r"raise ValueError('caf\udce9' * 999_999)", r"caf\udce9")],
+    [
+        ("time.sleep(1000)", "hung for more than 15 s"),
+        (r"raise ValueError('caf\udce9' * 999_999)", r"caf\udce9"),
+    ],
     ids=["hangs", "raises"],
 )
 def test_a_model_that_cannot_be_scored_ends_the_run_there(tmp_path, monkeypatch, mischief, words):
     (tmp_path / "model.py").write_text(UNSCORABLE.replace("MISCHIEF", mischief))
-    if words == "hung":
+    if words.startswith("hung"):
         monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "3")
     run, summary = simulated(tmp_path, workers=4, steps=100_000, evaluate_every=3, model={"file": "model.py"})
     assert summary.state == "failed" and summary.steps < 100_000 and len(read_metrics(run)) == 2

@@ -1,18 +1,24 @@
-"""Checks of plug-ins that hang keep nobody else's submission waiting."""
+"""Checks of plug-ins that hang keep their own client waiting, and nobody else's."""
 
+import asyncio
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from tests.lab.small_runs import small_spec
-from tests.support import eventually
+from tests.support import PATIENCE_S, eventually
 from turncoat.process.clean_process import Killed
 from turncoat.queue import places as places_module
+from turncoat.queue.access import NodeLink
 from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.places import PLACES, PLACES_EACH, Asker, Places
 from turncoat.queue.submission import pack
+from turncoat.server.http import checking, wire
 
 HANGS = """
 import pathlib, time
@@ -53,3 +59,28 @@ def test_a_hanging_check_without_a_client_is_killed_for_the_next(tmp_path, monke
         assert check("sound", "import numpy\ndef load(path): return dict(numpy.load(path))", Asker("bob"))
         with pytest.raises(Killed):
             hanging.result()
+
+
+def test_a_node_shows_life_during_a_long_check_and_its_client_gets_the_verdict(monkeypatch):
+    def check():
+        assert may_end.wait(PATIENCE_S)
+        return "it hung"
+
+    async def handle(request):
+        return web.Response(text=await checking.Turns().take(request, "ann", check))
+
+    def ask(port):
+        with closing(NodeLink(f"127.0.0.1:{port}", PATIENCE_S, None)) as link:
+            link.request("PUT", "/")
+            eventually(lambda: link.sock.recv(100, socket.MSG_PEEK).count(b" 100 Continue") > 1)
+            may_end.set()
+            answer = link.getresponse()
+            return answer.status, answer.read()
+
+    async def serve():
+        async with RawTestServer(handle) as server:
+            return await asyncio.to_thread(ask, server.port)
+
+    monkeypatch.setattr(wire, "SIGN_OF_LIFE_S", 0.05)
+    may_end = threading.Event()
+    assert asyncio.run(serve()) == (200, b"it hung")

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -92,6 +93,25 @@ def test_no_write_has_an_effect_when_it_arrives_again_later(cluster, store):
         store.txn(*transaction)
     assert store.range("queue/") == stored
     assert fresh(cluster).kept.grants == {"ann": grant("ann", "late")}
+
+
+def test_a_key_is_remembered_until_the_last_of_its_jobs_has_gone(cluster, store):
+    stale, copy = fresh(cluster), Table(store)
+    receipt = copy.submit("ann", "study", ended(3))
+    stale.forget_receipts(float("inf"))
+    for job_id in ("1", "3", "2"):
+        assert copy.receipt("ann", "study") == receipt
+        copy.remove(copy.jobs[job_id])
+        copy.forget_receipts(float("inf"))
+    assert copy.receipt("ann", "study") is None
+
+
+def test_a_key_that_a_slow_clock_took_is_kept_from_the_clusters_date(store):
+    copy = Table(store)
+    receipt = copy.submit("ann", "study", lambda first: [ended_job(first, 8)], date=(now := time.time()))
+    copy.remove(copy.jobs["1"])
+    copy.forget_receipts(now - 86_400)
+    assert copy.receipt("ann", "study") == receipt
 
 
 def test_a_token_that_has_ended_writes_nothing_even_through_a_node_that_does_not_know(cluster, store):

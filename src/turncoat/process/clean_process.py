@@ -123,10 +123,10 @@ def tell(message: object) -> None:
         _caller.send_bytes(_encode(("message", message)))
 
 
-def death(code: int, last_words: int | None = None) -> Crashed:
+def death(code: int, last_words: int | None = None, limit_s: float = 0.0) -> Crashed:
     """The end of a clean process, or in one of those the end of a fork, with the traceback that it left."""
     if code == -signal.SIGALRM:
-        reason = f"a computation hung for more than {hang_limit_s():g} s"
+        reason = f"a computation hung for more than {limit_s or hang_limit_s():g} s"
     else:
         reason = f"a computing process ended with {f'signal {-code}' if code < 0 else f'exit code {code}'}"
     file = last_words or _last_words
@@ -202,7 +202,7 @@ class CleanProcess:
         try:
             return msgspec.msgpack.decode(self._connection.recv_bytes())
         except (EOFError, ConnectionError):
-            raise death(self._process.wait(), self._last_words.fileno()) from None
+            raise death(self._process.wait(), self._last_words.fileno(), self._vigil.limit_s) from None
 
 
 def run_apart(function: Callable[..., T], *arguments: object, hear: Callable[[Any], None] | None = None) -> T:

@@ -173,7 +173,7 @@ class Pool:
 
     def _death(self, connection: Connection) -> Crashed:
         _, status = os.waitpid(self._pids.pop(connection), 0)
-        return death(os.waitstatus_to_exitcode(status))
+        return death(os.waitstatus_to_exitcode(status), limit_s=self._vigils[connection].limit_s)
 
     def _serve(self, connection: Connection) -> None:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the parent finishes its step, then kills us

@@ -37,6 +37,11 @@ class Vigil:
         finally:
             self._begin(outer_s)
 
+    @property
+    def limit_s(self) -> float:
+        """Of the current block, or of the one in which the process died. It is 0 outside any."""
+        return self._shared[_LIMIT_S]
+
     def look(self, pid: int) -> None:
         """In the waiting process, every `TICK_S`. One that is overdue gets SIGALRM."""
         limit_s, block = self._shared[_LIMIT_S], self._shared[_BLOCKS]

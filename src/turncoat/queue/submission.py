@@ -21,7 +21,7 @@ from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 FORMAT = 1
 MAX_BYTES = 256 << 20  # as sent, with its files in base64
-CHECK_S = 300.0  # for a node to check a submission
+CHECK_S = 300.0  # for which a node that checks a submission may be silent
 MAX_JOBS = 1000
 MAX_FILES = 1000
 MAX_NAME_BYTES = 255

@@ -213,11 +213,12 @@ class Table:
         by: Grant | None = None,
         store: Callable[[], None] = lambda: None,
         sent: str = "",
+        date: float = 0.0,
     ) -> Receipt:
         """Add the jobs, numbered from the next free id, unless the key has a receipt already.
 
         `store` puts their blobs on a majority of keepers, and may be called again. `sent` is the hash of the
-        package as it came, if the node has added to it.
+        package as it came, if the node has added to it. The receipt is kept from `date`, or from their own.
         """
         fence = self._fence()
         store()
@@ -236,9 +237,8 @@ class Table:
                     raise WrongState(
                         f"a researcher has at most {MAX_LIVE_JOBS_EACH:,} jobs that have not ended"
                     )
-                receipt = Receipt(
-                    FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, jobs[0].submitted
-                )
+                kept_from = max(date, jobs[0].submitted)
+                receipt = Receipt(FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, kept_from)
                 writes = writes_of({JOBS + job.id: job for job in jobs})
                 writes += [etcd.put(_receipt_key(owner, key), encode(receipt))]
                 self._write(
@@ -303,11 +303,17 @@ class Table:
         return self._swap(job, None)
 
     def forget_receipts(self, before: float) -> None:
+        """Of the submissions from before that date which have no job left."""
+        jobs, last_id = self.jobs_and_last_id()
+
+        def is_old(receipt: Receipt) -> bool:
+            ids = range(receipt.first, receipt.first + receipt.count)
+            return receipt.time < before and all(each <= last_id and str(each) not in jobs for each in ids)
+
         after = RECEIPTS
         while entries := self._etcd.read(etcd.get_from(after, RECEIPTS, KEYS_AT_ONCE)).found[0].entries:
-            after, receipts = entries[-1].key + "\0", ((entry, decode(entry, Receipt)) for entry in entries)
-            old = [entry for entry, it in receipts if it.time < before and str(it.first) not in self.jobs]
-            if old:
+            after = entries[-1].key + "\0"
+            if old := [entry for entry in entries if is_old(decode(entry, Receipt))]:
                 unchanged = [etcd.revision_is(entry.key, entry.mod_revision) for entry in old]
                 self._etcd.txn(unchanged, [etcd.delete(entry.key) for entry in old])
 

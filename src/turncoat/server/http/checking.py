@@ -17,6 +17,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from turncoat.bundle.bundle import PREPARE_PATIENCE
 from turncoat.process.clean_process import Crashed, hang_limit_s
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.queue import submission
@@ -26,7 +27,7 @@ from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.peers import Peers, Silent
 from turncoat.queue.places import Asker
 from turncoat.server.http.context import CONTEXT, Context
-from turncoat.server.http.wire import receive
+from turncoat.server.http.wire import receive, showing_life
 from turncoat.spec import PluginError, SpecError
 from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
@@ -47,8 +48,9 @@ class Turns:
         self._threads = ThreadPoolExecutor(THREADS, thread_name_prefix="check")
         self._shares: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(THREADS_EACH))
 
-    async def take(self, asker: str, work: Callable[[], T]) -> T:
-        async with self._shares[asker]:
+    async def take(self, request: web.Request, asker: str, work: Callable[[], T]) -> T:
+        longest_s = 2 * PREPARE_PATIENCE * hang_limit_s()  # to hang here, and then on a keeper's node
+        async with showing_life(request, longest_s), self._shares[asker]:
             return await asyncio.get_running_loop().run_in_executor(self._threads, work)
 
 
@@ -105,7 +107,7 @@ async def check_for_a_peer(request: web.Request) -> web.Response:
         try:
             name = request.query.get("asker", "")
             work = partial(_check_here, context, asker_of(request, name), package)
-            verdict = _Verdict(*await request.app[TURNS].take(name, work))
+            verdict = _Verdict(*await request.app[TURNS].take(request, name, work))
         except REFUSALS as error:
             verdict = _Verdict(refusal=str(error))
     return web.Response(body=msgspec.msgpack.encode(verdict))

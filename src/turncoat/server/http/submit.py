@@ -20,6 +20,7 @@ from turncoat.queue.demand import Demand, demand_of, size_of
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.places import Asker
+from turncoat.queue.retention import latest_time
 from turncoat.queue.table import Receipt
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
@@ -42,7 +43,7 @@ async def submit(request: web.Request) -> web.Response:
         await receive(request, package, submission.MAX_BYTES)
         owner, by = request[CALLER].name, request[GRANT]
         accept = partial(_accept, context, owner, by, key, package, asker_of(request, owner))
-        receipt = await request.app[TURNS].take(owner, accept)
+        receipt = await request.app[TURNS].take(request, owner, accept)
     ids = [str(receipt.first + index) for index in range(receipt.count)]
     return answer({"submission": ids[0], "jobs": ids})
 
@@ -89,7 +90,8 @@ def _accept(context: Context, owner: str, by: Grant | None, key: str, package: P
                 for job_id, (each, demand) in enumerate(zip(checked, demands, strict=True), first)
             ]
 
-        receipt = context.table.submit(owner, key, jobs_from, by, store, name)
+        date = latest_time(context.cluster, context.table)
+        receipt = context.table.submit(owner, key, jobs_from, by, store, name, date)
     if receipt.package != name:
         raise WrongState(f"the key {key!r} was used for another submission, which became job {receipt.first}")
     return receipt

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, HttpVersion11
 
 from turncoat.queue.errors import BadRequest, NotNow, TooLarge
 
@@ -19,6 +19,7 @@ SILENCE_S = 30.0  # of a client, in an upload or a download
 BODY_S = 60.0  # for a request's body, and a second more for each MIN_BYTES_PER_S that have come
 MIN_BYTES_PER_S = 16 << 10
 BLOCK_BYTES = 1 << 20
+SIGN_OF_LIFE_S = 60.0
 
 
 def answer(value: object, status: int = 200) -> web.Response:
@@ -60,6 +61,23 @@ async def receive(request: web.Request, path: Path, limit_bytes: int | None) -> 
                 check(file.tell() + len(block))
                 limit.reschedule(began + BODY_S + (file.tell() + len(block)) / MIN_BYTES_PER_S)
                 await asyncio.to_thread(file.write, block)
+
+
+@asynccontextmanager
+async def showing_life(request: web.Request, longest_s: float) -> AsyncIterator[None]:
+    """Keep a client waiting for that long with interim answers, which it skips (RFC 9110, 15.2)."""
+
+    async def show() -> None:
+        for _ in range(int(longest_s / SIGN_OF_LIFE_S)):
+            await asyncio.sleep(SIGN_OF_LIFE_S)
+            if request.version == HttpVersion11 and (link := request.transport) and not link.is_closing():
+                link.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    showing = asyncio.create_task(show())
+    try:
+        yield
+    finally:
+        showing.cancel()
 
 
 @asynccontextmanager
