@@ -1,0 +1,7 @@
+# stuck-job-takes-its-room-back
+
+- **Found by** a model tester.
+- **Shows:** a job that has stalled for good is paused after 300 s for a heavier user's job, and starts again within a second. The other goes on waiting.
+- **Cause:** any stuck job can be claimed, but once it has left it is in line by its owner's usage. `behind` puts it only behind that owner's jobs.
+- **Open.** No fix was tried. It would have to go after the job that it gave way to, and yet not starve, which changes the order of the whole line.
+- **Test:** the strict xfail `test_a_stuck_job_that_gave_way_does_not_take_its_room_back` in tests/service/test_fair.py.
