@@ -328,3 +328,27 @@ def defend(rows): return K * rows.mean(0)
     defended(tmp_path, source)
     factor.unlink()
     assert turncoat.Run(tmp_path / "run").verify([1])
+
+
+def test_neither_bytecode_nor_a_namesake_in_a_temporary_folder_unpins_a_file(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("factor").write_text("2"), Path("own_helper.py").write_text("K = 2")
+    source = f"""
+import shutil, sys, tempfile
+sys.path.insert(0, {str(tmp_path)!r})
+with tempfile.TemporaryDirectory() as folder:
+    shutil.copy("factor", folder)
+def defend(rows):
+    sys.dont_write_bytecode = False
+    import own_helper
+    return rows.mean(0)
+"""
+    defended(tmp_path, source)
+    assert list(tmp_path.glob("__pycache__/own_helper.*"))
+    assert set(contents_read(tmp_path / "run/bundle")) == {"factor", str(tmp_path / "own_helper.py")}
+
+
+def test_a_path_that_climbs_out_of_a_link_gets_the_file_that_it_leads_to(tmp_path):
+    (code := tmp_path / "project/code").mkdir(parents=True), (tmp_path / "link").symlink_to(code)
+    code.with_name("factor").write_text("1"), (tmp_path / "factor").write_text("no number")
+    assert defended(tmp_path, DEFENSE.format(f"{tmp_path}/link/../factor")).state == "finished"

@@ -192,10 +192,23 @@ def what_became_of(pin: Pin, pins: Pins) -> str:
 
 def name_of(file: object) -> str:
     """Compiled code stands for its source."""
-    name = os.path.normpath(os.fsdecode(file)) if isinstance(file, str | bytes | os.PathLike) else ""
+    name = _plain_name(file)
     with suppress(ValueError):
         return source_from_cache(name) if name.endswith(".pyc") else name
     return name
+
+
+def _plain_name(file: object, folder_descriptor: int = -1) -> str:
+    if not isinstance(file, str | bytes | os.PathLike):
+        return ""
+    name = os.fsdecode(file)
+    if folder_descriptor >= 0:
+        name = str(Path(os.path.realpath(f"/proc/self/fd/{folder_descriptor}"), name))
+    plain = os.path.normpath(name)
+    with suppress(OSError, ValueError):  # after a link, ".." leads to the folder above its target
+        if os.pardir in Path(name).parts and (real := os.path.realpath(name)) != os.path.realpath(plain):
+            return real
+    return plain
 
 
 def _place_of(name: str) -> str:
@@ -244,9 +257,13 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
     if event in ("open", "os.rename", "os.remove") and (call := current.get()):
         with _unseen():
             _watch_torch_save()
-            for name in filter(None, map(name_of, arguments[: 2 if event == "os.rename" else 1])):
-                if event != "open" or arguments[2] & (os.O_WRONLY | os.O_CREAT | os.O_TRUNC):
+            if event != "open":  # its paths, and then the folder of each
+                count = len(arguments) // 2
+                for name in filter(None, map(_plain_name, arguments[:count], arguments[count:])):
                     call.files.pins.release(name)
+            elif name := name_of(arguments[0]):
+                if arguments[2] & (os.O_WRONLY | os.O_CREAT | os.O_TRUNC):
+                    call.files.pins.release(_plain_name(arguments[0]))
                 elif arguments[2] & os.O_RDWR:
                     call.files.may_write(name, call)
                 else:
