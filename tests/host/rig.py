@@ -60,6 +60,7 @@ class Rig:
         self.heard = []  # each commitment that reached the protocol, or None for an absence
         self.checks, self.bodies, self._sockets = [], [], []
         self._checks = Checks(layout, asyncio.get_running_loop())
+        self.has_caught_up = True
         self.host_workers = Workers(
             self,
             lambda worker: Start(worker, b"", script, ""),
@@ -67,6 +68,7 @@ class Rig:
             lambda worker: False,
             None,
             self._outboxes.slate,
+            lambda: self.has_caught_up,
         )
         inbox = Inbox(asyncio.get_running_loop())
         services = Services(

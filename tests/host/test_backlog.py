@@ -39,14 +39,18 @@ def test_a_paused_worker_skips_no_step(tmp_path, steps):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers are told of a host's long replay")
 def test_a_new_worker_joins_at_the_end_of_its_hosts_replay(tmp_path):
     async def scene():
         rig = Rig(tmp_path)
         try:
             await until(lambda: rig.host_workers.started)
             rig.socket.recv(MAX_ORDER_BYTES)  # who it is
-            adopt(rig, range(540))
+            rig.has_caught_up = False
+            adopt(rig, range(530))
+            rig.host_workers.tell_everyone()  # as a host that is stopped does
+            assert not rig.host_workers.listeners
+            rig.has_caught_up = True
+            adopt(rig, range(530, 540))
             rig.host_workers.tell_everyone()
             return decode_order(rig.socket.recv(MAX_ORDER_BYTES)).adoptions
         finally:

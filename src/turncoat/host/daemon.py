@@ -101,7 +101,7 @@ class Daemon:
         agent = self._node.agent
         parts = {
             "has read the ledger": agent.lead is not None,
-            "has caught up": agent.lead is not None and agent.host.step >= agent.lead.step,
+            "has caught up": self._node.has_caught_up(),
             "has started its workers": self._node.host_workers.started,
             "is admitted": agent.host.begin is not None,
             "has worked on a step": agent.host.host_seal is not None,
@@ -126,7 +126,8 @@ class Daemon:
         """Blocks the loop, so that no step follows. Thousands of workers on few cores take seconds."""
         node, step = self._node, self._node.agent.host.step
         folder = self._config.folder / ADOPTED_FOLDER
-        behind = [folder / f"{worker}.log" for worker in node.host_workers.pids if step >= 0]
+        awaited = node.host_workers.pids.keys() & node.host_workers.listeners
+        behind = [folder / f"{worker}.log" for worker in awaited if step >= 0]
         heard_at, told_at = time.monotonic(), 0.0
         while behind and time.monotonic() - heard_at < FAREWELL_S:
             if time.monotonic() - told_at > RETELL_S:  # a socket may have been full

@@ -125,7 +125,13 @@ class RealPorts:
         if config.home:  # only now, or the workers would inherit it
             confine_threads(config.home)
         self.host_workers = Workers(
-            fork_server, self._start_of, on_started, self._lab.has_plugin, self._fail, outboxes.slate
+            fork_server,
+            self._start_of,
+            on_started,
+            self._lab.has_plugin,
+            self._fail,
+            outboxes.slate,
+            self.has_caught_up,
         )
         referees = min(config.cores, max(2, spec.workers // 8))
         self.referees = Referees(fork_server, spec, referees, self.timing.scale, on_started, self._fail)
@@ -374,6 +380,9 @@ class RealPorts:
         self._rolling.place(workers)
         self._marks.place(workers)
         self._preparing.submit(self._arena.prepare, len(workers))
+
+    def has_caught_up(self) -> bool:
+        return self.agent.lead is not None and self.agent.host.step >= self.agent.lead.step
 
     def adopt(self, version: Version) -> None:
         step = version.standing.step

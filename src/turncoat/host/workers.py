@@ -61,7 +61,9 @@ class Workers:
         has_plugin: Callable[[int], bool],
         fail: Callable[[str], None],
         slate_of: Callable[[int], Slate],
+        has_caught_up: Callable[[], bool],
     ) -> None:
+        self._has_caught_up = has_caught_up
         self._has_plugin, self._fail, self._slate_of = has_plugin, fail, slate_of
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
@@ -104,9 +106,15 @@ class Workers:
         if self._adopted % (MAX_ADOPTIONS // 2) == 0:
             self._trim_adoptions()
 
+    @property
+    def listeners(self) -> list[int]:
+        """A new process hears nothing of a replay, since the one before it may have been further."""
+        may_join = self._has_caught_up()
+        return [worker for worker, member in self._members.items() if may_join or member.told is not None]
+
     def tell_everyone(self) -> None:
-        for member in self._members.values():
-            self._send(member, [])
+        for worker in self.listeners:
+            self._send(self._members[worker], [])
 
     def ask(self, live: Live) -> None:
         """Sent by `flush` or on the loop's next turn, so that a worker wakes once for slice and input."""
