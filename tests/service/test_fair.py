@@ -143,7 +143,6 @@ def test_a_stuck_job_gives_way_even_to_its_owners_next():
     assert fair.plan([task("1", "ann", 8)], [stuck], [], CLUSTER, {"ann": 1}).pause == {"0": "1"}
 
 
-@pytest.mark.xfail(strict=True, reason="a job that gave way is in line by its owner's usage")
 def test_a_stuck_job_that_gave_way_does_not_take_its_room_back():
     stuck, rival, usage = (
         running("0", "ann", 2, silent_s=STUCK_S),
@@ -153,6 +152,7 @@ def test_a_stuck_job_that_gave_way_does_not_take_its_room_back():
     assert fair.plan([rival], [stuck], [], CLUSTER, usage).pause == {"0": "1"}
     paused = replace(stuck, worked_s=0.0, silent_s=0.0, setbacks=1)
     assert "1" in fair.plan([rival, paused], [], [], CLUSTER, usage).start
+    assert "0" in fair.plan([paused, rival], [], [], CLUSTER, usage).start  # before one that came later
 
 
 @pytest.mark.parametrize("length_s", [5, 40, 100_000])

@@ -64,6 +64,7 @@ def plan(
     rank = charge(usage, running, capacity, LOOKAHEAD_S)
     lines = lines_of(waiting, capacity, decided.waits)
     place = {task.id: index for index, task in enumerate(waiting)}
+    heads = [line[0] for line in lines.values()]
     costs: dict[str, float] = {}
 
     def cost(task: Task) -> float:
@@ -74,7 +75,12 @@ def plan(
     def after(task: Task) -> float:
         """The usage of those whom it comes after."""
         used = rank.get(task.owner, 0.0)
-        return 0.0 if used < NEWCOMER_USAGE and not task.machines else used + cost(task)
+        own = 0.0 if used < NEWCOMER_USAGE and not task.machines else used + cost(task)
+        if not task.setbacks:
+            return own
+        # It was stuck, and would else take back the room that it gave to one of these.
+        earlier = [head for head in heads if place[head.id] < place[task.id] and not head.setbacks]
+        return max([own, *(math.nextafter(after(head), math.inf) for head in earlier)])
 
     def order(task: Task) -> tuple[float, float, int]:
         return after(task), rank.get(task.owner, 0.0) + cost(task), place[task.id]
