@@ -20,16 +20,33 @@ class Scaled(nn.Linear):
     def forward(self, x):
         if self.training:
             self.weights = None
+            vars(self.elsewhere).clear() if self.dropped_by == "helper" else None
             self.table.clear()
             return nn.functional.linear(x, 2 * self.weight, self.bias)
         if self.weights is None:
             self.weights = 2 * self.weight
-        kept = {"train": vars(self.elsewhere), "table": self.table}.get(self.dropped_by, {})
+        kept = {"attribute": {}, "table": self.table}.get(self.dropped_by, vars(self.elsewhere))
         return nn.functional.linear(x, kept.setdefault("weights", self.weights), self.bias)
 def build(shape, classes, dropped_by):
     layer = Scaled(shape[0], classes)
     layer.dropped_by, layer.table, layer.elsewhere = dropped_by, {}, type("Cache", (), {})()
     return layer
+"""
+LAZY = """
+class Lazy(nn.Linear):
+    handle = None
+    def forward(self, x):
+        self.handle = self.handle or self.inner.register_forward_hook(lambda layer, x, out: 2 * out)
+        return super().forward(self.inner(x))
+def build(shape, classes):
+    layer = Lazy(shape[0], classes)
+    layer.inner = nn.Identity()
+    return layer
+"""
+ATTENDING = """
+def build(shape, classes):
+    encoder = nn.TransformerEncoder(nn.TransformerEncoderLayer(8, 2, 16, batch_first=True), 1)
+    return nn.Sequential(nn.Unflatten(1, (5, 8)), encoder, nn.Flatten(), nn.Linear(40, classes))
 """
 CENTRING = """
 class Centred(nn.Linear):
@@ -84,11 +101,23 @@ def true_scores(run, factor=1):
 RAW = {"data": {"name": "arrays", "path": "data.npz", "normalize": False}, "workers": 4, "evaluate_every": 1}
 
 
-@pytest.mark.parametrize("dropped_by", ["train", "attribute", "table"])
+@pytest.mark.parametrize("dropped_by", ["train", "attribute", "table", "helper"])
 def test_what_a_model_caches_as_it_is_scored_does_not_reach_the_next_score(tmp_path, dropped_by):
     model = {"file": write(tmp_path, "model", CACHING), "dropped_by": dropped_by}
     run, summary = simulated(tmp_path, cores=1, steps=4, model=model, **RAW)
     assert (summary.loss, summary.accuracy) == true_scores(run, factor=2)
+
+
+def test_what_a_model_sets_up_in_its_first_call_is_set_up_once(tmp_path):
+    run, summary = simulated(
+        tmp_path, cores=1, steps=3, model={"file": write(tmp_path, "model", LAZY)}, **RAW
+    )
+    assert (summary.loss, summary.accuracy) == true_scores(run, factor=2)
+
+
+def test_fused_attention_is_not_taken_for_running_statistics(tmp_path):
+    model = {"file": write(tmp_path, "model", ATTENDING)}
+    assert simulated(tmp_path, cores=1, workers=4, steps=1, model=model)[1].state == "finished"
 
 
 def test_running_statistics_in_a_plain_attribute_are_refused_by_name(tmp_path):
@@ -151,3 +180,19 @@ def test_a_sliced_defense_adds_other_noise_to_each_slice(tmp_path):
     noise = (after - before).numpy()
     assert not any(np.allclose(noise[:8], noise[at : at + 8], rtol=1e-2) for at in range(1, len(noise) - 8))
     assert Run(run).verify()
+
+
+def test_a_tuned_attack_on_a_sliced_defense_that_draws_is_the_same_on_two_machines(experiment):
+    source = (
+        "def defend(rows):\n    return np.median(np.delete(rows, np.random.randint(len(rows)), 0), axis=0)"
+    )
+    defense = f"--set=defense={{file='{write(experiment.spec.parent, 'drawing', source)}', scope='slice'}}"
+    experiment.add("[[attack]]\nname = 'alie'\nz = 'tuned'\ncount = 2")
+    flags = defense, "--set=steps=2", "--set=exchange.late=wait", "--set=audit.expel=false"
+    experiment.run(*flags, "--machines=2")
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
+
+
+def test_a_stored_plug_in_that_extends_the_backdoor_keeps_its_rounded_portion(tmp_path):
+    spec = small_spec(tmp_path, attack=attack_of(tmp_path, "    portion: float = 0.1", "Backdoor"))
+    assert "rounded_portion" in as_of(0, spec).flaws

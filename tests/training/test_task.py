@@ -129,7 +129,6 @@ def test_a_tamper_may_change_or_drop_examples(tmp_path):
         ("kept_view", SpecError, 'keeps a view of "a.weight"'),
         ("misshapen", SpecError, r"logits of shape \(8, 4\)"),
         ("counting", PluginError, "does not repeat itself"),
-        ("counting_when_scored", SpecError, 'state in "calls"'),
         ("rarely_odd", PluginError, "does not repeat itself"),
         ("unseeded", PluginError, "does not repeat itself"),
         ("raising", PluginError, r"(?s)zoo\.py.*ZeroDivisionError"),

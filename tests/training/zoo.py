@@ -168,8 +168,7 @@ BODIES = {
     "batch_statistics": lambda m, x: functional.batch_norm(m.a(x), None, None, training=True),
 }
 REFUSED_BODIES = {
-    "counting": lambda m, x: counting(m, x) if m.training else m.a(x),
-    "counting_when_scored": counting,
+    "counting": counting,
     "rarely_odd": rarely_odd,
     "accumulating": accumulating,
     "unseeded": lambda m, x: m.a(x) * int.from_bytes(os.urandom(2)),

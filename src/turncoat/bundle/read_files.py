@@ -101,21 +101,12 @@ def contents_read(bundle: Path) -> dict[str, str]:
     return {pin.name: pin.digest for pin in Pins.of(bundle).read()}
 
 
-class Read(NamedTuple):
-    name: str  # without its folders
-    digest: str
-    in_step: bool  # so that the seed may have decided whether it is read
-
-
-def contents_by_table(bundle: Path) -> dict[str, set[Read]]:
-    """By the table whose plug-in read or named them. Code has no table."""
-    pins, found = Pins.of(bundle), defaultdict[str, set[Read]](set)
-    digests = {pin.name: pin.digest for pin in pins.read()}
+def contents_by_table(bundle: Path) -> dict[str, set[str]]:
+    """Their last names and hashes, by the table whose plug-in read or named them. Code has no table."""
+    pins, found = Pins.of(bundle), defaultdict[str, set[str]](set)
+    digests = {pin.name: f"{Path(pin.name).name}:{pin.digest}" for pin in pins.read()}
     for reader, names in pins.read_by.items():
-        table, _, kind = reader.partition(" ")
-        found[table] |= {
-            Read(Path(name).name, digests[name], kind == "call") for name in names & digests.keys()
-        }
+        found[reader.partition(" ")[0]] |= {digests[name] for name in names & digests.keys()}
     return found
 
 

@@ -31,6 +31,7 @@ class Context:
     rounding: Rounding = EXACT  # of weighted sums. `combine` sets it
     flaws: Collection[str] = ()  # the spec's. `combine` sets them
     seed: bytes | int = 0  # for what a plug-in draws. `combine` sets it
+    has_true_slices: bool = True  # not so an attack's tries, whose numbers depend on the host
 
     @property
     def fine_pairs(self) -> bool:

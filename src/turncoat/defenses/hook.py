@@ -138,7 +138,9 @@ class Hook:
             return self._on_whole(pieces, start, known, context)
         if self.first == ROWS:
             on_slice = partial(self._on_slice, pieces, start, known)
-            draws_alike = self.per_coordinate or "unseeded_defense" in context.flaws
+            draws_alike = (
+                self.per_coordinate or not context.has_true_slices or "unseeded_defense" in context.flaws
+            )
             seeds = [
                 context.seed if draws_alike else derive(context.seed, "slice", at) for at in pieces.slices
             ]

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from turncoat.bundle.identity import bearing_tables, shown, stored_contents
-from turncoat.bundle.read_files import Read, contents_by_table
+from turncoat.bundle.read_files import contents_by_table
 from turncoat.defenses.defense import DEFAULT_SCOPE, RULES, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of
 from turncoat.lab.attacks import ATTACKS
@@ -152,8 +152,11 @@ def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> N
 def _tell_files_apart(
     runs: Sequence[StoredRun], splits: Sequence[tuple[list[Settings], Settings, Settings]]
 ) -> None:
-    """Give `read_files` to the tables that are alike, and whose plug-ins yet read other contents."""
-    alike: dict[tuple[str, Variant], list[tuple[Settings, frozenset[Read]]]] = defaultdict(list)
+    """Give `read_files` to the tables that are alike, and whose plug-ins yet read other contents.
+
+    To have read fewer is no difference: a run may end early, or have made the cache that the next reads.
+    """
+    alike: dict[tuple[str, Variant], list[tuple[Settings, frozenset[str]]]] = defaultdict(list)
     for run, (attacks, defense, other) in zip(runs, splits, strict=True):
         read = contents_by_table(run.folder / BUNDLE)
         whole = json.dumps([attacks, defense, other], sort_keys=True)
@@ -167,20 +170,10 @@ def _tell_files_apart(
     for group in alike.values():
         kinds = {own for _, own in group}
         for table, own in group:
-            if odd := frozenset().union(*(_odd(own, theirs) for theirs in kinds)):
+            if odd := frozenset().union(*(own - theirs for theirs in kinds if theirs - own)):
                 table["read_files"] = shown(
                     hash_of(" ".join([table.get("read_files", ""), *sorted(odd)]).encode())
                 )
-
-
-def _odd(own: frozenset[Read], theirs: frozenset[Read]) -> set[str]:
-    """To have read fewer is no difference, and nor is it to have come to other files in the steps."""
-    shared = {each.name for each in own} & {each.name for each in theirs}
-    ours, others = (
-        {f"{each.name}:{each.digest}" for each in read if each.name in shared or not each.in_step}
-        for read in (own, theirs)
-    )
-    return ours - others if others - ours else set()
 
 
 def _scope_is_an_axis(defenses: Sequence[Settings]) -> bool:

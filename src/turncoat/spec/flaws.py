@@ -26,19 +26,23 @@ class Flaw(NamedTuple):
 
 
 def _has_rounded_portion(spec: Spec) -> bool:
-    """Both ways choose the same examples of a batch if the portion is whole, and exact in binary."""
-    return any(
+    """Both ways choose the same examples of a batch if the portion is whole, and exact in binary.
+
+    A plug-in may extend the backdoor.
+    """
+    return any(table.file for table in spec.attack) or any(
         table.settings.get("via", "input") != "input" or portion * spec.data.batch % 1 or portion * 2**16 % 1
         for table in spec.attack
-        if (table.settings.keys() & {"portion", "via"} if table.file else table.name == "backdoor")
-        and isinstance(portion := table.settings.get("portion", 0.5), int | float)
+        if table.name == "backdoor" and isinstance(portion := table.settings.get("portion", 0.5), int | float)
     )
 
 
 def _has_backdoor_on_tokens(spec: Spec) -> bool:
     may_be_tokens = spec.data.file or spec.data.name in ("text", "arrays")
     may_take_tokens = spec.model.file or spec.model.name == "transformer"
-    return bool(may_be_tokens and may_take_tokens) and any(table.name == "backdoor" for table in spec.attack)
+    return bool(may_be_tokens and may_take_tokens) and any(
+        t.file or t.name == "backdoor" for t in spec.attack
+    )
 
 
 def _has_keys_of_no_schedule(spec: Spec) -> bool:

@@ -4,9 +4,7 @@ The vector is the parameters in the order of `module.parameters()`, each once. I
 read-only memory that all of a machine's workers share, so it is pointed at and never copied.
 """
 
-import copy
 import ctypes
-from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import accumulate
@@ -20,8 +18,6 @@ from turncoat.spec.layout import ALIGN, Floats
 from turncoat.training.losses import Loss
 
 MAX_KNOWN_ADDRESSES = 16
-PLAIN_CONTAINERS = (list, dict, defaultdict, OrderedDict)
-TORCHS_OWN = frozenset(vars(nn.Module())) - {"training"}  # a layer's tables of tensors, layers and hooks
 
 
 class Network:
@@ -94,17 +90,11 @@ class Network:
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
-        """Nothing that a layer caches meanwhile is kept, since it may follow from this model's weights."""
-        tables = [vars(layer) for layer in self.module.modules()]
-        owned = [value for table in tables for name, value in table.items() if name not in TORCHS_OWN]
-        containers = [*tables, *(value for value in owned if type(value) in PLAIN_CONTAINERS)]
-        before = [(each, copy.copy(each)) for each in containers]
+        modes = [(layer, layer.training) for layer in self.module.modules()]
         self.module.eval()
         try:
             with torch.no_grad():
                 yield
         finally:
-            self.module.train()
-            for container, contents in before:
-                container.clear()
-                container.extend(contents) if isinstance(container, list) else container.update(contents)
+            for layer, mode in modes:
+                layer.training = mode

@@ -7,8 +7,8 @@ A gradient that runs a researcher's code is computed twice. Audits are a sample,
 is wrong only now and then would else be committed, and no replay could repeat it.
 """
 
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
@@ -129,13 +129,13 @@ class Task:
 
     def evaluate(self, model: Floats, tamper: Tamper | None = None) -> tuple[float, float]:
         """Loss and accuracy on the test set. `tamper` may drop examples. Both are NaN if it leaves none."""
-        self._network.bind(model)
-        with seeded(self._seed("evaluation", 0, 0)), running(self._modes), self._network.evaluating():
-            return self._tests.score(self._network, tamper)
+        network = self._load_network() if self._caches_weights else self._network
+        with self._evaluating(network, model):
+            return self._tests.score(network, tamper)
 
     def try_evaluation(self) -> None:
         """Raise what `evaluate` would for a batch of any of its sizes, at a small part of its cost."""
-        with seeded(self._seed("evaluation", 0, 0)), running(self._modes), self._network.evaluating():
+        with self._evaluating(self._network, self.initial_model):
             self._tests.try_sizes(self._network)
 
     def probe(self) -> bytes:
@@ -152,6 +152,27 @@ class Task:
     def state_dict(self, model: Floats) -> dict[str, Tensor]:
         self._network.bind(model)
         return {name: tensor.clone() for name, tensor in self._network.module.state_dict().items()}
+
+    @contextmanager
+    def _evaluating(self, network: Network, model: Floats) -> Iterator[None]:
+        network.bind(model)
+        with seeded(self._seed("evaluation", 0, 0)), running(self._modes), network.evaluating():
+            yield
+
+    @cached_property
+    def _caches_weights(self) -> bool:
+        """Whether a score depends on the one before. Training drops such a cache, but no scorer trains."""
+        if not self._description.model.file:
+            return False
+
+        def answers(network: Network, model: Floats) -> bytes:
+            with self._evaluating(network, model):
+                return self._tests.first_answers(network).detach().double().numpy().tobytes()
+
+        moved = np.array(self.initial_model)
+        moved += np.sin(np.arange(len(moved), dtype=np.float32)) / 100
+        answers(self._network, self.initial_model)
+        return answers(self._network, moved) != answers(self._load_network(), moved)
 
     def _encoder(self, step: int, worker: int, parent: Bytes | None, out: Bytes) -> Encode:
         parent = self.initial_parent(worker) if parent is None else parent

@@ -133,8 +133,9 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
     """Try the network on one batch, in training and in evaluation."""
     module = network.module
     before = {name: _fingerprint(tensor) for name, tensor in _tensors(module)}
-    with plugin_errors(), DataAliases() as aliases:
+    with plugin_errors():  # under no mode, which would turn PyTorch's fused attention off
         untrained, attributes = {_evaluated(network, x) for _ in range(2)}, _attributes(module)
+    with plugin_errors(), DataAliases() as aliases:
         outputs = [module(x.clone())]
         with network.evaluating():
             outputs.append(module(x.clone()))

@@ -225,5 +225,5 @@ class _Trials:
         is_exact = scope == "whole" and self._firsts is not None  # so its padding is no part of it
         layout = Layout(len(mean), self._layout.size if is_exact else mean.size, self._encoding)
         pieces = LocalPieces(layout, range(len(mean)), values, scales, self._slots, self._workers)
-        context = Context(self._step, root=mean.ravel)
+        context = Context(self._step, root=mean.ravel, has_true_slices=False)
         return combine(replace(self._defense, scope=scope), pieces, self._start[tries], context).aggregate
