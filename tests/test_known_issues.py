@@ -18,7 +18,7 @@ from tests.defenses.made import all_of
 from tests.lab.small_runs import simulated
 from tests.lab.test_true_endings import NORMED
 from tests.service.lasting import lasting_cluster
-from tests.service.test_submitted_files import submitted
+from tests.service.test_submitted_files import pinned, sharing_a_helper, submitted
 from tests.support import eventually
 from turncoat.bundle.needs import store_bytes
 from turncoat.defenses import combine
@@ -139,6 +139,34 @@ def load():
     prepare = submitted(tmp_path, source, "data")
     count.write_text("200")
     holds(len(map_array(prepare(), "train_y")) == 100)
+
+
+@known("a file that is only named is pinned when the job is prepared")
+def test_a_jobs_steps_read_a_file_as_it_was_when_it_was_submitted(tmp_path, tmp_path_factory):
+    (factor := tmp_path_factory.mktemp("own") / "factor").write_text("1")
+    prepare = submitted(tmp_path, f"def defend(rows): return float(open({str(factor)!r}).read()) * rows[0]")
+    factor.write_text("2")
+    holds(pinned(prepare(), factor) == "1")
+
+
+@known("a pin is released only in the job that writes the file")
+def test_a_job_gets_what_an_earlier_job_has_added_to_its_plug_ins_notes(tmp_path, tmp_path_factory):
+    (notes := tmp_path_factory.mktemp("own") / "notes").write_text("")
+    source = f"""
+SO_FAR = open({str(notes)!r}).read()
+def defend(rows):
+    print(SO_FAR, "mine", file=open({str(notes)!r}, "w"), flush=True)
+    return rows.mean(0)
+"""
+    prepare = submitted(tmp_path, source)
+    notes.write_text("mine")
+    holds(pinned(prepare(), notes) != "")
+
+
+@known("only a data plug-in's import statements are seen")
+def test_what_a_helper_reads_is_pinned_after_import_module_in_a_data_plug_in(tmp_path, tmp_path_factory):
+    (factor := tmp_path_factory.mktemp("own") / "factor").write_text("1")
+    holds(pinned(sharing_a_helper(tmp_path, factor.parent, "importlib.import_module('common')")(), factor))
 
 
 @known("a rule of Landlock holds its file")

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.lab.small_runs import small_spec
-from tests.plugins.files import write
+from tests.plugins.files import SOURCES, write
 from tests.service.lasting import lasting_cluster
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.bundle.read_files import contents_read
@@ -23,34 +23,59 @@ def own(tmp_path_factory):
     return folder
 
 
-def submitted(folder, source, table="defense"):
+def submitted(folder, source, table="defense", **others):
     """Returns what prepares the job."""
-    spec = small_spec(folder, **{table: {"file": write(folder, "d", source)}})
+    spec = small_spec(folder, **{table: {"file": write(folder, "d", source)}}, **others)
     (package := folder / "package").write_bytes(pack([spec], folder))
     add_read(package, BundleBuilder().check(package, folder / "checked")[1])
     return lambda: prepared_from_package(folder, spec, edition=EDITION)
 
 
+def pinned(bundle, file):
+    digest = contents_read(bundle).get(str(file))
+    return digest and (bundle / "read" / digest).read_text()
+
+
 def test_a_job_pins_each_file_as_its_submission_found_it(tmp_path, own):
-    for name in ("gone", "named", "of_helper"):
+    for name in ("gone", "of_helper"):
         (own / name).write_text(name)
     (own / "helper.py").write_text(f"K = open({str(own / 'of_helper')!r}).read()")
     source = f"""
 import contextlib, sys
 sys.path.insert(0, OWN := {str(own)!r})
 import helper
-NAMED = OWN + "/named"
 assert [open(OWN + "/factor").read(), open(OWN + "/gone").read(), helper.K] == ["1", "gone", "of_helper"]
 with contextlib.suppress(FileNotFoundError):
     assert not open(OWN + "/new")
 {DEFEND}
 """
     prepare = submitted(tmp_path, source)
-    for name in ("factor", "named", "of_helper", "new"):
+    for name in ("factor", "of_helper", "new"):
         (own / name).write_text("2")
     (own / "gone").unlink()
-    bundle = prepare()
-    assert (bundle / "read" / contents_read(bundle)[str(own / "named")]).read_text() == "named"
+    assert pinned(prepare(), own / "factor") == "1"
+
+
+def test_a_file_that_is_only_named_is_pinned_as_native_code_or_a_log_has_it_by_then(tmp_path, own):
+    prepare = submitted(tmp_path, f"NAMED = {str(own / 'factor')!r}\n{DEFEND}")
+    (own / "factor").write_text("2")
+    assert pinned(prepare(), own / "factor") == "2"
+
+
+def sharing_a_helper(folder, own, top="", in_load=""):
+    """Returns what prepares a job whose data plug-in imports the helper of its loss. `factor` has changed."""
+    (own / "common.py").write_text(f"K = float(open({str(own / 'factor')!r}).read())")
+    first = f"import importlib, sys; sys.path.insert(0, {str(own)!r})"
+    data = write(folder, "e", SOURCES["data"].replace("():", f"():\n    {in_load}"), first, top)
+    loss = f"{first}\nimport common\ndef loss(x, y): return common.K * nn.functional.cross_entropy(x, y)"
+    prepare = submitted(folder, loss, "loss", data={"file": data})
+    (own / "factor").write_text("2")
+    return prepare
+
+
+@pytest.mark.parametrize("where", ["top", "in_load"])
+def test_what_a_helper_reads_is_pinned_though_the_data_plug_in_imports_it_first(tmp_path, own, where):
+    assert pinned(sharing_a_helper(tmp_path, own, **{where: "import common"})(), own / "factor") == "1"
 
 
 @pytest.mark.parametrize(
@@ -73,9 +98,10 @@ def test_a_job_fails_by_name_if_it_cannot_have_the_submitted_contents(tmp_path, 
 def test_a_job_runs_as_submitted_and_its_log_is_no_part_of_its_experiment(tmp_path, own):
     (own / "log").touch()
     source = f"""
+K = float(open({str(own / "factor")!r}).read())
 def defend(rows, step):
     print(step, file=open({str(own / "log")!r}, "a"), flush=True)
-    return float(open({str(own / "factor")!r}).read()) * rows.mean(0)
+    return K * rows.mean(0)
 """
     with lasting_cluster(tmp_path, "--machines", 1) as cluster:
         sets = [f"defense.file={write(cluster.spec.parent, 'd', source)}", "steps=2", "workers=4"]

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from turncoat.spec.plugins import files_given, give_files, module_of, plugin_errors
 from turncoat.system.pins import ABSENT, FOLDER, IMPORT, INDEX, NAMING, Pins, Submitted, digest_of
-from turncoat.system.read_files import ReadFiles, imported, name_of, what_became_of
+from turncoat.system.read_files import ReadFiles, imported, name_of, pinning_imports, what_became_of
 
 MAX_NAMED = 4
 
@@ -34,7 +34,7 @@ def storing_reads(bundle: Path, plugins: Sequence[Plugin], submitted: Submitted)
     (folder := bundle / FOLDER).mkdir()
     (folder / INDEX).touch()
     files = ReadFiles(bundle, Pins([folder], folder), submitted=submitted)
-    with files_given(bundle, files):
+    with files_given(bundle, files), pinning_imports(files):
         yield
         with plugin_errors():
             _pin_the_rest(files, plugins)
@@ -48,7 +48,8 @@ def noting_reads(base: Path, plugins: Sequence[Plugin]) -> Iterator[Pins]:
     files = ReadFiles(folder, Pins([folder], folder))
     for plugin in plugins:
         give_files(plugin.path, files, plugin.table)
-    yield files.pins
+    with pinning_imports(files):
+        yield files.pins
     _pin_the_rest(files, plugins)
 
 

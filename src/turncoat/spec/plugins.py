@@ -26,7 +26,7 @@ from turncoat.system.modes import FILES, SURROUNDINGS, Modes, as_at_first, holdi
 from turncoat.system.patches import compile_noting
 from turncoat.system.pins import FOLDER, Pins
 from turncoat.system.plugin_calls import plugin_call
-from turncoat.system.read_files import Call, ChangedFile, ReadFiles, calling
+from turncoat.system.read_files import Call, ChangedFile, ReadFiles, calling, import_pinning
 
 _FIRST_FOLDERS = list(sys.path)
 PLUGINS = "plugins"  # in a bundle, with a folder for each table
@@ -72,7 +72,7 @@ def module_of(path: Path, anew: bool = False) -> ModuleType:
     except BaseException:
         del sys.modules[name]
         raise
-    built_in["__import__"] = builtins.__import__
+    built_in["__import__"] = import_pinning if "load" in vars(module) else builtins.__import__
     return module
 
 
@@ -126,7 +126,7 @@ def _identity(path: Path) -> Path:
 def _import(name: str, *arguments: Any, **named: Any) -> ModuleType:
     """What a package sets as it is imported holds for each plug-in that imports it, not just the first."""
     with as_at_first(_modes_of_packages[name.partition(".")[0]]):
-        return builtins.__import__(name, *arguments, **named)
+        return import_pinning(name, *arguments, **named)
 
 
 def modes_of(path: Path) -> dict[str, Any]:

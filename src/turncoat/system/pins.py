@@ -14,7 +14,6 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
-from msgspec.structs import replace
 
 FOLDER, NOTES, INDEX = "read", "reads", "index.jsonl"
 WRITTEN = "written"  # of an ended job: its machines' notes of which pinned files its plug-ins wrote
@@ -33,7 +32,7 @@ class Pin(msgspec.Struct, frozen=True):
 class Submitted(msgspec.Struct, frozen=True):
     """The files as a submission's check saw them. Its jobs pin these contents, however long they wait."""
 
-    pins: dict[str, Pin] = {}  # by name and by place. The reader is NAMING if all only name the file
+    pins: dict[str, Pin] = {}  # by name and by place. None is only named, since that may be a plug-in's log
     copies: dict[str, bytes] = {}  # by hash
 
 
@@ -110,8 +109,9 @@ class Pins:
     def as_submitted(self) -> Submitted:
         pins, copies = {}, {}
         for pin in filter(None, map(self.get, self.first)):
-            reader = NAMING if self.is_only_named(pin.name) else ""
-            pins[pin.name] = pins[pin.place] = replace(pin, reader=reader)
+            if self.is_only_named(pin.name):
+                continue
+            pins[pin.name] = pins[pin.place] = pin
             if copy := self.copy_of(pin):
                 copies[pin.digest] = copy.read_bytes()
         return Submitted(pins, copies)

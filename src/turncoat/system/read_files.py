@@ -18,6 +18,7 @@ from contextvars import ContextVar
 from functools import cache, partial
 from importlib.util import source_from_cache
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -62,7 +63,7 @@ class ReadFiles:
         if name not in self.pins.first:
             earlier = self._submitted.pins.get(name) or self._submitted.pins.get(place)
             if earlier and (may_lack or earlier.digest != ABSENT):
-                self._pin_as_submitted(Pin(name, place, earlier.digest, reader), earlier)
+                self._pin_as_submitted(Pin(name, place, earlier.digest, reader))
             elif may_lack and reader != IMPORT and self.pins.noted_in and not os.access(name, os.F_OK):
                 self.pins.note(Pin(name, place, ABSENT, reader))
             elif os.path.isfile(name) and not _has_changed(name, self._began):  # noqa: PTH113 (it never raises)
@@ -71,10 +72,13 @@ class ReadFiles:
             self.pins.note(replace(self.pins.first[name], reader=reader))
         return self.pins.get(name)
 
-    def _pin_as_submitted(self, pin: Pin, earlier: Pin) -> None:
-        if pin.reader.endswith(NAMING) and earlier.reader != NAMING and not os.access(pin.name, os.F_OK):
+    def _pin_as_submitted(self, pin: Pin) -> None:
+        if not pin.reader.endswith(NAMING):
+            self.pins.add_earlier(pin, self._submitted.copies.get(pin.digest))
+        elif not os.access(pin.name, os.F_OK):
             raise self._changed(pin)  # a call that read it then has now gone on without it
-        self.pins.add_earlier(pin, self._submitted.copies.get(pin.digest))
+        else:
+            self.pins.add(pin.name, pin.reader)  # native code gets it as it is now
 
     def copy_for(self, name: str, call: "Call") -> Path | None:
         self._release_written()
@@ -161,6 +165,7 @@ class Call(NamedTuple):
 
 current: ContextVar[Call | None] = ContextVar("read_files", default=None)
 imported: set[str] = set()  # by plug-ins' calls in this process, which opens each module only once
+_of_imports: ContextVar[Call | None] = ContextVar("files_of_imports", default=None)
 
 _open = io.open
 
@@ -178,6 +183,25 @@ def calling(kind: str) -> Iterator[None]:
             current.set(None)
             if len(sys.modules) > modules:
                 imported.update(list(sys.modules)[modules:])
+
+
+@contextmanager
+def pinning_imports(files: ReadFiles) -> Iterator[None]:
+    """For a block that runs a data plug-in, which may be the first to import another plug-in's helper."""
+    outer = _of_imports.set(Call(files, "", IMPORT.strip()))
+    try:
+        yield
+    finally:
+        _of_imports.reset(outer)
+
+
+def import_pinning(*arguments: Any, **named: Any) -> ModuleType:
+    """`__import__`. A module runs once in a process, so what it reads is pinned whoever imports it."""
+    outer = current.set(current.get() or _of_imports.get())
+    try:
+        return builtins.__import__(*arguments, **named)
+    finally:
+        current.reset(outer)
 
 
 def what_became_of(pin: Pin, pins: Pins) -> str:
