@@ -3,7 +3,7 @@
 - **Found by** a model tester.
 - **Showed:** A config that was edited after `submit` had returned reached the jobs of that submission.
 - **Cause:** Files were pinned as the bundle was built, which may be hours later.
-- **Fix:** The submission's check pins what the plug-ins read, import or name, and the node adds those pins and copies to the package. A job that
+- **Fix:** The submission's check pins what the plug-ins read or import, and the node adds those pins and copies to the package. A job that
   comes to pin such a file takes it from there. Where only the file itself will do, as for `import`, a change fails the job by name.
   A defense is now first loaded from the bundle, so what its helper modules read as they are imported is pinned too.
 - **Cost:** The check hashes those files, and a package grows by up to 64 MiB. A waiting job no longer sees what an earlier job wrote to a file that was

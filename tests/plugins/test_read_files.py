@@ -352,3 +352,15 @@ def test_a_path_that_climbs_out_of_a_link_gets_the_file_that_it_leads_to(tmp_pat
     (code := tmp_path / "project/code").mkdir(parents=True), (tmp_path / "link").symlink_to(code)
     code.with_name("factor").write_text("1"), (tmp_path / "factor").write_text("no number")
     assert defended(tmp_path, DEFENSE.format(f"{tmp_path}/link/../factor")).state == "finished"
+
+
+def test_what_a_helper_read_as_the_check_imported_it_is_pinned_but_not_what_it_wrote(tmp_path):
+    (factor := tmp_path / "factor").write_text("1")
+    (helper := tmp_path / "common.py").write_text(f"""
+from pathlib import Path
+K = float(Path({str(factor)!r}).read_text())
+(log := Path({str(tmp_path / "log")!r})).write_text("imported"), log.read_text()
+""")
+    top = f"import sys; sys.path.insert(0, {str(tmp_path)!r}); import common"
+    defended(tmp_path, f"{top}\ndef defend(rows): return common.K * rows.mean(0)", "out")
+    assert contents_read(tmp_path / "out" / "bundle").keys() == {str(factor), str(helper)}

@@ -46,6 +46,7 @@ from turncoat.spec.schema import (
 from turncoat.spec.seeds import derive
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.system.pins import NOT_SUBMITTED, Submitted
+from turncoat.system.read_files import watch_files
 from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.state import initial_state, make_optimizer
 from turncoat.training.stored import Form, Start, read_description
@@ -77,6 +78,8 @@ def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> i
 
 def check_here(spec: Spec, base: Path) -> int:
     """`check_spec`, for a process that is clean already."""
+    if plugins_of_steps(spec, base):
+        watch_files()  # the bundle may be built in this process
     with watched():
         check_settings(spec, base)
     size, form = check_task_here(spec, base)

@@ -14,7 +14,14 @@ from typing import NamedTuple
 
 from turncoat.spec.plugins import files_given, give_files, module_of, plugin_errors
 from turncoat.system.pins import ABSENT, FOLDER, IMPORT, INDEX, NAMING, Pins, Submitted, digest_of
-from turncoat.system.read_files import ReadFiles, imported, name_of, pinning_imports, what_became_of
+from turncoat.system.read_files import (
+    ReadFiles,
+    imported,
+    name_of,
+    pinning_imports,
+    read_by_early_imports,
+    what_became_of,
+)
 
 MAX_NAMED = 4
 
@@ -56,7 +63,8 @@ def noting_reads(base: Path, plugins: Sequence[Plugin]) -> Iterator[Pins]:
 def _pin_the_rest(files: ReadFiles, plugins: Sequence[Plugin]) -> None:
     constants = {path: _constants(path) for path in dict.fromkeys(plugin.path for plugin in plugins)}
     modules = [sys.modules.get(name) for name in sorted(imported) if not name.startswith("turncoat_plugin_")]
-    for name in _names([getattr(module, "__dict__", {}).get("__file__") for module in modules]):
+    sources = [getattr(module, "__dict__", {}).get("__file__") for module in modules]
+    for name in _names([sources, read_by_early_imports()]):
         files.reads(name, IMPORT)
     for table, path, settings in plugins:
         for name in _names([constants[path], settings]):

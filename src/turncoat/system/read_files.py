@@ -50,7 +50,7 @@ class ReadFiles:
         self._not_missed: set[str] = set()  # gone, and opened all the same
         self._may_write: set[str] = set()
         self._refusals: list[ChangedFile] = []
-        _install()
+        watch_files()
 
     def reads(self, name: str, reader: str, may_lack: bool = False) -> Pin | None:
         place = _place_of(name)
@@ -166,6 +166,9 @@ class Call(NamedTuple):
 current: ContextVar[Call | None] = ContextVar("read_files", default=None)
 imported: set[str] = set()  # by plug-ins' calls in this process, which opens each module only once
 _of_imports: ContextVar[Call | None] = ContextVar("files_of_imports", default=None)
+_is_early_import = ContextVar("is_early_import", default=False)  # as in a check, before there are pins
+_read_early: set[str] = set()  # by such imports, as places
+_written_early: set[str] = set()
 
 _open = io.open
 
@@ -197,11 +200,18 @@ def pinning_imports(files: ReadFiles) -> Iterator[None]:
 
 def import_pinning(*arguments: Any, **named: Any) -> ModuleType:
     """`__import__`. A module runs once in a process, so what it reads is pinned whoever imports it."""
-    outer = current.set(current.get() or _of_imports.get())
+    call = current.get() or _of_imports.get()
+    outer, was_early = current.set(call), _is_early_import.set(not call)
     try:
         return builtins.__import__(*arguments, **named)
     finally:
         current.reset(outer)
+        _is_early_import.reset(was_early)
+
+
+def read_by_early_imports() -> list[str]:
+    """Since `watch_files`. Code is left to `imported`, since a library may read that of its callers."""
+    return sorted(name for name in _read_early - _written_early if not name.endswith(".py"))
 
 
 def what_became_of(pin: Pin, pins: Pins) -> str:
@@ -292,6 +302,13 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
                     call.files.may_write(name, call)
                 else:
                     call.files.insist_on(name, call)
+    elif event == "open" and _is_early_import.get():
+        if arguments[2] & (os.O_WRONLY | os.O_RDWR):
+            _written_early.add(_place_of(_plain_name(arguments[0])))
+        else:
+            _read_early.add(_place_of(name_of(arguments[0])))
+    elif event == "os.rename" and _is_early_import.get():
+        _written_early.add(_place_of(_plain_name(arguments[1])))
 
 
 def _watch_torch_save() -> None:
@@ -308,7 +325,7 @@ def _open_telling(opener: Any, file: object) -> Any:
 
 
 @cache
-def _install() -> None:
+def watch_files() -> None:
     """For good, so only in a process that needs it."""
     served = partial(_open_copy)  # which, like `open`, does not become a method of a class that holds it
     vars(builtins)["open"] = vars(io)["open"] = served
