@@ -188,7 +188,7 @@ def test_a_tuned_attack_on_a_sliced_defense_that_draws_is_the_same_on_two_machin
     )
     defense = f"--set=defense={{file='{write(experiment.spec.parent, 'drawing', source)}', scope='slice'}}"
     experiment.add("[[attack]]\nname = 'alie'\nz = 'tuned'\ncount = 2")
-    flags = defense, "--set=steps=2", "--set=exchange.late=wait", "--set=audit.expel=false"
+    flags = defense, "--set=steps=6", "--set=exchange.late=wait", "--set=audit.expel=false"
     experiment.run(*flags, "--machines=2")
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
 
