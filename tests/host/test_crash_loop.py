@@ -60,3 +60,9 @@ def test_other_deaths_do_not(tmp_path, lives):
 )
 def test_an_error_of_the_machine_ends_nothing(tmp_path, words):
     assert not any(verdicts(tmp_path, [(9, True, f"exited with code 70 ({words})")] * 20))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a plug-in's lost peer from the host's")
+def test_a_plug_in_that_exits_for_a_refused_connection_ends_the_run(tmp_path):
+    crash = "exited with code 1 (ConnectionRefusedError: [Errno 111] Connection refused)"
+    assert any(verdicts(tmp_path, [(9, True, crash)] * 20))
