@@ -68,3 +68,7 @@ Each of the 138 bugs with a script has a file here that names an existing test. 
 | Stops at a new name, field or argument, which shows nothing about the bug | 31 | 22 |
 | Expected to fail today too | 3 | |
 | Passes: `test_an_outage_of_etcd_puts_nobody_out`, which guards against a first version of its fix | 1 | |
+
+Two later replacements are weaker, by a second reader's verdict. tests/cli/test_going_on.py checks that an extension loses no parents on one machine only, since one of
+several may start late and rightly fetch them; its hashes are still compared across machines. tests/service/test_submitted_files.py no longer expects a file that is
+first read in a step to be as it was submitted. That case is an expected failure and a known issue.

@@ -53,3 +53,26 @@ def test_so_are_their_branches(tmp_path, seeds):
         simulate(spec, tmp_path, run.with_suffix(".branch"), cores=1, fork=Fork(run, 1))
     if len({read_manifest(run.with_suffix(".branch") / "bundle")[0].trunk for run in runs}) > 1:
         raise Apart
+
+
+CACHING_HELPER = """
+import os, numpy as np
+RAW, CACHE = (os.path.join(os.path.dirname(__file__), name) for name in ("raw.txt", "cache.npy"))
+if os.path.exists(CACHE):
+    Y = np.load(CACHE)
+else:
+    np.save(CACHE, Y := np.loadtxt(RAW, int))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=Apart, reason="another plug-in might import the same helper")
+def test_so_are_seeds_of_which_the_first_made_the_cache_of_a_data_helper(tmp_path):
+    (tmp_path / "raw.txt").write_text("0 1 " * 30)
+    (tmp_path / "labels.py").write_text(CACHING_HELPER)
+    finding = f"import sys; sys.path.insert(0, {str(tmp_path)!r}); from labels import Y"
+    data = write(tmp_path, "own", "def load():\n    return {'x': np.eye(2)[Y], 'y': Y}", finding)
+    defense = write(tmp_path, "rule", "def defend(rows):\n    return rows.mean(0)")
+    tables = {"workers": 4, "steps": 1, "data": {"file": data}, "defense": {"file": defense}}
+    runs = [simulated(tmp_path, str(seed), 1, seed=seed, **tables)[0] for seed in (1, 2)]
+    if len(set(place_runs(list(map(read_run, runs))))) > 1:
+        raise Apart

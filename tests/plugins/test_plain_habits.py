@@ -108,6 +108,23 @@ def test_what_a_model_caches_as_it_is_scored_does_not_reach_the_next_score(tmp_p
     assert (summary.loss, summary.accuracy) == true_scores(run, factor=2)
 
 
+def test_a_cached_mask_is_that_of_the_scored_step(tmp_path):
+    source = """
+class Masked(nn.Linear):
+    moved = None
+    def forward(self, x):
+        if not self.training and self.moved is None:
+            self.moved = bool((self.weight - self.first).abs().max() > 0.02)
+        return nn.functional.linear(x, (2 if self.training or self.moved else 0) * self.weight, self.bias)
+def build(shape, classes):
+    layer = Masked(shape[0], classes)
+    layer.register_buffer("first", layer.weight.detach().clone(), persistent=False)
+    return layer
+"""
+    run, summary = simulated(tmp_path, cores=1, model={"file": write(tmp_path, "model", source)}, **RAW)
+    assert (summary.loss, summary.accuracy) == true_scores(run, factor=2)
+
+
 def test_what_a_model_sets_up_in_its_first_call_is_set_up_once(tmp_path):
     run, summary = simulated(
         tmp_path, cores=1, steps=3, model={"file": write(tmp_path, "model", LAZY)}, **RAW

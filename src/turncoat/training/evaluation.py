@@ -46,9 +46,6 @@ class TestSet:
             loss += len(y) * network.criterion(logits, y).item()  # last, since a loss may work in place
         return (loss / labels, right / labels) if labels else (np.nan, np.nan)
 
-    def first_answers(self, network: Network) -> Tensor:
-        return next(self._answers(network, None))[0]
-
     def try_sizes(self, network: Network) -> None:
         for rows in {len(rows): rows for rows in self._batches}.values():
             network.loss(*map(torch.from_numpy, self._shards.test(rows)))

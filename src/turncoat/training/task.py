@@ -129,7 +129,8 @@ class Task:
 
     def evaluate(self, model: Floats, tamper: Tamper | None = None) -> tuple[float, float]:
         """Loss and accuracy on the test set. `tamper` may drop examples. Both are NaN if it leaves none."""
-        network = self._load_network() if self._caches_weights else self._network
+        # A researcher's model may cache what follows from its weights until it next trains.
+        network = self._load_network() if self._description.model.file else self._network
         with self._evaluating(network, model):
             return self._tests.score(network, tamper)
 
@@ -158,21 +159,6 @@ class Task:
         network.bind(model)
         with seeded(self._seed("evaluation", 0, 0)), running(self._modes), network.evaluating():
             yield
-
-    @cached_property
-    def _caches_weights(self) -> bool:
-        """Whether a score depends on the one before. Training drops such a cache, but no scorer trains."""
-        if not self._description.model.file:
-            return False
-
-        def answers(network: Network, model: Floats) -> bytes:
-            with self._evaluating(network, model):
-                return self._tests.first_answers(network).detach().double().numpy().tobytes()
-
-        moved = np.array(self.initial_model)
-        moved += np.sin(np.arange(len(moved), dtype=np.float32)) / 100
-        answers(self._network, self.initial_model)
-        return answers(self._network, moved) != answers(self._load_network(), moved)
 
     def _encoder(self, step: int, worker: int, parent: Bytes | None, out: Bytes) -> Encode:
         parent = self.initial_parent(worker) if parent is None else parent
