@@ -4,6 +4,8 @@ import time
 
 import psutil
 
+from turncoat.ledger.cluster import PORTS_PER_MACHINE, reserve_ports
+
 PATIENCE_S = 120  # only a hang takes this long, even on a busy small computer
 CONTEXT_CHARS, TRACEBACK_CHARS = 300, 4000
 
@@ -28,3 +30,11 @@ def assert_no_traceback(printed, source="the output"):
     """Fails with the traceback in its message, since pytest explains no assertion outside a test file."""
     before, word, after = printed.partition("Traceback")
     assert not word, f"{source} has a traceback:\n{before[-CONTEXT_CHARS:]}{word}{after[:TRACEBACK_CHARS]}"
+
+
+def spare_port(cluster):
+    """A free one that may stand beside those of the cluster's machines."""
+    while True:
+        [port] = reserve_ports(1)
+        if all(abs(port - machine.port) >= PORTS_PER_MACHINE for machine in cluster.machines):
+            return port

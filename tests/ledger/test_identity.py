@@ -11,11 +11,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
+from tests.support import spare_port
 from turncoat.ledger import keys
 from turncoat.ledger.cluster import (
     LOOPBACK,
     read_machines,
-    reserve_ports,
     write_local_cluster,
     write_machines,
 )
@@ -103,7 +103,7 @@ def test_the_keepers_of_a_started_cluster_cannot_change(rig):
     rig.stop(2)
     changed = shutil.copytree(rig.folder / "keys", rig.folder / "changed/keys").with_name("cluster.toml")
     *same, last = rig.cluster.machines
-    write_machines(changed, [*same, replace(last, keeper=False), replace(last, port=reserve_ports(1)[0])])
+    write_machines(changed, [*same, replace(last, keeper=False), replace(last, port=spare_port(rig.cluster))])
     assert "cannot change" in refusal(changed, 3, rig.disk(3))
     rig.stop()
     assert "cannot change" in refusal(changed, 0, rig.disk(0))

@@ -7,13 +7,13 @@ import sys
 import threading
 
 from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
+from tests.support import spare_port
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import (
     LOOPBACK,
     load_cluster,
     read_machines,
     replace_machine,
-    reserve_ports,
     write_local_cluster,
 )
 from turncoat.ledger.health import survey
@@ -68,7 +68,7 @@ def test_a_replaced_machine_that_boots_while_there_is_no_quorum_exits_and_starts
     rig.kill()
     shutil.copytree(rig.folder / "keys", (old := rig.folder / "old") / "keys")
     shutil.copy(rig.cluster.path, old)
-    replace_machine(rig.cluster.path, 0, None, reserve_ports(1)[0])
+    replace_machine(rig.cluster.path, 0, None, spare_port(rig.cluster))
     rig.start(1, 2)
     options = ["--cluster", old / "cluster.toml", "--machine", "0", "--folder", rig.disk(0)]
     command = [sys.executable, "-m", "turncoat.ledger.keeper", *options]

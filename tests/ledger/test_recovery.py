@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from tests.ledger.rig import Writer, eventually
 from tests.ledger.test_keepers import listener, turncoat
+from tests.support import spare_port
 from turncoat.ledger import etcd
-from turncoat.ledger.cluster import replace_machine, reserve_ports
+from turncoat.ledger.cluster import replace_machine
 from turncoat.ledger.database import read_database
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.health import diagnose, survey
@@ -57,7 +58,7 @@ def test_a_keeper_that_is_lost_during_anothers_rejoin_is_replaced_at_a_new_addre
     rig.kill(1)
     rig.wipe(1)
     rig.wipe(2)
-    replace_machine(rig.cluster.path, 1, None, reserve_ports(1)[0])
+    replace_machine(rig.cluster.path, 1, None, spare_port(rig.cluster))
     rig.start(1, 2)
     assert eventually(writer.ledger.read).step == 8
     writer.write(2)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tests.command import COMMAND
 from tests.service.lasting import ENDLESS, Lasting, lasting_cluster
-from tests.support import eventually
+from tests.support import eventually, spare_port
 from turncoat import Client
 from turncoat.ledger.cluster import generate_keys, load_cluster, write_local_cluster, write_machines
 from turncoat.queue.errors import NoToken
@@ -147,7 +147,7 @@ def test_nodes_name_a_replaced_keepers_new_address_and_its_old_node_is_shut_out(
     cluster = Lasting(tmp_path)
     file = write_local_cluster(cluster.out, 3, 3)
     old_file = shutil.copytree(cluster.out, tmp_path / "old") / file.name
-    port = load_cluster(write_local_cluster(tmp_path / "spare", 1)).machines[0].port
+    port = spare_port(load_cluster(file))
 
     def node(file, machine, disk):
         return ["node", "--cluster", file, "--machine", str(machine), "--folder", tmp_path / disk]
