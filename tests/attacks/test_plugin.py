@@ -2,8 +2,8 @@ import pytest
 
 from tests.attacks.scene import Scene
 from turncoat.lab.adversary import make_conduct
-from turncoat.process.clean_process import HANG_LIMIT_VARIABLE
 from turncoat.spec import PluginError, SpecError
+from turncoat.system.hangs import HANG_LIMIT_VARIABLE
 
 TEMPLATE = """
 import time

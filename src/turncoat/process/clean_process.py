@@ -27,14 +27,13 @@ from turncoat.process.warm import spawn
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.protocol.manifest import FormatError
 from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.system.hangs import hang_limit_s as hang_limit_s
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
 from turncoat.training.arithmetic import pin, worker_environment
 
 T = TypeVar("T")
 
-HANG_LIMIT_VARIABLE = "TURNCOAT_HANG_LIMIT_S"
-DEFAULT_HANG_LIMIT_S = 120.0
 STOP_GRACE_S = 20.0
 MAX_LAST_WORDS_BYTES = 16_000
 
@@ -94,10 +93,6 @@ class Failure(msgspec.Struct, array_like=True):
     def exception(self) -> Exception:
         kinds: dict[str, type[Exception]] = {kind.__name__: kind for kind in (SpecError, *_CARRIED)}
         return kinds[self.kind](*self.words)
-
-
-def hang_limit_s() -> float:
-    return float(os.environ.get(HANG_LIMIT_VARIABLE, DEFAULT_HANG_LIMIT_S))
 
 
 def watch_only_if(has_plugins: bool) -> None:

@@ -1,0 +1,89 @@
+"""Tells a call that hangs from one that its machine holds up.
+
+A call is charged for the time in which its process, with its threads and descendants, computes or sleeps.
+It is not charged while one of them waits for a core or a disk, or is paused, nor while the watcher is.
+Sleep is sampled at each look, and processor time is read exactly.
+"""
+
+import os
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from turncoat.system.stopwatch import TICK_S
+
+HANG_LIMIT_VARIABLE = "TURNCOAT_HANG_LIMIT_S"
+DEFAULT_HANG_LIMIT_S = 120.0
+SLEEP_LIMIT_S = 30.0  # or a quarter of the hang limit, if that is more
+WAKING_S = 1.0  # of processor time, which a loop that only polls does not reach within the limit
+WAKING_BYTES = 1 << 16  # written, as by a slow download
+LONGEST_GAP_S = 1.0  # between looks: after a longer one only processor time counts
+
+_CLOCK_TICK_S = 1 / os.sysconf("SC_CLK_TCK")
+_TIMES = slice(
+    11, 15
+)  # its own and its reaped children's, among the fields after the name in proc_pid_stat(5)
+_HELD_UP = {b"R", b"D", b"T", b"t"}  # a thread that is running is charged through its processor time
+
+
+def hang_limit_s() -> float:
+    return float(os.environ.get(HANG_LIMIT_VARIABLE, DEFAULT_HANG_LIMIT_S))
+
+
+def sleep_limit_s() -> float:
+    return max(SLEEP_LIMIT_S, hang_limit_s() / 4)
+
+
+@dataclass
+class _Use:
+    ran_s: float = 0.0
+    written_bytes: int = 0
+    states: set[bytes] = field(default_factory=set)
+
+    def add(self, pid: int) -> None:
+        process = Path(f"/proc/{pid}")
+        with suppress(OSError):  # it has ended
+            self.ran_s += sum(map(int, _fields(process)[_TIMES])) * _CLOCK_TICK_S
+            for thread in (process / "task").iterdir():
+                with suppress(OSError):
+                    self.states.add(_fields(thread)[0])
+                    for child in (thread / "children").read_bytes().split():
+                        self.add(int(child))
+            self.written_bytes += int((process / "io").read_bytes().split()[3])
+
+
+def _fields(folder: Path) -> list[bytes]:
+    return (folder / "stat").read_bytes().rpartition(b")")[2].split()
+
+
+class HangClock:
+    """The clock of one call. A call that ends within `TICK_S` costs no look at its process."""
+
+    def __init__(self, limit_s: float) -> None:
+        self._limit_s, self._looked_at = limit_s, time.monotonic()
+        self._last: _Use | None = None
+        self._awake: _Use | None = None  # as it last gave a sign of work
+        self.charged_s = self._slept_s = 0.0
+
+    def on_progress(self) -> None:
+        """A part of the call has ended, so it does not sleep for good."""
+        self._awake, self._slept_s = self._last, 0.0
+
+    def look(self, pid: int) -> str:
+        """Call it at least once a second. Returns how the call hangs, as "hung for ...", if it does."""
+        if (passed_s := time.monotonic() - self._looked_at) >= TICK_S:
+            self._looked_at += passed_s
+            (use := _Use()).add(pid)
+            last, self._last, self._awake = self._last or use, use, self._awake or use
+            if use.states and not use.states & _HELD_UP and passed_s <= LONGEST_GAP_S:
+                self.charged_s += passed_s
+                self._slept_s += passed_s
+            else:
+                self.charged_s += min(passed_s, max(0.0, use.ran_s - last.ran_s))
+            ran_s, written = use.ran_s - self._awake.ran_s, use.written_bytes - self._awake.written_bytes
+            if ran_s >= WAKING_S or written >= WAKING_BYTES:
+                self.on_progress()
+        if self.charged_s > self._limit_s:
+            return f"hung for more than {self._limit_s:g} s"
+        return f"hung for more than {sleep_limit_s():g} s, asleep" if self._slept_s > sleep_limit_s() else ""
