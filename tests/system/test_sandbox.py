@@ -55,6 +55,9 @@ def move_down():
 ways = {
     "read": secret.read_bytes,
     "write": lambda: secret.open("a"),
+    "truncate": lambda: os.truncate(secret, 0),
+    "truncate as it is read": lambda: os.open(root / "code" / "old", os.O_RDONLY | os.O_TRUNC),
+    "truncate as it is neither read nor written": lambda: os.open(secret, os.O_ACCMODE | os.O_TRUNC),
     "remove": secret.unlink,
     "link beside": (root / "link").read_bytes,
     "hard link": lambda: os.link(secret, own / "hard"),
@@ -89,7 +92,7 @@ print(json.dumps(worked))
 def what_works(root, version, is_warm):
     for folder in ("disk/own", "data", "code"):
         (root / folder).mkdir(parents=True)
-    for file in ("disk/secret", "data/x"):
+    for file in ("disk/secret", "data/x", "code/old"):
         (root / file).touch()
     (root / "link").symlink_to("disk/secret")
     (root / "to the disk").symlink_to("disk")

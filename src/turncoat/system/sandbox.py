@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.system.covers import can_cover, checked, cover
+from turncoat.system.truncation import refuse_truncation
 
 ROOT = Path("/")
 TEMPORARY = (Path("/tmp"), Path("/var/tmp"), Path("/dev/shm"))
@@ -119,6 +120,8 @@ def enter(rules: Rules) -> None:
     checked(_capset(header, sets))
     checked(_prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))))
     _call(_RESTRICT_SELF, rules.descriptor, 0)
+    if landlock_version() < _SINCE_VERSION[_TRUNCATE]:
+        refuse_truncation()
 
 
 def _resolved(paths: Collection[Path]) -> list[Path]:
