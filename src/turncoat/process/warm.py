@@ -17,6 +17,7 @@ import gc
 import importlib
 import os
 import runpy
+import select
 import selectors
 import signal
 import socket
@@ -78,6 +79,18 @@ class Process:
         else:
             os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT)
 
+    def has_ended(self) -> bool:
+        if not isinstance(self._source, socket.socket):
+            self._code = self._source.poll()
+            return self._code is not None
+        (answers := select.poll()).register(self._source, select.POLLIN)
+        return bool(answers.poll(0))
+
+    def let_go(self) -> None:
+        """A starter then kills it, once no fork of this process holds it either."""
+        if isinstance(self._source, socket.socket):
+            self._source.close()
+
     def wait(self) -> int:
         """The exit code, or minus the signal that ended it."""
         if not isinstance(self._source, socket.socket):
@@ -133,7 +146,7 @@ def spawn(
             files = {number: number for number in pass_fds} | ({} if stdin is None else {0: stdin})
             files |= {1: log.fileno(), 2: log.fileno()} if log else {}
             # A forked starter may have died, and a process with threads cannot fork another.
-            if process := _ask(_starter, command, env or {}, files, leads, rules):
+            if process := ask_starter(_starter, command, env or {}, files, leads, rules):
                 return process
         options = {"stdout": log, "stderr": log, "pass_fds": pass_fds, "process_group": 0 if leads else None}
         stdin = subprocess.DEVNULL if stdin is None else stdin
@@ -148,14 +161,15 @@ def take_handed(kind: type[T]) -> T:
     return msgspec.msgpack.decode(data, type=kind)
 
 
-def _ask(
+def ask_starter(
     starter: socket.socket,
     command: Sequence[str],
     env: Mapping[str, str],
     files: Mapping[int, int],
-    leads: bool,
-    rules: Rules | None,
+    leads: bool = False,
+    rules: Rules | None = None,
 ) -> Process | None:
+    """None if it has gone. `files` are descriptors, by the numbers that they get."""
     environment = {os.fsencode(name): os.fsencode(value) for name, value in env.items()}
     covered = None if rules is None else rules.covered
     request = _Request(list(map(os.fsencode, command)), environment, list(files), leads, covered)
@@ -181,10 +195,10 @@ def serve(descriptor: int, module: str) -> None:
     gc.collect()
     gc.freeze()  # or the forks' collections would copy every page of objects that they share
     gc.enable()
-    _Starter(socket.socket(fileno=descriptor)).serve()
+    Starter(socket.socket(fileno=descriptor)).serve()
 
 
-class _Starter:
+class Starter:
     def __init__(self, requests: socket.socket) -> None:
         self._requests = requests
         self._waiting = selectors.PollSelector()
@@ -293,7 +307,7 @@ def fork_starter() -> None:
         processes.die_with_parent(parent)
         ours.close()
         gc.freeze()  # collecting this garbage would close numbers that a fork has given to other files
-        _Starter(requests).serve()
+        Starter(requests).serve()
     requests.close()
     _starter = ours
 
