@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,6 +11,7 @@ from turncoat.host.repeats import FIRST, LATER, Repeats
 from turncoat.host.workers import Live
 from turncoat.protocol.statements import NOTHING, Statement, hash_of
 from turncoat.spec.schema import DefenseSpec, ModelSpec, Spec
+from turncoat.system import hangs
 from turncoat.worker.frames import Answer, AuditRequest
 
 TRUE, ODD = hash_of(b"true"), hash_of(b"odd")
@@ -102,8 +104,21 @@ def test_slow_code_is_repeated_the_least_number_of_times_and_later_steps_less():
 def test_a_referee_has_as_long_as_a_plug_in_may_take(monkeypatch, limit_s):
     monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", str(limit_s))
     bench = Bench(monkeypatch)
+    monkeypatch.setattr(hangs, "time", SimpleNamespace(monotonic=bench.time))
+    monkeypatch.setattr(hangs._Use, "add", lambda use, _: setattr(use, "ran_s", bench.now))  # it computes
     bench.dispute("audit")
     while not bench.failures:
-        bench.now += 1
+        bench.now += 0.25
         bench.referees.on_tick(0.0)
     assert f"did not finish it in {limit_s} s" in bench.failures[0]
+
+
+def test_a_referee_that_waits_for_a_core_does_not_hang(monkeypatch):
+    bench = Bench(monkeypatch)
+    monkeypatch.setattr(hangs, "time", SimpleNamespace(monotonic=bench.time))
+    monkeypatch.setattr(hangs._Use, "add", lambda use, _: setattr(use, "ran_s", bench.now / 100))
+    bench.dispute("audit")
+    while bench.now < 3000:
+        bench.now += 1
+        bench.referees.on_tick(0.0)
+    assert not bench.failures and bench.answer([TRUE]) == 1 and bench.heard == [TRUE]

@@ -41,8 +41,8 @@ def test_a_machine_turns_a_job_away_only_for_crashes_of_its_own_that_last(
     for module in (machines, crash_loops):
         monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr(room, "KERNEL_COUNTS", tmp_path / "vmstat")
-    (tmp_path / "log").write_text(words)
     host = Host(tmp_path, tmp_path, Child([], tmp_path / "log"), SimpleNamespace(read_new=list))
+    host.child.last_logged = lambda: words
     machine._hosts[RUNNING.run], table, told = host, table_of([RUNNING]), []
     loops = CrashLoops(table, machine, SimpleNamespace(host_problem="", is_full=False))
     for now in range(10, 90, 10):

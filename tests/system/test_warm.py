@@ -34,7 +34,7 @@ read, write = os.pipe()
 with open({str(tmp_path / "log")!r}, "wb") as log:
     seen = "[sys.argv[1:], os.environ['A'], 'colorsys' in sys.modules]"
     says = f"os.write({{write}}, repr({{seen}}).encode()); 1 / 0"
-    first = start(says, log=log, pass_fds=[write], env={{"A": "b"}})
+    first = start(says, outputs=[log.fileno()] * 2, pass_fds=[write], env={{"A": "b"}})
 second, third = start("sys.exit(3)"), start("time.sleep(600)")
 third.send_signal(signal.SIGTERM)
 print(os.read(read, 99).decode(), first.wait(), second.wait(), third.wait())

@@ -132,6 +132,7 @@ class RealPorts:
             self._fail,
             outboxes.slate,
             self.has_caught_up,
+            spec.has_own_gradient,
         )
         referees = min(config.cores, max(2, spec.workers // 8))
         self.referees = Referees(fork_server, spec, referees, self.timing.scale, on_started, self._fail)

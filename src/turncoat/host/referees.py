@@ -1,7 +1,7 @@
 """A host's referees: clean processes whose recomputations decide disputes.
 
-A referee that stays silent is killed and its job goes to another, with more time. A job is never
-skipped. One that no referee can finish ends the run, since then the researcher's code hangs.
+A referee that stays silent is killed and its job goes to another, with more time. From then on only one
+that its machine holds up is replaced. A job is never skipped, and one that hangs ends the run.
 
 A plug-in's result that could convict somebody is held back while all referees repeat it (`repeats`).
 """
@@ -17,9 +17,9 @@ from turncoat.defenses import plugin_files_of
 from turncoat.host.children import Child, ForkServer
 from turncoat.host.repeats import Repeats
 from turncoat.host.workers import Live
-from turncoat.process.clean_process import hang_limit_s
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.spec.schema import Spec
+from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.worker.frames import Answer, Order, SliceRequest, Start, encode
 
 MIN_TIMEOUT_S = 0.3
@@ -45,6 +45,8 @@ class _Job:
     panel: _Panel
     crashes: int = 0
     started_at: float = 0.0
+    clock: HangClock | None = None  # of this try
+    is_retried: bool = False
 
     @property
     def key(self) -> tuple[str, int, int, bytes]:
@@ -109,12 +111,13 @@ class Referees:
         for index, job in list(self._busy.items()):
             if gap_s > MIN_TIMEOUT_S:  # the whole machine stood still
                 job.started_at += gap_s
-            if self._loop.time() - job.started_at > job.timeout_s:
-                if job.timeout_s >= (limit_s := hang_limit_s() * self._scale):
-                    self._fail(
-                        f"{_describe(job)} hangs: a referee did not finish it in {job.timeout_s:.0f} s"
-                    )
-                job.timeout_s = min(4 * job.timeout_s, limit_s)
+            if job.clock and job.clock.look(self._children[index].pid or 0):
+                self._fail(
+                    f"{_describe(job)} hangs: a referee did not finish it in {job.clock.charged_s:.0f} s"
+                )
+            charged_s = job.clock.charged_s if job.clock and job.is_retried else 0.0
+            if self._loop.time() - job.started_at - charged_s > job.timeout_s:
+                job.timeout_s, job.is_retried = 4 * job.timeout_s, True
                 self._queue.appendleft(self._busy.pop(index))
                 self._children[index].restart()
                 self._dispatch()
@@ -131,6 +134,7 @@ class Referees:
                 if job and child.send(encode(Order([], [job.live.request]))):
                     self._queue.remove(job)
                     job.started_at = self._loop.time()
+                    job.clock = HangClock(hang_limit_s() * self._scale)
                     self._busy[index] = job
 
     def _on_ready(self, index: int, is_new: bool) -> None:

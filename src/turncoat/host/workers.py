@@ -16,6 +16,7 @@ from typing import Any
 from turncoat.host.children import Child, ForkServer
 from turncoat.host.roll_call import RollCall
 from turncoat.host.script_watch import ScriptWatch
+from turncoat.host.sleep_watch import SleepWatch
 from turncoat.protocol.ports import Version
 from turncoat.system.family import processor_ns
 from turncoat.worker.adoptions import PREFIX_BYTES, Adoption
@@ -47,6 +48,7 @@ class _Member:
     child: Child
     roll_call: RollCall | None  # if its attack is a plug-in
     watch: ScriptWatch | None  # if it has any attack
+    sleep: SleepWatch | None  # if it has none, and the model or the loss is a plug-in
     live: dict[int, Live] = field(default_factory=dict)  # by number
     unsent: deque[int] = field(default_factory=deque)
     told: int | None = None  # how many of the host's adoptions it has been sent; None for a new process
@@ -62,8 +64,9 @@ class Workers:
         fail: Callable[[str], None],
         slate_of: Callable[[int], Slate],
         has_caught_up: Callable[[], bool],
+        may_sleep: bool = False,
     ) -> None:
-        self._has_caught_up = has_caught_up
+        self._has_caught_up, self._may_sleep = has_caught_up, may_sleep
         self._has_plugin, self._fail, self._slate_of = has_plugin, fail, slate_of
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
@@ -94,6 +97,7 @@ class Workers:
                 Child(self._fork_server, start, on_answer, on_ready, partial(self._owes, worker)),
                 RollCall(worker) if has_plugin else None,
                 ScriptWatch(worker, self._slate_of(worker), has_plugin) if start.script else None,
+                SleepWatch(worker, self._slate_of(worker)) if self._may_sleep and not start.script else None,
             )
 
     def adopt(self, version: Version) -> None:
@@ -169,7 +173,9 @@ class Workers:
     def on_tick(self, gap_s: float) -> None:
         all_ns = cache(lambda: sum(processor_ns(pid) or 0 for pid in self.pids.values()))
         for member in self._members.values():
-            if (watch := member.watch) and member.live:
+            if member.sleep:
+                self._fail_for(member.sleep.on_tick(gap_s, member.child.pid))
+            elif (watch := member.watch) and member.live:
                 if all(map(watch.slate.is_up_to_script, member.live)):
                     watch.on_answer()
                 else:

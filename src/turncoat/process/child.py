@@ -12,10 +12,11 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from turncoat.process.output import Output
 from turncoat.process.warm import spawn
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.arithmetic import worker_environment
@@ -25,8 +26,7 @@ FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 5.0
 HOLD_LOOK_S = 0.1  # a hold may be lifted early
 LOOP_CRASHES = 3  # this many in a row are worth telling
-MAX_LOG_BYTES = 4 << 20
-LOG_TAIL_BYTES = 2000
+MAX_LOG_BYTES = 64 << 20
 OUTSIDE_ENDS = (-signal.SIGKILL, -signal.SIGTERM, 128 + signal.SIGTERM)  # the last: a stop in good order
 
 
@@ -70,6 +70,7 @@ class Child:
         self._crashes = 0
         self._started_at = 0.0
         self._last_words = ""
+        self._output: Output | None = None  # of the latest process
         self.pid: int | None = None
         self.held_until = 0.0  # no start before this time.time()
 
@@ -148,15 +149,23 @@ class Child:
                 return None
         terms = self._prepare() or Terms(None, b"")
         self._log.parent.mkdir(parents=True, exist_ok=True)
-        if self._log.exists() and self._log.stat().st_size > MAX_LOG_BYTES:
-            self._log.replace(self._log.with_suffix(".old.log"))
+        if self.stopping:
+            return None
+        self._output = Output(self._append)
+        with closing(self._output):
+            return self._run(self._output, terms)
+
+    def _append(self, data: bytes) -> None:
         with self._log.open("ab") as log:
-            if self.stopping:
-                return None
-            environment = worker_environment() if self._warm else None
-            process = spawn(
-                self._command, log, env=environment, leads=True, cold=not self._warm, **terms._asdict()
-            )
+            log.write(data)
+            if log.tell() > MAX_LOG_BYTES:
+                self._log.replace(self._log.with_suffix(".old.log"))
+
+    def _run(self, output: Output, terms: Terms) -> int:
+        environment, outputs = worker_environment() if self._warm else None, [output.descriptor] * 2
+        process = spawn(
+            self._command, outputs, env=environment, leads=True, cold=not self._warm, **terms._asdict()
+        )
         with self._lock:
             self.pid = process.pid
             self._started_at = time.monotonic()
@@ -172,9 +181,4 @@ class Child:
             return process.wait()
 
     def last_logged(self) -> str:
-        try:
-            with self._log.open("rb") as log:
-                log.seek(max(0, log.seek(0, os.SEEK_END) - LOG_TAIL_BYTES))
-                return log.read().decode(errors="replace").strip().rpartition("\n")[2]
-        except OSError:
-            return ""
+        return self._output.last_line() if self._output else ""

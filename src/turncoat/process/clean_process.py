@@ -9,27 +9,30 @@ annotations. The process dies with its caller.
 import contextlib
 import faulthandler
 import importlib
+import io
 import os
 import signal
 import socket
 import sys
-import tempfile
 import traceback
 from collections.abc import Callable
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, Self, TypeVar, get_type_hints
 
 import msgspec
 
-from turncoat.process.vigil import Vigil
+from turncoat.process.output import Output
 from turncoat.process.warm import spawn
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.protocol.manifest import FormatError
 from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.system import vigil
 from turncoat.system.hangs import hang_limit_s as hang_limit_s
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
+from turncoat.system.vigil import Vigil
 from turncoat.training.arithmetic import pin, worker_environment
 
 T = TypeVar("T")
@@ -37,9 +40,8 @@ T = TypeVar("T")
 STOP_GRACE_S = 20.0
 MAX_LAST_WORDS_BYTES = 16_000
 
-_caller: Connection | None = None  # these three are set in a clean process
+_caller: Connection | None = None  # these two are set in a clean process
 _last_words: int | None = None
-_vigil: Vigil | None = None
 _watching = True
 
 
@@ -101,15 +103,9 @@ def watch_only_if(has_plugins: bool) -> None:
     _watching = has_plugins
 
 
-def watch_by(vigil: Vigil) -> None:
-    """In a fork of a clean process, which its parent watches."""
-    global _vigil
-    _vigil = _vigil and vigil
-
-
 def watched(times: float = 1.0) -> contextlib.AbstractContextManager[None]:
     """In a clean process or its forks: die, leaving a traceback, if the block hangs."""
-    return _vigil.limit(times * hang_limit_s()) if _vigil and _watching else contextlib.nullcontext()
+    return vigil.own.limit(times * hang_limit_s()) if vigil.own and _watching else contextlib.nullcontext()
 
 
 def tell(message: object) -> None:
@@ -118,10 +114,10 @@ def tell(message: object) -> None:
         _caller.send_bytes(_encode(("message", message)))
 
 
-def death(code: int, last_words: int | None = None, limit_s: float = 0.0) -> Crashed:
+def death(code: int, last_words: int | None = None, verdict: str = "") -> Crashed:
     """The end of a clean process, or in one of those the end of a fork, with the traceback that it left."""
     if code == -signal.SIGALRM:
-        reason = f"a computation hung for more than {limit_s or hang_limit_s():g} s"
+        reason = f"a computation {verdict or 'hung'}"
     else:
         reason = f"a computing process ended with {f'signal {-code}' if code < 0 else f'exit code {code}'}"
     file = last_words or _last_words
@@ -136,12 +132,14 @@ class CleanProcess:
     def __init__(self, sandbox: Sandbox | None = None, must_end: Callable[[], bool] = lambda: False) -> None:
         self._must_end = must_end
         mine, theirs = socket.socketpair()
-        self._last_words = tempfile.TemporaryFile()  # noqa: SIM115 (closed with the process)
-        with theirs, os.fdopen(os.memfd_create("turncoat-vigil"), "rb") as vigil:
-            self._vigil = Vigil(vigil.fileno())
-            files = (theirs.fileno(), self._last_words.fileno(), vigil.fileno())
+        self._last_words = os.fdopen(os.memfd_create("turncoat-last-words"), "rb")
+        self._outputs = [Output(partial(_pass_on, number)) for number in (1, 2)]
+        with theirs, os.fdopen(os.memfd_create("turncoat-vigil"), "rb") as page:
+            self._vigil = Vigil(page.fileno())
+            files = (theirs.fileno(), self._last_words.fileno(), page.fileno())
             self._process = spawn(
                 [sys.executable, "-P", "-c", f"from {__name__} import serve; serve(*{files})"],
+                [output.descriptor for output in self._outputs],
                 pass_fds=files,
                 env={**worker_environment(), "PYTHONDONTWRITEBYTECODE": "1"},
                 sandbox=sandbox,
@@ -170,6 +168,9 @@ class CleanProcess:
                 while self._connection.poll(STOP_GRACE_S) and self._receive()[0] == "message":
                     pass
             raise
+        finally:
+            for output in self._outputs:
+                output.flush()
         if answer[0] == "failure":
             raise msgspec.convert(answer[1], Failure).exception()
         result: T = _convert(answer[1], get_type_hints(function)["return"])
@@ -188,6 +189,8 @@ class CleanProcess:
         self._process.wait()
         self._connection.close()
         self._last_words.close()
+        for output in self._outputs:
+            output.close()
 
     def _receive(self) -> Any:
         while not self._connection.poll(TICK_S):
@@ -197,7 +200,15 @@ class CleanProcess:
         try:
             return msgspec.msgpack.decode(self._connection.recv_bytes())
         except (EOFError, ConnectionError):
-            raise death(self._process.wait(), self._last_words.fileno(), self._vigil.limit_s) from None
+            raise death(self._process.wait(), self._last_words.fileno(), self._vigil.verdict) from None
+
+
+def _pass_on(descriptor: int, data: bytes) -> None:
+    if (sys.__stdout__, sys.__stderr__)[
+        descriptor - 1
+    ]:  # else it was closed, and the number is another file's
+        with os.fdopen(descriptor, "wb", closefd=False) as file:
+            file.write(data)
 
 
 def run_apart(function: Callable[..., T], *arguments: object, hear: Callable[[Any], None] | None = None) -> T:
@@ -205,10 +216,12 @@ def run_apart(function: Callable[..., T], *arguments: object, hear: Callable[[An
         return process.call(function, *arguments, hear=hear)
 
 
-def serve(channel: int, last_words: int, vigil: int) -> None:
+def serve(channel: int, last_words: int, page: int) -> None:
     """The clean process."""
-    global _caller, _last_words, _vigil
-    _last_words, _vigil = last_words, Vigil(vigil)
+    global _caller, _last_words
+    _last_words, vigil.own = last_words, Vigil(page)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True)  # it may lead to a terminal
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the caller decides what Ctrl-C means
     faulthandler.enable(last_words)
     faulthandler.register(signal.SIGALRM, last_words, chain=True)

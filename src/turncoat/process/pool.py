@@ -23,11 +23,11 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from turncoat.process.clean_process import Crashed, Failure, death, watch_by, watched
-from turncoat.process.vigil import Vigil
-from turncoat.system import room
+from turncoat.process.clean_process import Crashed, Failure, death, watched
+from turncoat.system import room, vigil
 from turncoat.system.processes import die_with_parent
 from turncoat.system.stopwatch import TICK_S
+from turncoat.system.vigil import Vigil
 
 J = TypeVar("J")
 R = TypeVar("R")
@@ -93,7 +93,7 @@ class Pool:
             if not (pid := os.fork()):
                 try:
                     die_with_parent(parent)
-                    watch_by(self._vigils[mine])
+                    vigil.own = vigil.own and self._vigils[mine]
                     self._serve(theirs)
                 finally:
                     os._exit(1)
@@ -173,7 +173,7 @@ class Pool:
 
     def _death(self, connection: Connection) -> Crashed:
         _, status = os.waitpid(self._pids.pop(connection), 0)
-        return death(os.waitstatus_to_exitcode(status), limit_s=self._vigils[connection].limit_s)
+        return death(os.waitstatus_to_exitcode(status), verdict=self._vigils[connection].verdict)
 
     def _serve(self, connection: Connection) -> None:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the parent finishes its step, then kills us

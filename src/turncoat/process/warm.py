@@ -30,7 +30,7 @@ import traceback
 from collections.abc import Mapping, Sequence
 from functools import partial
 from pathlib import Path
-from typing import IO, NoReturn, TypeVar
+from typing import NoReturn, TypeVar
 
 import msgspec
 
@@ -45,6 +45,7 @@ MAX_REQUEST_BYTES = 1 << 17
 MAX_DESCRIPTORS = 64
 TITLE_BYTES = 2048  # of a command, that `ps` can show
 RESTART_S = 0.2
+PRINTS_ANYTHING = {"PYTHONIOENCODING": "utf-8:backslashreplace"}
 _ARGUMENTS = slice(
     45, 47
 )  # their first and last address, among the fields after the name in proc_pid_stat(5)
@@ -107,7 +108,11 @@ def keep_warm(module: str) -> None:
     _starter, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     program = f"from {__name__} import serve; serve({requests.fileno()}, {module!r})"
     command = [sys.executable, "-P", "-c", program, " " * TITLE_BYTES]
-    options = {"pass_fds": [requests.fileno()], "env": worker_environment(), "process_group": 0}
+    options = {
+        "pass_fds": [requests.fileno()],
+        "env": worker_environment() | PRINTS_ANYTHING,
+        "process_group": 0,
+    }
 
     def supervise(requests: socket.socket) -> None:
         while True:
@@ -120,7 +125,7 @@ def keep_warm(module: str) -> None:
 
 def spawn(
     command: Sequence[str],
-    log: IO[bytes] | None = None,
+    outputs: Sequence[int] = (1, 2),
     pass_fds: Sequence[int] = (),
     env: Mapping[str, str] | None = None,
     leads: bool = False,
@@ -135,20 +140,25 @@ def spawn(
     passes through no file on a disk, and not through the starter's memory.
     """
     with contextlib.ExitStack() as held:
-        rules, stdin = None, None
+        rules, stdin, env = None, None, {**(env or os.environ), **PRINTS_ANYTHING}
         if sandbox and landlock_version():
-            rules = held.enter_context(sandbox.rules([log.fileno()] if log else [1, 2]))
-            env = {**(env or os.environ), **sandbox.environment()}
+            rules = held.enter_context(sandbox.rules(outputs))
+            env |= sandbox.environment()
         if handed:
             stdin = held.enter_context(os.fdopen(os.memfd_create("turncoat-handed"), "w+b")).fileno()
             write_all(stdin, memoryview(handed))
         if _starter and not cold:
             files = {number: number for number in pass_fds} | ({} if stdin is None else {0: stdin})
-            files |= {1: log.fileno(), 2: log.fileno()} if log else {}
+            files |= {1: outputs[0], 2: outputs[1]}
             # A forked starter may have died, and a process with threads cannot fork another.
-            if process := ask_starter(_starter, command, env or {}, files, leads, rules):
+            if process := ask_starter(_starter, command, env, files, leads, rules):
                 return process
-        options = {"stdout": log, "stderr": log, "pass_fds": pass_fds, "process_group": 0 if leads else None}
+        options = {
+            "stdout": outputs[0],
+            "stderr": outputs[1],
+            "pass_fds": pass_fds,
+            "process_group": 0 if leads else None,
+        }
         stdin = subprocess.DEVNULL if stdin is None else stdin
         started = processes.spawn(command, rules, stdin=stdin, env=env, **options)
         return Process(started.pid, started)

@@ -25,6 +25,7 @@ _TIMES = slice(
     11, 15
 )  # its own and its reaped children's, among the fields after the name in proc_pid_stat(5)
 _HELD_UP = {b"R", b"D", b"T", b"t"}  # a thread that is running is charged through its processor time
+_FROZEN = (b"do_freezer_trap", b"get_signal")  # where a frozen cgroup's process waits, as if asleep
 
 
 def hang_limit_s() -> float:
@@ -50,6 +51,8 @@ class _Use:
                     self.states.add(_fields(thread)[0])
                     for child in (thread / "children").read_bytes().split():
                         self.add(int(child))
+            if (process / "wchan").read_bytes() in _FROZEN:
+                self.states.add(b"T")
             self.written_bytes += int((process / "io").read_bytes().split()[3])
 
 

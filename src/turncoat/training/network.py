@@ -15,6 +15,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from turncoat.spec.layout import ALIGN, Floats
+from turncoat.system.vigil import note_progress
 from turncoat.training.losses import Loss
 
 MAX_KNOWN_ADDRESSES = 16
@@ -82,6 +83,7 @@ class Network:
         """The batch's loss. The gradients of any earlier loss are forgotten."""
         self.forget_gradients()
         logits = self.module(x)
+        note_progress()
         return self.criterion(logits.flatten(0, -2), y.flatten())
 
     def forget_gradients(self) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 
 SLATE_BYTES = mmap.PAGESIZE
 LEAST_GRACE_S = 0.02
-_SPEAKING, _GRACE_UNTIL, _COUNT, _NUMBERS = range(4)  # places on the page. The last begins a ring
+_COMPUTED, _SPEAKING, _GRACE_UNTIL, _COUNT, _NUMBERS = range(5)  # places on the page. The last begins a ring
 
 
 class Slate:
@@ -23,6 +23,14 @@ class Slate:
 
     def wipe(self) -> None:
         self._figures[:] = 0
+
+    @property
+    def computed(self) -> int:
+        """The number of the request that the worker is at work on, or 0."""
+        return int(self._figures[_COMPUTED])
+
+    def on_computing(self, number: int) -> None:
+        self._figures[_COMPUTED] = number
 
     def on_through(self, number: int) -> None:
         """The script has said all that it will to this request."""

@@ -131,7 +131,7 @@ class Worker:
 
     def _answer(self, request: Request, asked_at: float) -> None:
         try:
-            result, loss = self._compute(request)
+            result, loss = self._compute_in_sight(request)
             if result is None:
                 self._slate.on_withheld(request.number)
                 return
@@ -161,6 +161,15 @@ class Worker:
         if not self._conduct.sets_pace(request.claim.step):
             return contextlib.nullcontext()
         return self._slate.speaking(request.number, min(time.monotonic() - asked_at, self._patience_s))
+
+    def _compute_in_sight(self, request: Request) -> tuple[bytes | None, float]:
+        if self._is_referee or isinstance(request, SliceRequest):
+            return self._compute(request)
+        self._slate.on_computing(request.number)
+        try:
+            return self._compute(request)
+        finally:
+            self._slate.on_computing(0)
 
     def _compute(self, request: Request) -> tuple[bytes | None, float]:
         """The hash to sign, if any, and the loss."""

@@ -1,0 +1,77 @@
+"""What a process prints, on its way to a log or a terminal.
+
+The process writes to a file in memory, which neither fails nor waits, whatever becomes of the disk and
+of whoever started it. Threads of that one pass it on, and drop what its destination does not take.
+"""
+
+import mmap
+import os
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+PASS_EVERY_S = 0.1
+FLUSH_S = 1.0
+MAX_BEHIND_BYTES = 16 << 20
+KEPT_BYTES = 2000  # of what has been passed on, for the last line
+
+
+class Output:
+    def __init__(self, write: Callable[[bytes], object]) -> None:
+        self._write = write
+        with os.fdopen(os.memfd_create("turncoat-output"), "rb") as made:
+            self.descriptor = os.open(f"/proc/self/fd/{made.fileno()}", os.O_RDWR | os.O_APPEND)
+        self._passed = self._freed = 0
+        self._lock, self._closed = threading.Lock(), threading.Event()
+        self._writer: threading.Thread | None = None
+        self._last_line = ""
+        threading.Thread(target=self._follow, name="output", daemon=True).start()
+
+    def last_line(self) -> str:
+        with self._lock:
+            if not self._closed.is_set():
+                tail = os.pread(self.descriptor, KEPT_BYTES, max(0, self._size() - KEPT_BYTES))
+                self._last_line = tail.decode(errors="replace").strip().rpartition("\n")[2]
+            return self._last_line
+
+    def flush(self) -> None:
+        for _ in range(2):  # a write may have been under way
+            self._pass_on()
+            if writer := self._writer:
+                writer.join(FLUSH_S / 2)
+
+    def close(self) -> None:
+        self.flush()
+        self.last_line()
+        with self._lock:
+            if not self._closed.is_set():
+                self._closed.set()
+                os.close(self.descriptor)
+
+    def _size(self) -> int:
+        return os.fstat(self.descriptor).st_size
+
+    def _follow(self) -> None:
+        while not self._closed.wait(PASS_EVERY_S):
+            self._pass_on()
+
+    def _pass_on(self) -> None:
+        with self._lock, suppress(OSError, ValueError):
+            if self._closed.is_set() or (size := self._size()) == self._passed:
+                return
+            if size < self._passed:  # it was opened anew, as /dev/stdout
+                self._passed = self._freed = 0
+            self._passed = max(self._passed, size - MAX_BEHIND_BYTES)
+            if not (self._writer and self._writer.is_alive()):
+                data = os.pread(self.descriptor, size - self._passed, self._passed)
+                self._passed += len(data)
+                self._writer = threading.Thread(target=self._try, args=[data], name="output", daemon=True)
+                self._writer.start()
+            if (spent := (self._passed - KEPT_BYTES) // mmap.PAGESIZE * mmap.PAGESIZE) > self._freed:
+                with mmap.mmap(self.descriptor, spent - self._freed, offset=self._freed) as pages:
+                    pages.madvise(mmap.MADV_REMOVE)
+                self._freed = spent
+
+    def _try(self, data: bytes) -> None:
+        with suppress(OSError):
+            self._write(data)
