@@ -99,6 +99,24 @@ came above 0.67 of its bound. The same comparison for `"short"` differed as litt
 | Sign flip | 9.6 (0.7) | 9.6 (0.7) | 82.3 (0.3) | 82.2 (0.3) |
 | Label flip | 83.1 (0.2) | 83.0 (0.3) | 83.3 (0.2) | 83.2 (0.3) |
 
+## Exact sums are the default
+
+The grid was the default of 0.4.0 and 0.5.0. It leaves an aggregate 0.2 to 0.5% from the rule as NumPy computes it on the same inputs, and on one computer
+a step of 256 workers took 258 ms with it and 205 without. So new runs add exactly, and pay with the bytes of the first column above.
+
+"Exact" still rounds each weight, times its piece's scale, to 15 bits of the slice's largest. This is the distance from the rule in float64, as a share of
+the aggregate, for 4 to 512 workers, with 8,192 in brackets. Clipping is the worst of `norm_clip` and of `centered_clip` with 1 and 10 iterations.
+
+| Inputs | `mean` | Clipping |
+| --- | --- | --- |
+| Noise alone; columns, rows or single values of scales from 10⁻⁴ to 10⁴ | 0.005% (0.015%) | 0.002% (0.014%) |
+| A quarter send 10³⁰ times the others | 0 | 0.001% |
+| One sends a single value of 10⁶ in each slice | **0.15% (2%)** | 0.04% at a width of 50,000. It grows with the root of the width |
+| Two send opposite vectors, 10⁶ times the others | **0.18% (0.9%)** | 0.016% |
+| A quarter cancel the mean, so that only their own rounding is left of it | **0.14% (30%)** | 0.001% |
+
+I had expected it to hold everywhere. The misses need wider weights, so a second sum and a second round between machines, which is not built.
+
 ## Not built
 
 These were judged on paper only.

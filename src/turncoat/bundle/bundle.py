@@ -34,7 +34,6 @@ from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.layout import stripes_for
 from turncoat.spec.plugins import OWN_PATCHES, PLUGINS, files_given, has_own_imports, module_of
 from turncoat.spec.schema import (
-    DEFAULT_PRECISION,
     TASK_TABLES,
     AttackSpec,
     DataSpec,
@@ -124,9 +123,8 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
         spec = with_audit_key(spec, manifest.spec.audit.key)
     if (spec.data.among, manifest.spec.data.among) in ((None, "honest"), ("all", None)):
         spec = replace(spec, data=replace(spec.data, among=manifest.spec.data.among))
-    precision, stored_precision = spec.exchange.precision, manifest.spec.exchange.precision
-    if (precision, stored_precision) in ((None, DEFAULT_PRECISION), (None, "short"), ("exact", None)):
-        spec = with_precision(spec, stored_precision)
+    if spec.exchange.precision in (None, manifest.spec.exchange.precision or "exact"):
+        spec = with_precision(spec, manifest.spec.exchange.precision)
     if not manifest.edition and spec.optimizer.file:  # its release took a momentum of 0 for none
         settings = {key: value for key, value in spec.optimizer.settings.items() if key != "momentum"}
         spec = replace(spec, optimizer=replace(spec.optimizer, settings=settings))
@@ -194,8 +192,11 @@ def build_bundle(
         spec = with_audit_key(spec, derive(secret, "audit key", run_id)[:AUDIT_KEY_BYTES].hex())
     if defaults_of_0_4 and spec.data.among is None and "data.among" not in unset:
         spec = replace(spec, data=replace(spec.data, among="honest"))
-    if defaults_of_0_4 and spec.exchange.precision is None and "exchange.precision" not in unset:
-        spec = with_precision(spec, DEFAULT_PRECISION)
+    if defaults_of_0_4 and spec.exchange.precision is None:
+        was_grid = "grid_by_default" in as_of(edition, with_precision(spec, "grid")).flaws
+        spec = with_precision(
+            spec, start.spec.exchange.precision if start else "grid" if was_grid else "exact"
+        )
     draft = folder.with_name(f".{folder.name}{PARTIAL_SUFFIX}")
     shutil.rmtree(draft, ignore_errors=True)
     make_folder(draft)

@@ -80,10 +80,7 @@ class Inheritance:
     def unset_keys(self) -> set[str]:
         """Those that an earlier release's run left unset, which means the default of its time."""
         theirs = self._theirs
-        values: dict[str, str | None] = {
-            "data.among": theirs.data.among,
-            "exchange.precision": theirs.exchange.precision,
-        }
+        values: dict[str, str | None] = {"data.among": theirs.data.among}
         if "defense" in self.kept:
             values["defense.scope"] = theirs.defense.scope
         return {key for key, value in values.items() if value is None}

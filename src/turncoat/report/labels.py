@@ -21,8 +21,7 @@ from turncoat.protocol.statements import hash_of
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, spec_to_dict
-from turncoat.spec.flaws import FLAWS
-from turncoat.spec.schema import DEFAULT_PRECISION
+from turncoat.spec.flaws import FLAWS, adds_integers
 
 NO_ATTACK = "no attack"
 UNSET = "unset"
@@ -48,6 +47,10 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     for defense in defenses:
         if defense.get("scope") == DEFAULT_SCOPE:  # which a run stores
             del defense["scope"]
+    precisions = [other.pop("exchange.precision") for other in others]
+    adding = [index for index, run in enumerate(runs) if adds_integers(run.spec)]
+    for index in adding if len({precisions[index] for index in adding}) > 1 else ():
+        defenses[index]["exchange.precision"] = precisions[index]
     _tell_data_apart(runs, others)
     _tell_files_apart(runs, list(zip(attacks, defenses, others, strict=True)))
     attack_label = _labeller([table for tables in attacks for table in tables])
@@ -72,7 +75,6 @@ def variant_order(variant: Variant) -> tuple[int, list[str | float]]:
     defaults = flatten(spec_to_dict(Spec(workers=0, steps=0))) | {
         "defense.scope": DEFAULT_SCOPE,
         "data.among": "honest",
-        "exchange.precision": DEFAULT_PRECISION,
     }
     return sum(defaults.get(key, UNSET) != value for key, value in variant), _natural(variant_label(variant))
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from turncoat.bundle.bundle import with_precision
 from turncoat.bundle.planned import Planned
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of, with_stage_files
@@ -17,7 +18,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import NOTHING
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.flaws import as_of
-from turncoat.spec.schema import DEFAULT_PRECISION, DefenseSpec
+from turncoat.spec.schema import DefenseSpec
 
 
 def likely_manifest(planned: Planned, stored: Sequence[Manifest]) -> Manifest:
@@ -25,14 +26,11 @@ def likely_manifest(planned: Planned, stored: Sequence[Manifest]) -> Manifest:
     spec = replace(spec, defense=_with_scope(spec, stored))
     if spec.data.among is None and (not stored or any(each.spec.data.among for each in stored)):
         spec = replace(spec, data=replace(spec.data, among="honest"))
-    if spec.exchange.precision is None and (
-        not stored or any(each.spec.exchange.precision for each in stored)
-    ):
-        spec = replace(spec, exchange=replace(spec.exchange, precision=DEFAULT_PRECISION))
     nothing = Manifest(
         run="", spec=spec, size=0, arithmetic=0, probe=NOTHING, model=NOTHING, public_keys=[], files={}
     )
     like = max(stored, key=lambda each: _likeness(each.spec, spec), default=nothing)
+    spec = with_precision(spec, spec.exchange.precision or like.spec.exchange.precision)
     if like.size and like.spec.exchange.precision:  # which earlier releases left out, as they did `every`
         with suppress(SpecError):
             spec = with_delays_that_fit(spec, like.size)

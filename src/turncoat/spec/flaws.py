@@ -22,7 +22,7 @@ class Flaw(NamedTuple):
     name: str
     part: Part  # a branch that keeps this part of its origin keeps the flaw
     touches: Callable[[Spec], bool]  # true at least of every spec whose bits it changes, as a manifest has it
-    effect: str  # for the notes of a run that has it. Empty if all that it can change is the stored examples
+    effect: str  # for the notes of a run that has it. Empty if the bundle shows all that it changes
 
 
 def _has_rounded_portion(spec: Spec) -> bool:
@@ -56,10 +56,15 @@ def _sees_coalition(table: AttackSpec) -> bool:
     return str(table.settings.get("sees", "coalition" if table.file else "all")).lower() == "coalition"
 
 
-def _sums_with(precision: str, spec: Spec) -> bool:
-    defense, exchange = spec.defense, spec.exchange
+def adds_integers(spec: Spec) -> bool:
+    """Whether `exchange.precision` has any bearing."""
+    defense = spec.defense
     is_sum = defense.name in ("mean", "centered_clip", "norm_clip") and not defense.settings.get("before")
-    return is_sum and not defense.file and (exchange.precision, exchange.encoding) == (precision, "int8")
+    return is_sum and not defense.file and spec.exchange.encoding == "int8"
+
+
+def _sums_with(precision: str, spec: Spec) -> bool:
+    return adds_integers(spec) and spec.exchange.precision == precision
 
 
 def _is_tuned(spec: Spec) -> bool:
@@ -252,6 +257,7 @@ FLAWS = (
         "a plug-in's patch to a library reaches all code in the processes that load it",
     ),
     Flaw("uncalled_poison", "attack", lambda spec: any(table.file for table in spec.attack), ""),
+    Flaw("grid_by_default", "defense", lambda spec: spec.exchange.precision == "grid", ""),
 )
 EDITION = len(FLAWS)
 

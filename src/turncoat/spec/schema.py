@@ -16,7 +16,6 @@ Decay = Annotated[float, Meta(ge=0, lt=1)]
 Encoding = Literal["int8", "float32"]
 Precision = Literal["exact", "short", "grid"]
 
-DEFAULT_PRECISION: Precision = "grid"  # of a new run
 MAX_WORKERS = 8192
 MAX_STEPS = 10_000_000
 MAX_NAME_CHARS = 200
@@ -82,7 +81,7 @@ class ExchangeSpec(Table, frozen=True, kw_only=True):
     encoding: Encoding = "int8"
     late: Literal["drop", "wait"] = "drop"
     path: Literal["auto", "stripes", "sums"] = "auto"
-    precision: Precision | None = None  # None: the default in a new run, exact in a stored one
+    precision: Precision | None = None  # None: exact, or what the run that it goes on from has
 
 
 class StorageSpec(Table, frozen=True, kw_only=True):
