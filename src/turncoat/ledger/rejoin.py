@@ -165,11 +165,15 @@ class Membership:
                 finally:
                     self._wait()  # the next plan finds it the only voter
             else:
+                try:
+                    if order.is_alone and self._disk:
+                        commit_whole_log(self.process.data_folder, self._disk)
+                    if order.term and self._disk:
+                        raise_term(self.process.data_folder, self._disk, order.term)
+                except Unavailable:
+                    self._wait()  # it has rotted since the report
+                    raise
                 self._take_witness()
-                if order.is_alone and self._disk:
-                    commit_whole_log(self.process.data_folder, self._disk)
-                if order.term and self._disk:
-                    raise_term(self.process.data_folder, self._disk, order.term)
                 self._start("voter", is_alone=order.is_alone)
 
     def on_disown(self, order: Disown) -> None:

@@ -1,16 +1,21 @@
 """Reading a stopped etcd member's disk: how far its log goes, and who votes according to it.
 
 The layout is that of etcd's `wal` and `snap` packages. A segment is a row of frames, each a length
-and a protobuf record whose checksum continues that of the record before. Only the tail is
-decoded, unless it fails to reach back to the newest snapshot.
+and a protobuf record whose checksum continues that of the record before. All data is summed, but
+only the tail is decoded, unless it fails to reach back to the newest snapshot.
+
+A crash can tear the last write, which leaves a sector of it zero. Any other wrong record is rot, and so is
+a log that ends before what the database has applied. See journal/etcd-log-rot.md.
 """
 
 import contextlib
 import errno
 import os
+import re
 import struct
 import sys
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,18 +23,19 @@ import google_crc32c
 from msgspec import Struct, json
 
 from turncoat.ledger.database import Database, read_database
-from turncoat.ledger.errors import ROT
+from turncoat.ledger.errors import ROT, Unavailable
 from turncoat.ledger.old_values import lost_value
 from turncoat.ledger.protobuf import BYTES, Message, encode_numbers
 from turncoat.system.files import sync
 
-_METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5  # kinds of record
+_ROTTEN, _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = -1, 1, 2, 3, 4, 5  # kinds of record
+_BEFORE_DATA = re.compile(rb"(?:[\x08\x10\x1a][\x80-\xff]*[\x00-\x7f]){3}")  # its kind, checksum and size
 _CONFIGURATION = 1  # a kind of entry
 _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # kinds of configuration change
 _LENGTH = struct.Struct("<Q")
 _LENGTH_MASK = (1 << 56) - 1  # the top byte counts the padding
 _OPENING_RECORDS = 3  # the checksum so far, the metadata, and a state or a snapshot
-SEGMENT_BYTES = 64_000_000
+SEGMENT_BYTES, SECTOR_BYTES = 64_000_000, 512
 TAIL_RECORDS = 16_000  # nearly always reaches back to the newest snapshot
 BOOTSTRAP_TERM = 1  # of the entries that a new member writes by itself, before any election
 DAMAGE_NAME = "damaged"  # a file that says how the other members found the database to differ
@@ -48,7 +54,8 @@ class Disk(Struct, frozen=True, kw_only=True):
     known: frozenset[str] = frozenset()  # every member that there has been
     name: str = ""  # the member's
     peer_url: str = ""  # at which the others know it
-    damage: str = ""  # what is wrong with its database, if anything
+    damage: str = ""  # what is wrong with its log or its database, if anything
+    lacks_entries: bool = False  # its log has lost some that it once had
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -101,22 +108,27 @@ def _padded(size: int) -> int:
 
 
 def _records(segment: Path, most: int) -> Iterator[_Record]:
-    """A segment's opening records and its last `most`, up to the first torn one."""
+    """A segment's opening records and its last `most`. They end before a torn one, and with a rotten one."""
     written = segment.read_bytes()  # mapped, a bad sector would be a signal
     frames, checksum = _frames(written), 0
-    skipped = max(0, len(frames) - _OPENING_RECORDS - most)
-    del frames[_OPENING_RECORDS : _OPENING_RECORDS + skipped]
+    skipped = range(_OPENING_RECORDS, len(frames) - most)
     for number, frame in enumerate(frames):
+        if number in skipped and (header := _BEFORE_DATA.match(written, frame.start, frame.stop)):
+            checksum = google_crc32c.extend(checksum, written[header.end() : frame.stop])
+            continue
         try:
             record = Message(written[frame])
         except ValueError:
-            return
+            record = Message(b"")
         kind, claimed, data = record.number(1), record.number(2), record.data(3)
-        starts_anew = kind == _CHECKSUM or (skipped and number == _OPENING_RECORDS)
-        checksum = claimed & 0xFFFFFFFF if starts_anew else google_crc32c.extend(checksum, data)
-        if checksum != claimed:
+        checksum = claimed & 0xFFFFFFFF if kind == _CHECKSUM else google_crc32c.extend(checksum, data)
+        end = _padded(frame.stop)
+        if checksum != claimed or not _METADATA <= kind <= _SNAPSHOT:
+            cuts = [frame.start, *range((frame.start // SECTOR_BYTES + 1) * SECTOR_BYTES, end, SECTOR_BYTES)]
+            if all(any(written[start:stop]) for start, stop in pairwise([*cuts, end])):
+                yield _Record(_ROTTEN, b"", checksum, end)
             return
-        yield _Record(kind, data, checksum, _padded(frame.stop))
+        yield _Record(kind, data, checksum, end)
 
 
 def _read_snapshot(path: Path) -> tuple[int, int, _Members]:
@@ -138,6 +150,7 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
     member = cluster = commit = current_term = 0
     markers: list[tuple[int, int]] = []  # the index and term of each snapshot
     entries: list[bytes] = []
+    rot = ""
     for segment in segments:
         for kind, data, _, _ in _records(segment, most):
             if kind == _ENTRY:
@@ -149,6 +162,8 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
                 markers.append((marker.number(1), marker.number(2)))
             elif kind == _METADATA:
                 member, cluster = Message(data).number(1), Message(data).number(2)
+            elif kind == _ROTTEN:
+                rot = f"a record in its log {segment.name} is corrupt"
     last, members = (0, 0), _Members()
     for index, term in sorted(markers, reverse=True):
         path = member_folder / "snap" / f"{term:016x}-{index:016x}.snap"
@@ -167,6 +182,8 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
         if entry.number(1) == _CONFIGURATION and entry.number(3) <= commit:
             members = _members_after(members, Message(entry.data(4)))
             known |= members.voters
+    if last[1] < database.applied:
+        rot = rot or f"its log ends at entry {last[1]}, and its database has applied {database.applied}"
     return Disk(
         member=str(member),
         term=last[0],
@@ -178,7 +195,8 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
         known=frozenset([*map(str, known), *database.names]),
         name=database.names.get(str(member), ""),
         peer_url=database.urls.get(str(member), ""),
-        damage=database.damage,
+        damage=rot or database.damage,
+        lacks_entries=bool(rot),
     )
 
 
@@ -225,17 +243,19 @@ def commit_whole_log(data_folder: Path, disk: Disk) -> None:
     etcd does not sync the index of its last commit, and discards what lies past it when it is made
     to go on alone.
     """
-    _add_state(data_folder, disk.term, disk.index)
+    _add_state(data_folder, disk, disk.term, disk.index)
 
 
 def raise_term(data_folder: Path, disk: Disk, term: int) -> None:
     """As if a stopped member had heard of this term, so that it follows no leader of an earlier one."""
-    _add_state(data_folder, term, disk.commit)
+    _add_state(data_folder, disk, term, disk.commit)
 
 
-def _add_state(data_folder: Path, least_term: int, commit: int) -> None:
+def _add_state(data_folder: Path, disk: Disk, least_term: int, commit: int) -> None:
     segment = max(data_folder.glob("member/wal/*.wal"))
-    records = list(_records(segment, sys.maxsize))
+    records = list(_records(segment, TAIL_RECORDS))
+    if not (now := usable(read_disk(data_folder), 1)) or now.rank != disk.rank:
+        raise Unavailable(f"etcd's log in {data_folder} is damaged")
     old = Message(next((record.data for record in reversed(records) if record.kind == _STATE), b""))
     term, vote = (least_term, 0) if least_term > old.number(1) else (old.number(1), old.number(2))
     state = encode_numbers(1 << 3, term, 2 << 3, vote, 3 << 3, commit)
@@ -258,7 +278,7 @@ def release_space(data_folder: Path) -> None:
         with segment.open("r+b") as file:
             written = file.read()
             end = max((_padded(frame.stop) for frame in _frames(written)), default=0)
-            if not any(written[end : end + _LENGTH.size]):  # where etcd stops reading too
+            if written.endswith(bytes(len(written) - end)):
                 file.truncate(end)
 
 
@@ -302,5 +322,5 @@ def read_disk(data_folder: Path) -> Disk | None:
 
 
 def usable(disk: Disk | None, keepers: int) -> Disk | None:
-    """A damaged one counts as empty. The only keeper's starts, and just the damaged values are refused."""
-    return None if disk and disk.damage and keepers > 1 else disk
+    """A damaged one counts as empty. The only keeper's starts on a whole log, and refuses damaged values."""
+    return None if disk and disk.damage and (keepers > 1 or disk.lacks_entries) else disk
