@@ -94,7 +94,9 @@ def test_a_corrupt_record_shows_before_the_database_has_applied_it(folder):
 @pytest.mark.parametrize("later_sectors", [b"", b"\7" * 512], ids=["in order", "out of order"])
 def test_a_torn_last_write_is_no_damage_and_is_cut_off(folder, later_sectors):
     sound, segment = read_disk(folder), log_of(folder)
-    begun = segment.read_bytes() + (2000).to_bytes(8, "little") + b"\x08\x02\x10\x07\x1a\xc9\x0f" + b"\7" * 1993
+    begun = (
+        segment.read_bytes() + (2000).to_bytes(8, "little") + b"\x08\x02\x10\x07\x1a\xc9\x0f" + b"\7" * 1993
+    )
     segment.write_bytes(begun[: len(begun) // 512 * 512 - 1024] + bytes(512) + later_sectors + bytes(4096))
     assert read_disk(folder) == sound
     raise_term(folder, sound, 99)

@@ -26,7 +26,7 @@ def stand_in(version, unknown_flags):
     return f"#!/bin/sh\n{loop}\necho etcd Version: {version}\n"
 
 
-@pytest.mark.parametrize(("version", "unknown"), [("3.5.21", "--peer-skip*"), ("3.7.0", "--experimental*")])
+@pytest.mark.parametrize(("version", "unknown"), [("3.5.21", "--peer-skip*"), ("3.7.4", "--experimental*")])
 def test_each_release_gets_the_flags_that_it_knows(put_on_path, version, unknown):
     put_on_path(stand_in(version, unknown))
     check_etcd(3)

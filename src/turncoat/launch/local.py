@@ -134,7 +134,7 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
                 "--machines", f"the run in {out} has {had} machines, and resumes only with those."
             )
         check_room(replace(spec, steps=more_steps or 1), manifest.size, had, out if more_steps else None)
-        check_etcd(local_keepers(had))
+        check_etcd(local_keepers(had), out.glob("machines/*"))
         signing_secret(out, manifest)  # refuses a run whose keys are elsewhere
         _check_not_torn(out, manifest.run)
         with passing_keys(out), closing(Claims()) as claims:

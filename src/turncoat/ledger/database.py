@@ -4,8 +4,10 @@ The file is bbolt's: two meta pages, of which the newer sound one names a tree o
 B+ tree. etcd's bucket `key` maps a revision to a key and its value, or to the key's deletion.
 """
 
+import contextlib
 import mmap
 import os
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -23,6 +25,8 @@ _BUCKET = struct.Struct("=QQ")  # its root page, or 0 if its one page follows
 _REVISION = struct.Struct(">QcQ")  # a deletion has one more byte
 _IS_BRANCH, _IS_LEAF = 1, 2
 MAX_DEPTH = 32
+
+Version = tuple[int, ...]  # of etcd; empty if it is not known
 
 
 class Stored(Struct, frozen=True, gc=False):
@@ -55,6 +59,20 @@ def read_database(data_folder: Path) -> Database:
         return max(map(_read, paths), key=lambda each: each.applied, default=Database())
     except struct.error as error:
         raise ValueError("a page of its database is malformed") from error
+
+
+def stored_version(data_folder: Path) -> Version:
+    """The lowest that the members ran, when this one last heard. Damage is for `read_database` to tell."""
+    with (
+        contextlib.suppress(OSError, ValueError, struct.error),
+        (data_folder / "member/snap/db").open() as db,
+    ):
+        return version_in(dict(_Tree(db.fileno()).bucket(b"cluster")).get(b"clusterVersion", b"").decode())
+    return ()
+
+
+def version_in(text: str) -> Version:
+    return tuple(map(int, found.groups())) if (found := re.match(r"(\d+)\.(\d+)\.(\d+)", text)) else ()
 
 
 def _read(path: Path) -> Database:

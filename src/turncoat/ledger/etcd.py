@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from turncoat.ledger.checksums import bounds_of, with_checksum, without_checksum
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.database import Stored
+from turncoat.ledger.database import Stored, Version, version_in
 from turncoat.ledger.gateway import Gateway
 from turncoat.ledger.relayed import Relayed
 
@@ -74,6 +74,10 @@ class _Page(Struct):
 class _StatusReply(Struct):
     header: _Header
     leader: str = "0"
+
+
+class _VersionReply(Struct):
+    etcdcluster: str
 
 
 class _Response(Struct):
@@ -261,6 +265,11 @@ class Etcd:
         """Whether the member that answers leads etcd."""
         status = self._call("maintenance/status", {}, _StatusReply, TIMEOUT_S, True)
         return status.header.member_id == status.leader
+
+    def cluster_version(self) -> Version:
+        """The lowest that its members run. It never falls."""
+        reply = read_reply(_VersionReply, self._gateway.call("/version", b"", TIMEOUT_S, True))
+        return version_in(reply.etcdcluster)
 
     def hand_over(self, member: Member) -> None:
         """Only the member that leads accepts this."""

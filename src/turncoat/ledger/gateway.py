@@ -281,7 +281,7 @@ class Gateway:
         with contextlib.ExitStack() as unless_answered:
             unless_answered.callback(connection.close)
             connection.sock.settimeout(request.patience_s)
-            connection.request("POST", request.path, request.body)
+            connection.request("POST" if request.body else "GET", request.path, request.body)
             request.is_spent = not request.repeatable
             yield _Wait(connection.sock.fileno(), select.POLLIN, is_for_answer=True)
             connection.sock.settimeout(request.patience_s)

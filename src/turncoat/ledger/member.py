@@ -5,12 +5,13 @@ import os
 import re
 import shutil
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
 from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.database import Version, stored_version, version_in
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import MAX_OPERATIONS
 from turncoat.ledger.gateway import FEW_CLIENTS
@@ -20,8 +21,18 @@ from turncoat.system.processes import ProcessEntry, spawn, write_processes
 from turncoat.training.debian import unpack_package
 
 OLDEST_VERSION = (3, 4)  # which brought learners and pre-vote
-LOSES_WRITES = ((3, 5, 0), (3, 5, 3))  # from and before: when killed (etcd's issue 13766)
-LOSES_WRITES_ALONE = [((3, 4, 0), (3, 4, 21)), ((3, 5, 0), (3, 5, 5))]  # answers before it syncs (14370)
+# Releases from one and before another, and what they do. The numbers are those of etcd's issues.
+FAULTS = [
+    ((3, 4, 0), (3, 4, 14), "crashes when a keeper goes on alone"),  # 12288
+    ((3, 5, 0), (3, 5, 3), "can lose a committed step in a crash"),  # 13766
+    ((3, 6, 0), (3, 6, 4), "can fail to start once a keeper has rejoined"),  # 20387
+    ((3, 7, 0), (3, 7, 4), "crashes on a log that 3.5 has written to"),  # 22804
+]
+FAULTS_ALONE = [
+    ((3, 4, 0), (3, 4, 21), "can lose a committed step in a crash of the only keeper"),  # 14370
+    ((3, 5, 0), (3, 5, 5), "can lose a committed step in a crash of the only keeper"),
+    FAULTS[-1],
+]
 FIRST_UNKNOWN = (3, 8)  # which is to drop the snapshot files that `wal` reads
 STABLE_FLAGS_SINCE = (3, 6)  # 3.7 no longer takes their experimental names
 ANY_SENDER_FLAG = "peer-skip-client-san-verification"  # a machine may send from another address
@@ -57,8 +68,8 @@ def find_etcd() -> Path:
     return Path(shutil.which("etcd") or unpack_package("etcd-server") / "usr/bin/etcd")
 
 
-def check_etcd(keepers: int) -> None:
-    """Call before starting keepers, so that etcd is fetched once, and refused if it is not safe."""
+def check_etcd(keepers: int, disks: Iterable[Path] = ()) -> None:
+    """Call before keepers start on `disks`, so that etcd is fetched once, and refused if it is not safe."""
     program = find_etcd()
     version = _version_of(program)
     if not OLDEST_VERSION <= version < FIRST_UNKNOWN:
@@ -67,28 +78,41 @@ def check_etcd(keepers: int) -> None:
             f"and before {_dotted(FIRST_UNKNOWN)}, first on PATH"
         )
     _version_of(program, _flags(_settings_for(version)))  # etcd parses all flags before it heeds this one
-    for first, mended in LOSES_WRITES_ALONE if keepers == 1 else [LOSES_WRITES]:
+    for disk in disks:
+        _require_fit(program, version, stored_version(disk / "etcd"), str(disk))
+    for first, mended, fault in FAULTS_ALONE if keepers == 1 else FAULTS:
         if first <= version < mended:
             raise ClusterError(
-                f"{program} is etcd {_dotted(version)}, which can lose a committed step in a crash"
-                f"{' of the only keeper' * (keepers == 1)}. Put etcd {_dotted(mended)} or later first on PATH"
+                f"{program} is etcd {_dotted(version)}, which {fault}. "
+                f"Put etcd {_dotted(mended)} or a later {_dotted(mended[:2])} first on PATH"
             )
 
 
-def _version_of(program: Path, flags: Sequence[str] = ()) -> tuple[int, ...]:
+def _require_fit(program: Path, version: Version, cluster_version: Version, holder: str) -> None:
+    """etcd goes up one minor version at a time, and never back. A new cluster has 3.0 at first."""
+    found, before = cluster_version[:2], (version[0], version[1] - 1)
+    if found >= OLDEST_VERSION and not before <= found <= version[:2]:
+        raise ClusterError(
+            f"{holder} has the data of etcd {_dotted(found)}, and {program} is etcd {_dotted(version)}, "
+            f"which cannot take it. Nothing was changed. Put etcd {_dotted(found)} first on PATH"
+            + (f", or upgrade by way of {found[0]}.{found[1] + 1}" if found < before else "")
+        )
+
+
+def _version_of(program: Path, flags: Sequence[str] = ()) -> Version:
     try:
         ran = subprocess.run(
             [program, *flags, "--version"], env={}, capture_output=True, text=True, errors="replace"
         )
     except OSError as error:
         raise ClusterError(f"{program} cannot be run: {error.strerror}") from error
-    if not (found := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", ran.stdout)):
+    if not (found := version_in(ran.stdout.partition("etcd Version: ")[2])):
         said = (ran.stderr + ran.stdout).strip().partition("\n")[0] or f"exit code {ran.returncode}"
         raise ClusterError(f"{program} does not start: {said[:MAX_LAST_WORDS]}")
-    return tuple(map(int, found.groups()))
+    return found
 
 
-def _settings_for(version: tuple[int, ...]) -> dict[str, object]:
+def _settings_for(version: Version) -> dict[str, object]:
     prefix = "" if version >= STABLE_FLAGS_SINCE else "experimental-"
     return SETTINGS | {prefix + ANY_SENDER_FLAG: "true"}
 
@@ -97,7 +121,7 @@ def _flags(settings: Mapping[str, object]) -> list[str]:
     return [f"--{flag}={value}" for flag, value in settings.items()]
 
 
-def _dotted(version: tuple[int, ...]) -> str:
+def _dotted(version: Version) -> str:
     return ".".join(map(str, version))
 
 
@@ -117,7 +141,9 @@ class MemberProcess:
         self.log_path = folder / "etcd.log"
         self._cluster, self._keeper, self._folder = cluster, keeper, folder
         self._program = find_etcd()
-        self._settings = {**_settings_for(_version_of(self._program)), **settings}
+        self._version = _version_of(self._program)
+        self.require_fit(stored_version(self.data_folder), str(folder))
+        self._settings = {**_settings_for(self._version), **settings}
         self._process: subprocess.Popen[bytes] | None = None
         self.has_run = False
         self._list_processes()
@@ -131,6 +157,9 @@ class MemberProcess:
     def has_failed(self) -> bool:
         """Whether it exited by itself, rather than by a signal."""
         return self._process is not None and (self._process.poll() or 0) > 0
+
+    def require_fit(self, cluster_version: Version, holder: str) -> None:
+        _require_fit(self._program, self._version, cluster_version, holder)
 
     def start(self, peers: Mapping[str, str] | None = None, token: str = "", is_alone: bool = False) -> None:
         """Start on the disk as it is, or on an empty one among `peers`, in a new cluster if `token`.

@@ -2,9 +2,9 @@
 
 A keeper that starts cannot know whether its disk is current, so it waits with etcd stopped.
 
-- If the others have a quorum, are this disk's cluster (see `identity`) and have sound databases (see
-  `comparing`), it removes its old member, wipes its folder, joins as a learner and is promoted once
-  it has caught up. Each of these is safe to interrupt and to repeat.
+- If the others have a quorum, are this disk's cluster (see `identity`), have sound databases (see
+  `comparing`) and can take its etcd, it removes its old member, wipes its folder, joins as a learner and
+  is promoted once it has caught up. Each of these is safe to interrupt and to repeat.
 - If not, the first keeper restarts them all (see `restart`). A report carries a ticket that is void
   once that etcd has run again, so a `Start` that arrives late does nothing.
 - A keeper that saw its own voter die, and finds the same folder there, knows that its disk is
@@ -255,6 +255,7 @@ class Membership:
         self.reason = ""
 
     def _join(self, ticket: bytes) -> None:
+        self.process.require_fit(self._etcd.cluster_version(), "the running cluster")
         if time.monotonic() - self._compared_at > COMPARED_S:
             self._require_sound_others()
         members = self._etcd.members()

@@ -90,7 +90,7 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
         log.info("%s", event.text)
 
     if is_keeper := cluster.machines[index].keeper:
-        check_etcd(len(cluster.keepers))
+        check_etcd(len(cluster.keepers), [folder])
     with lock_folder(folder), Machine(cluster.path, index, folder, is_keeper, notify) as machine:
         from turncoat.queue.table import Rewound
         from turncoat.server.daemon import Daemon

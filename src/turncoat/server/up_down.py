@@ -57,9 +57,10 @@ POLL_S = 0.1
 def up(folder: Path, machines: int | None = None, keep_days: float | None = None) -> str:
     """Start the cluster in `folder` unless it is up, wait until it is ready, and return its address."""
     folder, file = folder.resolve(), folder.resolve() / FILE_NAME
-    check_etcd(
+    keepers = (
         len(load_cluster(file).keepers) if file.exists() else local_keepers(machines or DEFAULT_MACHINES)
     )
+    check_etcd(keepers, folder.glob("machines/*"))
     make_folder(folder)
     with closing(Claims()) as claims:
         with ExitStack() as held:
