@@ -1,7 +1,5 @@
 """Fixtures for tests that use the `turncoat` command as a researcher would."""
 
-import os
-
 import numpy as np
 import pytest
 
@@ -26,11 +24,6 @@ peers = 3
 spot = 2
 key = "so that runs and simulations draw alike"
 """
-CORES_PER_TEST = 4  # many start a whole cluster
-
-
-def pytest_xdist_auto_num_workers(config):
-    return len(os.sched_getaffinity(0)) // CORES_PER_TEST
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -74,6 +74,7 @@ def holds(condition):
         raise Shown
 
 
+@pytest.mark.cluster
 @known("only a sample of the inputs is computed in a second process")
 def test_an_input_that_a_model_gets_wrong_twice_alike_is_never_committed(experiment):
     model = plug_in(experiment, "model", wavering.NEVER_BEFORE_A_REFEREE)
@@ -200,6 +201,7 @@ def test_a_jobs_start_lists_no_home_folder(tmp_path, monkeypatch):
         holds(home not in listed)
 
 
+@pytest.mark.cluster
 @known("a job's end does not wait for a machine that is down")
 def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
     fault = 'fault=[{action="kill",target="host",machine=2,step=10,phase="apply",seconds=1000}]'
@@ -210,6 +212,7 @@ def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
     holds(len({log.stem for log in logs if last_adopted(log) == 10}) == 6)
 
 
+@pytest.mark.cluster
 @known("a host times its plug-ins on its own loop, which needs the GIL")
 def test_a_defense_that_holds_the_gil_beyond_the_limit_fails_the_run(experiment, tmp_path):
     experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "3"
@@ -220,6 +223,7 @@ def test_a_defense_that_holds_the_gil_beyond_the_limit_fails_the_run(experiment,
     holds(len(experiment.lines("steps")) == 1 and "hangs" in experiment.read("summary")["reason"])
 
 
+@pytest.mark.cluster
 @known("a host's heartbeats need the GIL")
 def test_a_defense_that_holds_the_gil_for_seconds_goes_on(experiment, tmp_path):
     def leaders():

@@ -40,6 +40,7 @@ def test_only_plug_ins_draw_from_pythons_global_generator():
     assert users == {"randomness.py"}  # which seeds it
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(
     "program",
     [

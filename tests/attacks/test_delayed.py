@@ -58,6 +58,7 @@ def test_the_means_count_toward_the_disk_and_too_many_are_refused():
         check_delays(exact, 20_000_000)
 
 
+@pytest.mark.cluster
 def test_it_survives_a_crash_of_all_machines_and_no_note_holds_an_input(tmp_path):
     spec = make_spec(
         {"name": "delayed", "count": 2, "delay": 4, "jitter": 0.1},

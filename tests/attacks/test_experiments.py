@@ -68,6 +68,8 @@ def test_every_attack_replays_and_stays_within_the_bound(tmp_path, encoding, sco
         assert idle.isdisjoint(reasons), name
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 def test_a_cluster_that_waits_gives_the_simulations_bits_and_convictions(tmp_path):
     spec = crowd("wait", audit={"expel": False}, workers=72, steps=4)
     ran, simulated = (
@@ -80,6 +82,7 @@ def test_a_cluster_that_waits_gives_the_simulations_bits_and_convictions(tmp_pat
         assert one["distance"] == pytest.approx(other["distance"])
 
 
+@pytest.mark.cluster
 def test_a_cluster_that_drops_outlasts_the_attacks_that_need_it(tmp_path):
     attacks = [{"name": name, "count": 1} for name in [*NEED_DROP, "delayed"]]
     attacks.append({"name": "equivocate", "first": "unsent", "count": 1})

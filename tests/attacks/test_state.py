@@ -56,6 +56,8 @@ class Mine(CraftedAttack):
     assert verdict(run, [5])[0]
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 def test_a_run_with_a_learning_attack_survives_a_crash_with_the_simulations_bits(experiment):
     shutil.copy(EXAMPLES / "wary_attack.py", experiment.spec.parent)
     head = "from turncoat.kernels.codec import encode_input\nfrom turncoat.lab.attacks import DECLINE, Attack"

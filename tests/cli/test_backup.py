@@ -4,9 +4,12 @@ import shutil
 import signal
 import subprocess
 
+import pytest
+
 from tests.support import eventually
 
 
+@pytest.mark.cluster
 def test_a_backup_of_a_stopped_run_goes_on_and_a_torn_one_is_refused(experiment):
     folder, flags = experiment.out.parent, ["--set", "steps=120", "--machines", 3]
     flags += ["--set", "optimizer.worker_momentum=0"]  # so that no resume waits for a replay

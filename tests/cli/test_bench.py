@@ -13,6 +13,7 @@ def test_the_default_benchmark_is_the_headline_example():
     assert spec_from_dict(HEADLINE, EXAMPLES) == load_spec(EXAMPLES / "headline.toml")
 
 
+@pytest.mark.cluster
 def test_the_figures_agree_with_the_run_that_they_measure(experiment):
     printed = experiment.turncoat("bench", experiment.spec, "--out", experiment.out, "--json")
     figures = json.loads(printed.splitlines()[-1])

@@ -13,6 +13,8 @@ from turncoat.results.score import Scorer
 from turncoat.spec import load_spec
 from turncoat.worker.adoptions import read_adoptions
 
+pytestmark = pytest.mark.cluster
+
 BRITTLE = """
 import torch
 

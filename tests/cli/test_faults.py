@@ -29,6 +29,7 @@ SCRIPTS = {
 }
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_each_fault_strikes_once_and_the_bits_stay_the_same(experiment, name):
     flags = (*WAIT, "--set", "fault=[" + ", ".join(f"{{{table}}}" for table in SCRIPTS[name]) + "]")

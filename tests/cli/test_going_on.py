@@ -1,8 +1,11 @@
 """A cluster's run is extended and branched, here with an optimizer of the researcher's own."""
 
+import pytest
+
 from tests.training.bundles import EXAMPLES
 
 
+@pytest.mark.cluster
 def test_a_finished_run_is_extended_and_branched_to_the_bits_of_one_long_run(experiment):
     lion = f"optimizer={{file='{EXAMPLES / 'lion_optimizer.py'}', slots=1, rate=0.01}}"
     flags = ["--set", lion, "--set", "exchange.late=wait", "--set", "storage.inputs_every=6"]

@@ -11,6 +11,7 @@ STEPS = 9
 SETS = [f"steps={STEPS}", "evaluate_every=1", "storage={aggregates_mb=0, snapshot_every=2}"]
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(("command", "size"), [("run", "--machines=1"), ("simulate", "--cores=1")])
 def test_a_command_that_is_killed_before_it_has_scored_loses_no_point(experiment, tmp_path, command, size):
     (gate := tmp_path / "gate").touch()

@@ -6,6 +6,8 @@ import sys
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
+
 from tests.ledger.rig import Rig
 from turncoat.faults.script import Faults, read_strikes
 from turncoat.ledger.errors import Unavailable
@@ -13,6 +15,7 @@ from turncoat.ledger.etcd import Etcd
 from turncoat.spec import spec_from_dict
 
 
+@pytest.mark.cluster
 def test_a_worker_that_has_moved_is_not_struck_again(tmp_path, monkeypatch):
     fault = {"action": "pause", "target": "worker", "count": 4, "step": 2, "every": 1, "seconds": 1}
     spec = spec_from_dict({"workers": 4, "steps": 9, "fault": [fault]}, tmp_path)

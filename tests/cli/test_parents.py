@@ -6,6 +6,8 @@ import sys
 from itertools import chain
 from pathlib import Path
 
+import pytest
+
 from tests import command
 from tests.support import eventually
 from turncoat.host.inputs import SAVED
@@ -15,6 +17,8 @@ from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import COPY_PERIOD, decode_record, outcome_of
 from turncoat.replay.engine import Engine
+
+pytestmark = pytest.mark.cluster
 
 MACHINES = 4
 MARK = 3 * COPY_PERIOD  # by when the first aggregates are thinned

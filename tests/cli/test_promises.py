@@ -6,6 +6,8 @@ import pytest
 
 from tests.support import eventually
 
+pytestmark = pytest.mark.cluster
+
 ENDLESS = "--set=steps=100000"
 
 MODEL = """
@@ -69,6 +71,7 @@ def test_a_machine_that_differs_only_after_its_probe_gets_nobody_convicted(exper
     assert "Or the machine of worker" in summary["reason"]
 
 
+@pytest.mark.quick
 def test_a_false_accuser_is_convicted_and_no_host_minds_checking_a_borrowed_input(experiment):
     experiment.add('[[attack]]\nname = "false_accuser"\nids = [0, 5]\nfrom_step = 3\n')
     flags = "--set=audit.peers=8", "--set=exchange.late=wait"

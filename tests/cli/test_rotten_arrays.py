@@ -16,6 +16,7 @@ def flip_last_row(experiment, name="arrays/train_x.npy"):
     return path, sound
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("command", ["run", "simulate"])
 def test_a_resume_on_rotten_data_is_refused_until_the_file_is_restored(experiment, command):
     def go(steps, code=0):
@@ -39,6 +40,7 @@ def test_rotten_frozen_weights_reach_neither_an_extension_nor_a_branch(experimen
         assert f"{path.name} has changed" in said
 
 
+@pytest.mark.cluster
 def test_a_host_does_not_start_again_on_rotten_data(experiment):
     experiment.launch(*ENDLESS, "--machines", 1)
     experiment.await_step(1)

@@ -12,6 +12,8 @@ import pytest
 
 from tests.support import assert_no_traceback, eventually
 
+pytestmark = pytest.mark.cluster
+
 WAIT = ("--set", "exchange.late=wait")
 ENDLESS = ("--set", "steps=100000")
 SIGN_FLIP = '[[attack]]\nname = "sign_flip"\nids = [2, 5]\nfrom_step = 6\n'
@@ -24,6 +26,7 @@ def steps_of(experiment):
     return [line["step"] for line in experiment.lines("steps")]
 
 
+@pytest.mark.quick
 def test_a_run_trains_convicts_the_attackers_verifies_and_leaves_nothing(experiment):
     experiment.add(SIGN_FLIP.replace("from_step = 6", "from_step = 3"))
     shared_memory = set(Path("/dev/shm").glob("*turncoat*"))
@@ -92,6 +95,7 @@ def test_ctrl_c_pressed_again_and_again_leaves_nothing_and_loses_nothing(experim
     experiment.turncoat("verify", experiment.out, "--cores", 2)
 
 
+@pytest.mark.quick
 def test_a_live_run_lists_its_processes_restarts_them_and_refuses_company(experiment):
     launcher = experiment.launch(*ENDLESS)
     experiment.await_step(2)
@@ -116,6 +120,7 @@ def test_a_live_run_lists_its_processes_restarts_them_and_refuses_company(experi
     assert "--machines" in experiment.run(*ENDLESS, "--machines", 3, code=2)
 
 
+@pytest.mark.quick
 def test_status_names_a_ledger_without_a_quorum_and_the_run_goes_on_by_itself(experiment):
     experiment.launch(*ENDLESS)
     experiment.await_step(2)

@@ -26,7 +26,7 @@ def build(shape, classes):
 """
 
 
-@pytest.mark.parametrize("command", ["simulate", "run"])
+@pytest.mark.parametrize("command", ["simulate", pytest.param("run", marks=pytest.mark.cluster)])
 def test_a_model_that_sleeps_for_good_fails_its_run(experiment, tmp_path, command):
     (tmp_path / "site").mkdir()
     (tmp_path / "site" / "sitecustomize.py").write_text(

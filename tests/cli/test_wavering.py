@@ -6,6 +6,8 @@ import turncoat
 from tests import wavering
 from tests.cli.test_promises import ENDLESS, plug_in
 
+pytestmark = pytest.mark.cluster
+
 
 def test_a_model_that_is_wrong_in_one_call_of_fifty_is_found_before_any_conviction(experiment):
     model = plug_in(experiment, "model", wavering.at_random(0.02))

@@ -114,6 +114,7 @@ def test_a_bound_holds_where_all_honest_inputs_are_zero(table, encoding):
         assert 0 < deviation.distance <= deviation.bound
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("scope", ["whole", "slice"])
 def test_hosts_and_owners_decide_exactly_as_one_process_does(experiment, scope):
     experiment.add('[[attack]]\nname = "sign_flip"\nids = [0, 1, 2]\nfactor = 1e18')

@@ -82,6 +82,7 @@ def test_an_example_plugin_trains_as_its_built_in_twin_and_both_verify_when_thin
     np.testing.assert_allclose(*models, atol=1e-3)
 
 
+@pytest.mark.cluster
 def test_state_and_the_root_set_survive_the_loss_of_every_host_and_give_the_simulations_hash(experiment):
     (experiment.spec.parent / "first.py").write_text(COUNTING)
     shutil.copy(EXAMPLES / "fltrust.py", experiment.spec.parent)

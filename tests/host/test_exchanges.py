@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.cluster
+
 # 11 workers divide unevenly. The attack makes hosts agree on moments, and the expulsion of workers 0 and 1
 # leaves the first of five machines with slices but no inputs.
 SETS = (

@@ -7,6 +7,8 @@ from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Standing, decode_record
 
+pytestmark = pytest.mark.cluster
+
 SLICE = 5
 WRONG_TOTAL = f"""
 from turncoat.exchange.sums import SpreadPieces
@@ -56,6 +58,7 @@ def test_a_slice_that_its_host_adds_up_wrongly_is_never_committed(experiment, mo
     assert run_with(experiment, monkeypatch, WRONG_TOTAL + also)["steps"] == 0
 
 
+@pytest.mark.quick
 def test_a_wrong_partial_sum_is_never_committed(experiment, monkeypatch):
     assert run_with(experiment, monkeypatch, WRONG_PART)["steps"] == 0
 

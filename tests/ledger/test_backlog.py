@@ -24,6 +24,7 @@ from turncoat.queue.job import Segment
 from turncoat.queue.table import Table
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1], indirect=True)
 def test_a_keeper_thins_only_what_a_job_has_saved_also_after_the_end_and_a_restart(rig):
     def change(**fields):
@@ -58,6 +59,7 @@ def test_a_keeper_thins_only_what_a_job_has_saved_also_after_the_end_and_a_resta
 NEVER_SCRUBS = "from turncoat.ledger import keeper; keeper.Replicas.scrub = lambda *_: None; keeper.main()"
 
 
+@pytest.mark.cluster
 def test_a_keeper_that_was_down_when_the_last_steps_were_scored_frees_them_as_it_starts(rig):
     def label():
         return read_label(rig.disk(2) / "store/run")
@@ -75,6 +77,7 @@ def test_a_keeper_that_was_down_when_the_last_steps_were_scored_frees_them_as_it
     assert label().floor == 20
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1], indirect=True)
 def test_what_is_scored_only_grows_and_goes_with_its_run(rig):
     with closing(Ledger(rig.cluster, "run")) as ledger:
@@ -112,6 +115,7 @@ def test_a_run_that_is_far_ahead_of_its_scores_waits_and_says_so(scored, waits):
     assert (commit(), reason()) == (True, "etcd does not answer")
 
 
+@pytest.mark.cluster
 def test_a_file_is_missing_only_if_every_keeper_says_so(rig):
     def error():
         with pytest.raises(Unavailable) as raised:

@@ -114,6 +114,7 @@ def keep_writing(writer, stop):
             writer.try_step()
 
 
+@pytest.mark.cluster
 @pytest.mark.timeout(600 + 30 * FAULTS)
 @pytest.mark.parametrize("rig", [3, 5], indirect=True)
 def test_no_committed_step_is_lost(rig):

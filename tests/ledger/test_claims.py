@@ -3,12 +3,15 @@
 import signal
 import threading
 
+import pytest
+
 from turncoat.faults.script import Faults
 from turncoat.spec import spec_from_dict
 
 PAUSE_S = 1.5
 
 
+@pytest.mark.cluster
 def test_a_claim_outlasts_a_pause_of_etcd_and_is_won_once(rig, tmp_path):
     spec = spec_from_dict({"workers": 4, "steps": 9}, tmp_path)
     first, second = (Faults(spec, machine, tmp_path, tmp_path, rig.cluster, "run") for machine in (0, 1))

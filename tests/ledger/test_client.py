@@ -23,6 +23,8 @@ from turncoat.ledger.wire import Channel
 from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
 
+pytestmark = pytest.mark.cluster
+
 
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):

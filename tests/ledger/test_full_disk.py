@@ -35,6 +35,7 @@ def fill(path):
     assert full.value.errno == errno.ENOSPC
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_full_disk_stalls_with_its_reason_loses_nothing_and_goes_on(small_rig, is_killed):
     rig, filler = small_rig, small_rig.folder / "machines/filler"

@@ -49,6 +49,7 @@ def write_and_stop(rig, steps):
     rig.stop()
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("is_old", [False, True], ids=["marked", "of an earlier release"])
 @pytest.mark.parametrize("whose", ["another cluster", "a copy"])
 def test_a_wrong_disk_with_a_longer_log_neither_erases_nor_is_erased(rig, whose, is_old, tmp_path_factory):
@@ -76,6 +77,7 @@ def test_a_wrong_disk_with_a_longer_log_neither_erases_nor_is_erased(rig, whose,
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 def test_the_one_current_disk_is_not_wiped_for_a_majority_of_old_ones(rig):
     rig.stop()
     put_back = [rig.save_disk(keeper) for keeper in range(3)]
@@ -91,6 +93,7 @@ def test_the_one_current_disk_is_not_wiped_for_a_majority_of_old_ones(rig):
     assert "do not know" in refusal(rig.cluster.path, 2, current)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("is_old", [False, True], ids=["marked", "of an earlier release"])
 def test_another_keepers_disk_is_refused_by_name(rig, is_old):
     rig.stop()
@@ -99,6 +102,7 @@ def test_another_keepers_disk_is_refused_by_name(rig, is_old):
     assert "the disk of keeper 1, not 0" in refusal(rig.cluster.path, 0, rig.disk(1))
 
 
+@pytest.mark.cluster
 def test_the_keepers_of_a_started_cluster_cannot_change(rig):
     rig.stop(2)
     changed = shutil.copytree(rig.folder / "keys", rig.folder / "changed/keys").with_name("cluster.toml")
@@ -120,6 +124,7 @@ def test_a_cluster_and_its_copy_that_start_together_get_ports_of_their_own(tmp_p
     assert read_machines(files[0]) == before and not ports[0] & ports[1]
 
 
+@pytest.mark.cluster
 def test_the_ports_of_a_cluster_whose_keepers_run_are_not_moved(rig):
     before = rig.cluster.path.read_bytes()
     with pytest.raises(FolderBusy):
@@ -127,6 +132,7 @@ def test_the_ports_of_a_cluster_whose_keepers_run_are_not_moved(rig):
     assert rig.cluster.path.read_bytes() == before
 
 
+@pytest.mark.cluster
 def test_a_move_that_cannot_be_made_leaves_the_cluster_file_alone(rig):
     rig.stop()
     rig.wipe(0)

@@ -44,6 +44,7 @@ def turncoat(*arguments):
     return subprocess.run(command, capture_output=True, text=True, timeout=LIMIT_S)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1, 3, 5], indirect=True)
 def test_a_stopped_cluster_is_complete_and_resumes_on_other_ports(rig):
     writer = Writer(rig.cluster, storage=NO_BUDGET)
@@ -60,6 +61,7 @@ def test_a_stopped_cluster_is_complete_and_resumes_on_other_ports(rig):
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(("rig", "taken"), [(1, [0]), (3, [1]), (5, [0, 2, 4])], indirect=["rig"])
 def test_a_killed_cluster_resumes_with_every_commit_while_its_peer_ports_are_taken(rig, taken):
     writer = Writer(rig.cluster)
@@ -78,6 +80,7 @@ def test_a_killed_cluster_resumes_with_every_commit_while_its_peer_ports_are_tak
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 def test_a_copy_of_a_live_cluster_goes_its_own_way(rig, tmp_path_factory):
     writer = Writer(rig.cluster)
     writer.write(4)
@@ -97,6 +100,7 @@ def test_a_copy_of_a_live_cluster_goes_its_own_way(rig, tmp_path_factory):
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("bad", [0, 1, 2])
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_a_bad_disk_and_a_lagging_one_cannot_outvote_the_only_good_one(rig, bad, disk):
@@ -122,6 +126,7 @@ def test_a_bad_disk_and_a_lagging_one_cannot_outvote_the_only_good_one(rig, bad,
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("has_learner", [False, True])
 def test_a_disk_may_be_lost_while_another_keeper_is_in_mid_rejoin(rig, has_learner):
     writer, client = Writer(rig.cluster), Etcd(rig.cluster)
@@ -141,6 +146,8 @@ def test_a_disk_may_be_lost_while_another_keeper_is_in_mid_rejoin(rig, has_learn
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 def test_an_empty_disk_is_restored_under_load_and_its_old_word_is_void(rig):
     writer = Writer(rig.cluster, storage=NO_BUDGET)
     finished, deleted = Writer(rig.cluster, "finished"), Writer(rig.cluster, "deleted")
@@ -167,6 +174,7 @@ def test_an_empty_disk_is_restored_under_load_and_its_old_word_is_void(rig):
     rig.check_copies(finished)
 
 
+@pytest.mark.cluster
 def test_a_keeper_that_keeps_up_is_not_said_to_be_restoring(rig):
     writer, reports = Writer(rig.cluster), []
     for _ in range(100):
@@ -175,6 +183,7 @@ def test_a_keeper_that_keeps_up_is_not_said_to_be_restoring(rig):
     assert len(reports) > 100 and not any(report.restoring for report in reports)
 
 
+@pytest.mark.cluster
 def test_a_keeper_that_cannot_get_an_old_file_is_said_to_be_restoring(rig):
     Writer(rig.cluster).write(16)
     rig.stop()
@@ -186,6 +195,7 @@ def test_a_keeper_that_cannot_get_an_old_file_is_said_to_be_restoring(rig):
     assert survey(rig.cluster)[2].restoring == 1
 
 
+@pytest.mark.cluster
 def test_a_keeper_acknowledges_only_with_the_whole_checkpoint(rig):
     writer = Writer(rig.cluster)
     rig.kill(2)
@@ -198,6 +208,7 @@ def test_a_keeper_acknowledges_only_with_the_whole_checkpoint(rig):
     }
 
 
+@pytest.mark.cluster
 def test_rotten_and_lost_files_are_put_back(rig):
     writer = Writer(rig.cluster)
     writer.write(18)
@@ -216,6 +227,7 @@ def test_rotten_and_lost_files_are_put_back(rig):
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 def test_a_store_that_vanishes_under_a_live_keeper_is_not_vouched_for(rig):
     writer = Writer(rig.cluster)
     writer.write(8)
@@ -225,6 +237,7 @@ def test_a_store_that_vanishes_under_a_live_keeper_is_not_vouched_for(rig):
     assert list(rig.disk(0).glob("store/run/steps/*/00000005.snapshot.*"))
 
 
+@pytest.mark.cluster
 def test_a_killed_etcd_comes_back_even_while_another_keeper_is_gone(rig):
     writer = Writer(rig.cluster)
     for is_other_gone in (False, True):
@@ -239,6 +252,7 @@ def test_a_killed_etcd_comes_back_even_while_another_keeper_is_gone(rig):
     writer.check(writer.ledger.history())
 
 
+@pytest.mark.cluster
 def test_a_member_whose_database_is_ruined_is_left_out(rig):
     writer = Writer(rig.cluster)
     writer.write(3)
@@ -253,6 +267,7 @@ def test_a_member_whose_database_is_ruined_is_left_out(rig):
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 def test_the_log_of_a_stopped_member_is_read_up_to_a_torn_write(rig):
     Writer(rig.cluster).write(3)
     members = {member.name: member.id for member in Etcd(rig.cluster).members()}
@@ -274,6 +289,7 @@ def test_the_log_of_a_stopped_member_is_read_up_to_a_torn_write(rig):
     assert len(ranks) > 5
 
 
+@pytest.mark.cluster
 def test_a_promotion_after_its_members_removal_makes_no_voter(rig):
     rig.kill(2)
     rig.start(2)
@@ -291,6 +307,7 @@ def test_a_promotion_after_its_members_removal_makes_no_voter(rig):
     assert wal._members_after(removed, promotion) == removed
 
 
+@pytest.mark.cluster
 def test_members_come_back_after_etcd_has_cut_its_log_to_a_snapshot(rig):
     writer, client = Writer(rig.cluster), Etcd(rig.cluster)
     rig.kill(2)
@@ -315,6 +332,7 @@ def test_members_come_back_after_etcd_has_cut_its_log_to_a_snapshot(rig):
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 def test_a_replaced_keeper_is_restored_and_the_old_machine_shut_out(rig):
     writer = Writer(rig.cluster)
     writer.write(7)

@@ -4,11 +4,14 @@ import contextlib
 import os
 import signal
 
+import pytest
+
 from tests.ledger.rig import Rig, Writer, eventually
 from turncoat.ledger.health import problems_now
 from turncoat.system.files import PARTIAL_SUFFIX
 
 
+@pytest.mark.cluster
 def test_a_keeper_logs_when_etcd_loses_its_quorum_and_gets_it_back(tmp_path, capfd):
     def has_logged(words):
         logged.append(capfd.readouterr().err)
@@ -25,6 +28,7 @@ def test_a_keeper_logs_when_etcd_loses_its_quorum_and_gets_it_back(tmp_path, cap
         eventually(lambda: has_logged("etcd answers again"))
 
 
+@pytest.mark.cluster
 def test_a_keeper_that_cannot_follow_the_runs_says_why_and_is_not_ready(tmp_path):
     with contextlib.closing(Rig(tmp_path, keepers=1)) as rig:
         rig.start()

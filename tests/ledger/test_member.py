@@ -52,6 +52,7 @@ def test_the_real_etcd_parses_its_flags_before_it_tells_its_version(put_on_path)
         check_etcd(3)
 
 
+@pytest.mark.cluster
 def test_up_names_the_cause_when_etcd_keeps_failing(put_on_path, tmp_path):
     put_on_path(f'#!/bin/sh\nexec {find_etcd()} "$@" --cert-file=/no/such/file\n')
     result = turncoat("up", "--cluster", tmp_path / "lab", "--machines", 3)

@@ -3,6 +3,7 @@
 import signal
 
 import psutil
+import pytest
 
 from tests.ledger.rig import Writer, eventually
 from turncoat.ledger.client import Ledger
@@ -12,6 +13,7 @@ AGGREGATE_BYTES = 8_000_000
 HOSTS = 6
 
 
+@pytest.mark.cluster
 def test_a_keeper_gives_back_the_memory_of_catching_up_and_of_idle_connections(rig):
     def private_bytes():
         return [psutil.Process(process.pid).memory_full_info().uss for process in rig.processes.values()]

@@ -6,6 +6,8 @@ import subprocess
 import sys
 import threading
 
+import pytest
+
 from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
 from tests.support import spare_port
 from turncoat.ledger.client import Ledger
@@ -38,6 +40,7 @@ def test_clients_keep_their_addresses_if_only_a_port_between_etcds_members_is_ta
     assert after.peer_port != before.peer_port
 
 
+@pytest.mark.cluster
 def test_a_backup_starts_at_other_addresses_and_never_dials_its_original(rig, tmp_path_factory):
     (writer := Writer(rig.cluster)).write(3)
     rig.stop()
@@ -64,6 +67,7 @@ def test_a_backup_starts_at_other_addresses_and_never_dials_its_original(rig, tm
         writer.check(writer.ledger.history())
 
 
+@pytest.mark.cluster
 def test_a_replaced_machine_that_boots_while_there_is_no_quorum_exits_and_starts_nobody(rig):
     rig.kill()
     shutil.copytree(rig.folder / "keys", (old := rig.folder / "old") / "keys")

@@ -19,6 +19,8 @@ from turncoat.ledger.permit import permit_for
 from turncoat.process.child import Child, module_command
 from turncoat.protocol.lead import Status
 
+pytestmark = pytest.mark.cluster
+
 OWN, OTHER = RunKeys("1"), RunKeys("10")
 
 

@@ -48,6 +48,8 @@ class Disk:
         call("umount", "--lazy", self.folder)
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 @pytest.mark.timeout(600 + 30 * LOSSES)
 def test_no_committed_step_is_lost_and_nothing_looks_tampered_with(tmp_path):
     with contextlib.ExitStack() as stack:

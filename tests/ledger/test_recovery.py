@@ -24,6 +24,7 @@ from turncoat.ledger.plan import plan_restart
 from turncoat.ledger.wal import Disk, raise_term, read_disk
 
 
+@pytest.mark.cluster
 def test_a_keeper_whose_etcd_stands_still_is_not_ready(rig):
     os.kill(pid := rig.etcd_pid(2), signal.SIGSTOP)
     said = turncoat("keepers", rig.cluster.path)
@@ -33,6 +34,7 @@ def test_a_keeper_whose_etcd_stands_still_is_not_ready(rig):
     rig.ready()
 
 
+@pytest.mark.cluster
 def test_an_etcd_that_is_killed_again_as_it_starts_comes_back_without_a_quorum(rig):
     writer, killed = Writer(rig.cluster), [None]
     rig.kill(0)
@@ -42,6 +44,7 @@ def test_an_etcd_that_is_killed_again_as_it_starts_comes_back_without_a_quorum(r
     writer.write(2)
 
 
+@pytest.mark.cluster
 def test_etcds_log_is_emptied_without_a_quorum(rig):
     rig.kill(1, 2)
     eventually(lambda: "keeper 0: etcd has no quorum" in diagnose(rig.cluster))
@@ -49,6 +52,7 @@ def test_etcds_log_is_emptied_without_a_quorum(rig):
     eventually(lambda: log.stat().st_size < MAX_LOG_BYTES)
 
 
+@pytest.mark.cluster
 def test_a_keeper_that_is_lost_during_anothers_rejoin_is_replaced_at_a_new_address(rig):
     writer, client = Writer(rig.cluster), Etcd(rig.cluster)
     rig.kill(2)
@@ -67,6 +71,7 @@ def test_a_keeper_that_is_lost_during_anothers_rejoin_is_replaced_at_a_new_addre
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [5], indirect=True)
 def test_four_keepers_of_five_go_on_with_every_commit_although_one_of_their_disks_is_old(rig):
     writer = Writer(rig.cluster)
@@ -132,6 +137,7 @@ def test_none_of_those_that_start_without_a_keeper_can_follow_it_as_an_old_leade
         assert made.start == [0, 1, 2] and made.term > max(terms)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [5], indirect=True)
 def test_four_keepers_of_five_go_on_although_only_one_has_heard_of_the_last_term(rig):
     writer = Writer(rig.cluster)
@@ -161,6 +167,7 @@ def test_a_keeper_whose_etcd_has_no_room_is_left_out_unless_only_it_has_a_commit
     assert started([9, 5, 4]) == started([9, 5, 4], voters="01") == [0, 1]
 
 
+@pytest.mark.cluster
 def test_a_move_after_a_kill_keeps_every_write_also_past_a_snapshot_and_when_it_is_repeated(rig):
     client, write = Etcd(rig.cluster), [etcd.put("filler", b"")]
     with ThreadPoolExecutor(8) as pool:

@@ -71,6 +71,7 @@ def answers(rig):
     return [eventually(lambda k=k: Etcd(rig.cluster, k, only=True).get("job")).value for k in range(3)]
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("has_checksum", [True, False])
 def test_a_value_that_rots_while_all_are_stopped_loses_to_the_sound_copies(rig, has_checksum):
     stored_everywhere(rig, has_checksum)
@@ -84,6 +85,7 @@ def test_a_value_that_rots_while_all_are_stopped_loses_to_the_sound_copies(rig, 
     assert answers(rig) == [TRUE] * 3
 
 
+@pytest.mark.cluster
 def test_a_value_that_rots_under_a_running_leader_is_neither_served_nor_copied(rig):
     stored_everywhere(rig)
     leader = rig.etcd_leader()
@@ -102,6 +104,7 @@ def stop_as_an_earlier_release(rig):
     rig.stop()
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1], indirect=True)
 def test_a_rotten_value_of_an_earlier_release_is_never_served(rig):
     stop_as_an_earlier_release(rig)
@@ -115,6 +118,7 @@ def test_a_rotten_value_of_an_earlier_release_is_never_served(rig):
         Etcd(rig.cluster).get("job")
 
 
+@pytest.mark.cluster
 def test_a_value_that_was_rotten_before_the_upgrade_reaches_no_node_and_runs_go_on(rig, tmp_path):
     writer, client, keys = Writer(rig.cluster), Etcd(rig.cluster), RunKeys("run")
     writer.write(2)
@@ -138,6 +142,7 @@ def test_a_value_that_was_rotten_before_the_upgrade_reaches_no_node_and_runs_go_
     assert answers(rig) == [TRUE] * 3
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1], indirect=True)
 def test_the_only_keeper_refuses_a_rotten_value_and_serves_the_others(rig):
     stored_everywhere(rig)
@@ -149,6 +154,7 @@ def test_the_only_keeper_refuses_a_rotten_value_and_serves_the_others(rig):
         Etcd(rig.cluster).get("job")
 
 
+@pytest.mark.cluster
 def test_a_condition_on_a_value_holds_with_a_checksum_or_without(rig):
     client, values = Etcd(rig.cluster), [pack(each) for each in (0, 1, 255, 256, b"\0", b"\xff", [1, 0], "")]
     for value in values:
@@ -159,6 +165,7 @@ def test_a_condition_on_a_value_holds_with_a_checksum_or_without(rig):
             assert held == [value] * (key != "absent")
 
 
+@pytest.mark.cluster
 def test_a_stopped_database_reads_as_etcd_serves_it_and_no_changed_byte_passes_for_another_value(rig):
     client, draw = Etcd(rig.cluster), random.Random(0)
     writes = [etcd.put(f"k{n}", draw.randbytes(draw.choice([0, 9, 300, 9000]))) for n in range(700)]
@@ -185,6 +192,7 @@ def test_a_stopped_database_reads_as_etcd_serves_it_and_no_changed_byte_passes_f
     assert found > 10
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1], indirect=True)
 def test_a_value_that_rot_has_emptied_does_not_pass_for_one_of_an_earlier_release(rig):
     stored_everywhere(rig)
@@ -247,6 +255,7 @@ def test_a_log_of_commits_with_a_bad_sector_is_mended_on_other_blocks(tmp_path, 
         assert store.commits(1, 200) == commits
 
 
+@pytest.mark.cluster
 def test_a_finished_run_whose_folder_is_deleted_under_a_keeper_is_put_back(rig):
     writer = Writer(rig.cluster)
     writer.write(6)
@@ -262,6 +271,7 @@ def test_a_finished_run_whose_folder_is_deleted_under_a_keeper_is_put_back(rig):
     rig.check_copies(writer)
 
 
+@pytest.mark.cluster
 def test_a_keeper_is_not_ready_while_it_cannot_put_a_rotten_file_back(rig):
     Writer(rig.cluster).write(12)
     rig.stop()
@@ -276,6 +286,7 @@ def test_a_keeper_is_not_ready_while_it_cannot_put_a_rotten_file_back(rig):
     eventually(lambda: not any(each.reason for each in survey(rig.cluster).values()))
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(
     "scrub_s", [health.SCRUB_S, -1], ids=["a small store", "a store too large for one call"]
 )
@@ -293,6 +304,7 @@ def test_no_keeper_is_shown_ready_with_a_file_that_has_rotted_since_its_scrub(ri
         assert len({path.read_bytes() for path in paths}) == 1
 
 
+@pytest.mark.cluster
 def test_a_label_that_rots_under_a_live_keeper_is_written_anew(rig):
     Writer(rig.cluster).write(4)
     eventually(lambda: StoreReader(rig.disk(1) / "store/run").commit(4))
@@ -309,6 +321,7 @@ keeper.main()
 """
 
 
+@pytest.mark.cluster
 def test_a_keeper_hashes_the_steps_that_its_sweep_has_yet_to_hear_of(tmp_path):
     with contextlib.closing(Rig(tmp_path)) as rig:
         rig.start(program=("-c", SWEEPS_ONCE))
@@ -326,6 +339,7 @@ def test_a_keeper_hashes_the_steps_that_its_sweep_has_yet_to_hear_of(tmp_path):
         assert [path.read_bytes() for path in paths] == [files.lab] * 3
 
 
+@pytest.mark.cluster
 def test_keepers_are_not_ready_unhashed_and_a_problem_shows_without_a_wait(rig, monkeypatch):
     monkeypatch.setattr(health, "SCRUB_S", -1)
     Writer(rig.cluster).write(4)
@@ -335,6 +349,7 @@ def test_keepers_are_not_ready_unhashed_and_a_problem_shows_without_a_wait(rig, 
     eventually(lambda: problems_now(rig.cluster) == expected)
 
 
+@pytest.mark.cluster
 def test_a_long_hashing_rides_out_a_keepers_restart_and_counts_down(rig, monkeypatch):
     monkeypatch.setattr(health, "SCRUB_S", -1)
     monkeypatch.setattr(health, "_patience_s", lambda _: LIMIT_S)
@@ -364,6 +379,7 @@ def test_the_scrub_goes_on_where_it_stopped_and_comes_to_every_step(tmp_path, mo
     assert set(seen) == everything == {eventually(passes.next) for _ in range(24)}
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("ahead", [(0, 1, 2), (2,)])
 def test_a_keeper_whose_store_is_ahead_of_etcd_commits_no_step_twice(rig, ahead):
     writer = Writer(rig.cluster)
@@ -388,6 +404,7 @@ def test_a_keeper_whose_store_is_ahead_of_etcd_commits_no_step_twice(rig, ahead)
         writer.spread(3, *writer.files(3, variant=1))
 
 
+@pytest.mark.cluster
 def test_a_tombstone_outlasts_any_clock(rig):
     client, head = Etcd(rig.cluster), RunKeys("deleted").head
     rig.kill(2)
@@ -401,6 +418,7 @@ def test_a_tombstone_outlasts_any_clock(rig):
     assert eventually(lambda: client.get(head))
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("is_closed_by_0_4_0", [False, True])
 def test_a_run_that_ends_early_is_thinned_to_its_budget(rig, is_closed_by_0_4_0):
     class KeepsForReplays(Writer):

@@ -61,6 +61,7 @@ def test_time_does_not_run_back_behind_a_commit_of_an_earlier_release(monkeypatc
     assert Clocks(monkeypatch, [0, 0, 0]).lead(0, {}, TRUE_DATE + 600).now() == TRUE_DATE + 600
 
 
+@pytest.mark.cluster
 def test_a_change_of_leader_adds_no_difference_of_dates(tmp_path, monkeypatch):
     with contextlib.closing(Rig(tmp_path)) as rig:
         rig.start()

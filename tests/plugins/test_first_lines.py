@@ -36,6 +36,7 @@ FAINT = "def defend(rows):\n    return np.full(rows.shape[1], 3 << 10, np.int32)
 MOMENTUM = {"rate": 0.1, "momentum": 0.5}
 
 
+@pytest.mark.cluster
 def test_a_model_that_flushes_subnormal_numbers_leaves_those_of_the_optimizer(experiment):
     folder = experiment.spec.parent
     model, defense = write(folder, "m", WIDE, "torch.set_flush_denormal(True)"), write(folder, "d", FAINT)
@@ -238,6 +239,7 @@ def test_a_model_that_imports_its_neighbour_is_refused_before_the_run(tmp_path, 
     assert not (tmp_path / "run").exists()
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("kind", ["model", "defense"])
 def test_a_plugin_that_no_machine_can_load_ends_the_command_with_its_error(experiment, kind):
     source = WIDE if kind == "model" else "def defend(rows):\n    return rows.mean(0)"
@@ -265,6 +267,7 @@ def build(shape, classes):
         simulate(spec, tmp_path, tmp_path / "run", cores=CORES)
 
 
+@pytest.mark.cluster
 def test_a_spec_that_no_packet_holds_runs(experiment):
     source = """
 def loss(logits, labels, weights):

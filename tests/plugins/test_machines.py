@@ -36,6 +36,7 @@ def assert_run_gives_the_simulated_model(experiment, file, *sets):
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
 
 
+@pytest.mark.cluster
 def test_an_attack_that_reads_an_extreme_in_one_step_gives_the_simulated_model_and_verifies(experiment):
     line = "return -np.sign(view.mean) * (np.abs(view.mean).max() if view.step == 3 else 0.01)"
     assert_run_gives_the_simulated_model(experiment, crafting(experiment.spec.parent, line))
@@ -73,6 +74,7 @@ def test_what_an_exchange_may_still_be_sending_is_not_handed_to_a_hook(tmp_path)
     assert not any(np.shares_memory(result, sent) for result, sent in zip(results, link.sent, strict=True))
 
 
+@pytest.mark.cluster
 def test_a_hook_may_read_its_view_on_one_machine_only(experiment, monkeypatch):
     monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "30")
     body = """
@@ -88,6 +90,7 @@ def craft(self, view):
     assert_run_gives_the_simulated_model(experiment, attack_file(experiment.spec.parent, body))
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("path", ["stripes", "sums"])
 def test_a_hook_may_ask_for_distances_on_one_machine_only(experiment, monkeypatch, path):
     monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "30")
@@ -101,6 +104,7 @@ def test_a_hook_may_ask_for_distances_on_one_machine_only(experiment, monkeypatc
     )
 
 
+@pytest.mark.cluster
 def test_distances_from_a_float64_point_travel_on_sums(experiment):
     lines = "far = view.total(view.distances(view.mean.astype(float))).max()", "return -view.mean / (1 + far)"
     assert_run_gives_the_simulated_model(
@@ -185,6 +189,7 @@ def defend(sample):
 }
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("source", DEFENSES_THAT_REMEMBER.values(), ids=DEFENSES_THAT_REMEMBER)
 def test_a_defense_that_remembers_outside_its_state_commits_no_step_that_shows_it(experiment, source):
     experiment.add(f"[defense]\nfile = '{write(experiment.spec.parent, 'mine', source)}'")
@@ -264,6 +269,7 @@ ORDINARY = {
 }
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("kind", ORDINARY)
 def test_a_sound_attack_in_ordinary_python_runs(experiment, kind):
     body, top = ORDINARY[kind]
@@ -281,6 +287,7 @@ def test_a_model_that_adds_to_the_path_still_finds_a_file_in_the_current_folder(
     assert experiment.simulated_hash("--set=model={file='own.py'}", "--set=steps=2")
 
 
+@pytest.mark.cluster
 def test_a_defense_that_imports_torch_in_its_call_finds_it_seeded(experiment):
     source = "def defend(rows, f):\n    import torch\n    return rows[int(torch.randint(len(rows), ()))]\n"
     experiment.spec.with_name("own.py").write_text(source)
@@ -289,6 +296,7 @@ def test_a_defense_that_imports_torch_in_its_call_finds_it_seeded(experiment):
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
 
 
+@pytest.mark.cluster
 def test_work_on_each_slice_may_have_effects_and_return_any_array(experiment):
     lines = (
         "seen = []",

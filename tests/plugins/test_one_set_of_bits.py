@@ -66,6 +66,7 @@ def tables_for(folder, defense, kinds):
     return tables
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(
     ("defense", "kinds"), drawn(), ids=lambda each: "+".join(each) if isinstance(each, list) else each
 )

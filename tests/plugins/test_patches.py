@@ -46,6 +46,7 @@ def test_a_stored_runs_plug_in_still_patches_for_everyone(tmp_path, monkeypatch)
     assert colorsys.ONE_THIRD == 1
 
 
+@pytest.mark.cluster
 def test_a_run_whose_model_patches_what_its_defense_calls_verifies(experiment):
     folder = experiment.spec.parent
     write(folder, "m", MODEL, DOUBLING), write(folder, "d", RECTIFYING)

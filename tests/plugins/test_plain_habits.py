@@ -199,6 +199,7 @@ def test_a_sliced_defense_adds_other_noise_to_each_slice(tmp_path):
     assert Run(run).verify()
 
 
+@pytest.mark.cluster
 def test_a_tuned_attack_on_a_sliced_defense_that_draws_is_the_same_on_two_machines(experiment):
     source = (
         "def defend(rows):\n    return np.median(np.delete(rows, np.random.randint(len(rows)), 0), axis=0)"

@@ -40,6 +40,7 @@ def build(shape, classes):
 """
 
 
+@pytest.mark.cluster
 def test_a_run_verifies_and_goes_on_whatever_becomes_of_the_files(experiment):
     folder = experiment.spec.parent
     files = factor, table, scale = [folder / name for name in ("factor", "table", "scale.npy")]
@@ -151,6 +152,7 @@ def test_a_copy_of_a_project_is_held_to_its_own_files(tmp_path, monkeypatch):
     assert defended(monkeypatch.chdir(first) or first, DEFENSE.format("factor")).state == "finished"
 
 
+@pytest.mark.cluster
 def test_a_file_whose_name_a_step_computes_is_stored(experiment):
     folder = experiment.spec.parent
     (factor := folder / "factor.1").write_text("1.5")

@@ -97,6 +97,7 @@ def test_what_it_draws_follows_from_the_seed_unless_its_run_is_older(tmp_path, d
     assert drawn(tmp_path, source, 7, [flaw]) == np.float32(earlier)
 
 
+@pytest.mark.cluster
 def test_owners_draw_what_their_hosts_do(experiment):
     source = "PER_COORDINATE = True\ndef defend(rows):\n    return rows.mean(0) * np.random.rand()"
     experiment.add(f"[defense]\nfile = '{write(experiment.spec.parent, 'd', source)}'")

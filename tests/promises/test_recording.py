@@ -6,6 +6,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
@@ -55,6 +56,8 @@ def test_zeros_that_a_power_loss_left_are_no_adoption(tmp_path):
     assert read_log(log) == [adoption]
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 def test_a_real_record_passes_until_it_is_doctored(tmp_path):
     record, stop = tmp_path / "record", threading.Event()
 
@@ -89,6 +92,7 @@ def test_a_real_record_passes_until_it_is_doctored(tmp_path):
     assert all(f"{promise}: BROKEN" in verdict.output for promise in ("Durable", "Ordered", "Fair"))
 
 
+@pytest.mark.cluster
 def test_a_real_pause_is_excused_only_while_the_rival_works(tmp_path, monkeypatch):
     monkeypatch.setattr(pauses, "NOTICE_S", math.inf)  # the answer is taken late
     with with_cores(tmp_path, 1, cores=0.1) as cluster:

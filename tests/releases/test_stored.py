@@ -100,6 +100,7 @@ def test_stored_runs_give_their_models_and_a_report(release):
     assert [tuple(each.shape) for each in thinned.values()] == [(8, 32), (8,), (4, 8), (4,)]
 
 
+@pytest.mark.cluster
 def test_a_stopped_run_resumes_to_the_model_that_the_release_would_reach(release, ports):
     run = release.stored("stopped")
     before = run.lines("steps")
@@ -110,6 +111,8 @@ def test_a_stopped_run_resumes_to_the_model_that_the_release_would_reach(release
     run.turncoat("verify", run.out, "--steps", "1-60", "--cores", 2)
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 @pytest.mark.parametrize("release", [Path(__file__).with_name("0.3.3.tar.xz")], indirect=True)
 def test_a_run_that_an_earlier_release_finished_is_extended(release, ports):
     folder, steps = release.folder / "finished", SPEC["steps"] + 3
@@ -118,6 +121,7 @@ def test_a_run_that_an_earlier_release_finished_is_extended(release, ports):
     assert run.verify(range(steps - 4, steps + 1))
 
 
+@pytest.mark.cluster
 def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(release, ports):
     said, queue = release.said["queue"], release.stored("queue")
     finished, cancelled, under_way, waiting, *later = said["jobs"]
@@ -149,6 +153,7 @@ def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(
         queue.turncoat("down", "--cluster", queue.out)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("release", SINCE_0_4, indirect=True, ids=lambda archive: archive.name)
 def test_paused_and_waiting_jobs_run_as_they_were_submitted(release):
     models, queue = release.said["paused"], release.stored("paused")

@@ -1,5 +1,7 @@
 """What changes under nodes that run: a machine is added to their file, and a host's bundle rots."""
 
+import pytest
+
 from tests.host.test_rotting_bundle import spoil
 from tests.service.lasting import ENDLESS, Lasting
 from tests.service.test_folders import running_node
@@ -8,6 +10,7 @@ from turncoat import Run
 from turncoat.ledger.cluster import read_machines, write_local_cluster, write_machines
 
 
+@pytest.mark.cluster
 def test_an_added_machine_gets_work_at_once_and_its_job_outlasts_a_rotten_bundle(tmp_path):
     cluster = Lasting(tmp_path)
     machines = read_machines(file := write_local_cluster(cluster.out, 2))

@@ -49,6 +49,8 @@ def test_a_report_shows_its_table_and_figures_and_saves_csv(page, tmp_path):
     assert ",ipm,centered_clip,accuracy,0.8," in download.value.path().read_text()
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 def test_the_dashboard_shows_a_conviction_and_a_stall_to_whoever_has_a_token(page, cluster):
     url, admin = cluster.url(machine=2), cluster.admin
     token = admin.add_token(OWNER)
@@ -121,6 +123,7 @@ def test_the_dashboard_shows_a_conviction_and_a_stall_to_whoever_has_a_token(pag
     assert page.request.get(f"{url}/api/jobs/{job}/view").status == 401
 
 
+@pytest.mark.cluster
 def test_a_job_that_would_convict_the_innocent_fails_and_shows_its_convictions_as_void(page, cluster):
     (cluster.spec.parent / "own.py").write_text(wavering.NEVER_BEFORE_A_REFEREE)
     token = cluster.admin.add_token(OWNER)
@@ -140,6 +143,7 @@ def test_a_job_that_would_convict_the_innocent_fails_and_shows_its_convictions_a
     expect(page.locator("#proof h2")).to_contain_text("is void")
 
 
+@pytest.mark.cluster
 @pytest.mark.skipif(not shutil.which("certutil") and not os.environ.get("CI"), reason="needs libnss3-tools")
 def test_signing_in_over_https_leaves_nothing_for_other_ports_and_a_sweep_shows_every_cell(
     home, tmp_path, request
@@ -194,6 +198,7 @@ def test_signing_in_over_https_leaves_nothing_for_other_ports_and_a_sweep_shows_
         assert page.evaluate(ask, session) == 401
 
 
+@pytest.mark.cluster
 def test_a_stalled_jobs_view_and_report_have_the_convictions_of_its_last_step(cluster):
     attacks = [
         {"name": "sign_flip", "ids": [0], "from_step": 3},

@@ -83,6 +83,7 @@ def test_data_that_cannot_be_carried_is_refused_by_name(tmp_path, make):
         pack([spec_with_data("data")], tmp_path)
 
 
+@pytest.mark.cluster
 def test_a_key_is_any_text(cluster):
     admin, keys = cluster.admin, ["sweep-{seed: 1}", json.dumps({"a": [1]}, indent=1), "}{/"]
     jobs = [admin.submit(cluster.spec, key=key) for key in keys]
@@ -90,11 +91,13 @@ def test_a_key_is_any_text(cluster):
     assert len({job for [job] in jobs}) == len(keys)
 
 
+@pytest.mark.cluster
 def test_a_list_of_addresses_may_be_longer_than_a_files_name(cluster):
     addresses = ",".join([cluster.url().removeprefix("http://")] * 400)
     assert Client(addresses, cluster.token, patience_s=120).machines()
 
 
+@pytest.mark.cluster
 def test_delete_all_takes_all_or_nothing_and_the_first_id_outlasts_its_job(cluster, tmp_path):
     ann = cluster.researcher("sweeper")
     spec = Experiment.load(cluster.spec)
@@ -110,6 +113,7 @@ def test_delete_all_takes_all_or_nothing_and_the_first_id_outlasts_its_job(clust
     assert not ann.queue(owner="sweeper")
 
 
+@pytest.mark.cluster
 def test_cancel_all_asks_for_no_job_by_itself_and_only_the_owner_may(cluster, monkeypatch):
     ann, spec = cluster.researcher("regretful"), Experiment.load(cluster.spec).set(steps=20_000)
     jobs = ann.submit_all([spec.set(seed=seed).spec for seed in range(6)], cluster.spec.parent)
@@ -122,6 +126,7 @@ def test_cancel_all_asks_for_no_job_by_itself_and_only_the_owner_may(cluster, mo
     assert ann.cancel_all(jobs[0]) == []
 
 
+@pytest.mark.cluster
 def test_disk_is_set_aside_for_a_plug_ins_state_once_it_shows(cluster, tmp_path):
     def set_aside():
         table.refresh()
@@ -138,6 +143,7 @@ def test_disk_is_set_aside_for_a_plug_ins_state_once_it_shows(cluster, tmp_path)
         cluster.admin.cancel(job)
 
 
+@pytest.mark.cluster
 def test_a_job_whose_results_are_being_stored_cannot_be_deleted(cluster, tmp_path, monkeypatch):
     gate = tmp_path / "gate"
     (tmp_path / "model.py").write_text(SLOW_TO_SCORE.format(gate=str(gate)))
@@ -163,6 +169,7 @@ def test_a_job_whose_results_are_being_stored_cannot_be_deleted(cluster, tmp_pat
     assert admin.wait(job).state == "finished"
 
 
+@pytest.mark.cluster
 def test_a_fetch_that_is_ended_leaves_nothing_for_good(cluster, tmp_path):
     [job] = cluster.admin.submit(cluster.spec)
     cluster.admin.wait(job)
@@ -178,6 +185,7 @@ def test_a_fetch_that_is_ended_leaves_nothing_for_good(cluster, tmp_path):
     assert names_in(tmp_path) == ["run"]
 
 
+@pytest.mark.cluster
 def test_a_fetched_run_is_on_the_disk_before_the_job_can_be_deleted(cluster, tmp_path, monkeypatch):
     [job] = cluster.admin.submit(cluster.spec)
     cluster.admin.wait(job)
@@ -188,6 +196,7 @@ def test_a_fetched_run_is_on_the_disk_before_the_job_can_be_deleted(cluster, tmp
         assert {path.stat().st_ino for path in (tmp_path, out, *out.rglob("*"))} <= synced
 
 
+@pytest.mark.cluster
 def test_a_node_with_other_keys_is_passed_over(tmp_path):
     for name in ("ours", "stale"):
         (tmp_path / name).mkdir()
@@ -234,6 +243,7 @@ def test_a_node_reads_who_is_up_before_it_asks_a_keeper_to_check(tmp_path, monke
         )
 
 
+@pytest.mark.cluster
 def test_a_node_that_lacks_the_data_asks_a_keeper(tmp_path):
     """Each node has a working folder of its own, and the data lies in the keepers' alone."""
     cluster = https_cluster(tmp_path, 4)

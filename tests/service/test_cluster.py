@@ -18,6 +18,8 @@ from turncoat import Client
 from turncoat.ledger.cluster import generate_keys, load_cluster, write_local_cluster, write_machines
 from turncoat.queue.errors import NoToken
 
+pytestmark = pytest.mark.cluster
+
 EXAMPLES = Path(__file__).parents[2] / "examples"
 RAISES_LATER = """
 calls = []
@@ -50,6 +52,7 @@ def kill(processes):
             process.kill()
 
 
+@pytest.mark.quick
 def test_a_job_with_a_plugin_runs_beside_one_that_fails(tmp_path):
     with with_cores(tmp_path, 3, cores=8) as cluster:
         shutil.copy(EXAMPLES / "winsorized_mean.py", cluster.spec.parent)
@@ -66,6 +69,7 @@ def test_a_job_with_a_plugin_runs_beside_one_that_fails(tmp_path):
         assert cluster.admin.job(broken).state == "failed"
 
 
+@pytest.mark.quick
 def test_a_sweep_is_one_submission_and_one_report(tmp_path):
     with with_cores(tmp_path, 1, cores=4) as cluster:
         cluster.add("[sweep]\nseed = [1, 2]\n")

@@ -45,6 +45,7 @@ def is_closed(link):
         return True
 
 
+@pytest.mark.cluster
 def test_connections_that_never_finish_a_handshake_or_their_headers_are_closed(tmp_path):
     cluster = https_cluster(tmp_path)
     with running_node(cluster), ExitStack() as stack:
@@ -56,6 +57,7 @@ def test_connections_that_never_finish_a_handshake_or_their_headers_are_closed(t
                 assert link.recv(1) == b""
 
 
+@pytest.mark.cluster
 def test_idle_handshakes_never_use_up_a_nodes_files_and_none_stays_open(tmp_path):
     raise_open_files_limit()
     cluster, tls = https_cluster(tmp_path), client_tls(None)
@@ -71,6 +73,7 @@ def test_idle_handshakes_never_use_up_a_nodes_files_and_none_stays_open(tmp_path
         eventually(lambda: all(map(is_closed, links)) and node.num_fds() < 200, patience_s=70)
 
 
+@pytest.mark.cluster
 def test_strangers_make_room_for_others_and_push_out_nobody_with_a_token(cluster):
     raise_open_files_limit()
     body = json.dumps({"name": "patient"}).encode()
@@ -91,6 +94,7 @@ def test_strangers_make_room_for_others_and_push_out_nobody_with_a_token(cluster
         assert b" 200 " in known.recv(1000)
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(
     "request_bytes",
     [

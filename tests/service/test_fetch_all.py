@@ -1,11 +1,14 @@
 """Several submissions fetched into one folder."""
 
+import pytest
+
 from tests.service.lasting import ENDLESS, lasting_cluster
 from tests.support import eventually
 from turncoat.bundle.planned import PLANNED_FILE, read_planned
 from turncoat.results.files import read_steps
 
 
+@pytest.mark.cluster
 def test_fetching_a_submission_keeps_the_planned_runs_of_another(tmp_path):
     with lasting_cluster(tmp_path, "--machines", 1) as cluster:
         admin, out = cluster.admin, tmp_path / "all"
@@ -17,6 +20,7 @@ def test_fetching_a_submission_keeps_the_planned_runs_of_another(tmp_path):
         assert [run.folder for run in read_planned(out / PLANNED_FILE)] == [first, second]
 
 
+@pytest.mark.cluster
 def test_a_folder_with_a_part_of_the_run_or_with_another_is_not_taken_for_it(tmp_path):
     with lasting_cluster(tmp_path, "--machines", 1) as cluster:
         admin = cluster.admin

@@ -40,6 +40,7 @@ def test_a_node_refuses_a_folder_with_files_that_it_would_take_for_its_own(tmp_p
     assert "no node made" in said and mine.exists()
 
 
+@pytest.mark.cluster
 def test_a_node_leaves_alone_what_is_put_in_its_folder_later_and_up_leaves_the_node_alone(tmp_path):
     cluster, disk = Lasting(tmp_path), tmp_path / "disk"
     file = write_local_cluster(cluster.out, 1)
@@ -58,6 +59,7 @@ def test_a_node_leaves_alone_what_is_put_in_its_folder_later_and_up_leaves_the_n
     assert all(path.exists() for path in mine)
 
 
+@pytest.mark.cluster
 def test_a_cluster_whose_node_runs_on_a_copy_of_its_disk_is_up_and_a_copy_of_its_file_is_not(tmp_path):
     cluster = Lasting(tmp_path)
     write_local_cluster(cluster.out, 1)
@@ -71,6 +73,7 @@ def test_a_cluster_whose_node_runs_on_a_copy_of_its_disk_is_up_and_a_copy_of_its
             Client(tmp_path / "backup", patience_s=0).queue()
 
 
+@pytest.mark.cluster
 def test_a_clusters_backup_is_restored_whole_and_is_never_taken_for_its_original(tmp_path):
     archive = tmp_path / "lab.tar"
     with lasting_cluster(tmp_path, "--machines", 3) as cluster:

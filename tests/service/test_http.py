@@ -27,6 +27,7 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+@pytest.mark.cluster
 def test_nothing_is_read_or_changed_without_a_token(cluster):
     blob = "/peer/blobs/" + "0" * 64
     requests = [
@@ -51,6 +52,7 @@ def test_nothing_is_read_or_changed_without_a_token(cluster):
     assert cluster.request("GET", "/")[0] == 200
 
 
+@pytest.mark.cluster
 def test_a_token_works_until_it_is_replaced_or_revoked(cluster):
     first = cluster.on("token", "add", "eve").strip()
     assert Client(cluster.url(), first).queue() is not None
@@ -65,6 +67,7 @@ def test_a_token_works_until_it_is_replaced_or_revoked(cluster):
         cluster.admin.add_token("admin")
 
 
+@pytest.mark.cluster
 def test_a_browsers_cookie_reads_but_changes_nothing(cluster):
     headers = cluster.request("POST", "/api/session", {"token": cluster.token})[2]
     cookie = {"Cookie": headers["Set-Cookie"].partition(";")[0]}
@@ -76,6 +79,7 @@ def test_a_browsers_cookie_reads_but_changes_nothing(cluster):
     assert cluster.request("GET", "/api/jobs", headers=cookie)[0] == 401
 
 
+@pytest.mark.cluster
 def test_a_session_needs_no_cookie_and_ends_with_its_token(cluster):
     sign_in = {"token": cluster.admin.add_token("sam"), "cookie": False}
     _, body, headers = cluster.request("POST", "/api/session", sign_in)
@@ -95,6 +99,7 @@ def test_sessions_end_when_idle_and_one_researcher_cannot_end_anothers(monkeypat
     assert known.token_of(anns) == ""
 
 
+@pytest.mark.cluster
 def test_only_the_owner_or_an_administrator_cancels_or_deletes(cluster):
     ann, bob = cluster.researcher("ann"), cluster.researcher("bob")
     first, second = (ann.submit(cluster.spec, [ENDLESS])[0] for _ in range(2))
@@ -117,6 +122,7 @@ def test_only_the_owner_or_an_administrator_cancels_or_deletes(cluster):
     eventually(lambda: not [path for path in cluster.out.rglob(f"{first}-*") if path.parent.name != "logs"])
 
 
+@pytest.mark.cluster
 def test_a_retried_submission_is_queued_once_even_after_its_deletion(cluster):
     token = cluster.admin.add_token("retrier")
 
@@ -136,6 +142,7 @@ def test_a_retried_submission_is_queued_once_even_after_its_deletion(cluster):
     assert not cluster.admin.queue(owner="retrier")
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize(
     ("sets", "words"),
     [
@@ -152,6 +159,7 @@ def test_a_spec_that_cannot_run_is_refused_and_nothing_is_queued(cluster, sets, 
     assert not cluster.admin.queue(owner="careless")
 
 
+@pytest.mark.cluster
 def test_a_submission_cannot_name_files_outside_itself(cluster):
     text = base64.b64encode(b"x = 1").decode()
     bodies = [
@@ -163,6 +171,7 @@ def test_a_submission_cannot_name_files_outside_itself(cluster):
         assert cluster.request("PUT", "/api/submissions/bad", body, cluster.token)[0] == 400, body
 
 
+@pytest.mark.cluster
 def test_sizes_have_limits(cluster):
     huge = {"Content-Length": str(MAX_BYTES + 1)}
     assert cluster.request("PUT", "/api/submissions/big", None, cluster.token, huge)[0] == 413
@@ -170,6 +179,7 @@ def test_sizes_have_limits(cluster):
     assert cluster.request("GET", "/api/jobs/1/steps?wait=9999", token=cluster.token)[0] == 400
 
 
+@pytest.mark.cluster
 def test_names_stay_text(cluster):
     jobs = {}
     for name in HOSTILE:
@@ -193,6 +203,7 @@ def test_names_stay_text(cluster):
     ]
 
 
+@pytest.mark.cluster
 def test_runs_are_fetched_side_by_side_without_the_nodes_disk_and_within_a_limit(cluster, tmp_path):
     ann = cluster.researcher("fetcher")
     [job] = ann.submit(cluster.spec, ["model.hidden=[512,512]", "steps=30"])  # more than sockets buffer

@@ -14,6 +14,8 @@ from turncoat.ledger.cluster import load_cluster
 from turncoat.results.events import read_events
 from turncoat.results.files import read_metrics, read_steps
 
+pytestmark = pytest.mark.cluster
+
 STALL_S = 4
 
 

@@ -95,6 +95,7 @@ def test_browsers_keep_their_authority_until_the_addresses_change_or_it_runs_out
     assert write_keys(tmp_path, ["a", "b"])
 
 
+@pytest.mark.cluster
 def test_keys_of_an_earlier_release_are_upgraded_in_service_and_rotated_under_a_job(tmp_path):
     cluster = https_cluster(tmp_path)
     keys, file = cluster.out / "keys", cluster.out / "cluster.toml"
@@ -129,6 +130,7 @@ def signs_for(secret, run):
     return Signer(key_seed(secret, manifest.run, 0)).public == manifest.public_keys[0]
 
 
+@pytest.mark.cluster
 def test_a_runs_folder_gives_no_workers_key_and_resumes_for_whoever_has_its_secret(experiment, tmp_path):
     flags = ["--machines", 1, "--set", "steps=150"]
     experiment._environment["XDG_STATE_HOME"] = str(tmp_path / "mine")

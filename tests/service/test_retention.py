@@ -24,6 +24,7 @@ def store(running):
     return Etcd(load_cluster(running.out / "cluster.toml"))
 
 
+@pytest.mark.cluster
 def test_a_plain_up_keeps_the_setting_and_a_flag_changes_it_while_up(running, store, monkeypatch):
     monkeypatch.setattr(retention, "DELETE_EVERY_S", 0)
     table = Table(store)
@@ -46,6 +47,7 @@ def test_a_plain_up_keeps_the_setting_and_a_flag_changes_it_while_up(running, st
     assert "Invalid value for '--keep-days'" in running.on("up", "--keep-days", "nan", code=2)
 
 
+@pytest.mark.cluster
 def test_the_longest_counts_whether_or_not_its_keeper_is_up(store, tmp_path):
     three = load_cluster(write_local_cluster(tmp_path, 3))
 

@@ -21,6 +21,8 @@ from turncoat.results.events import read_events
 from turncoat.results.files import read_metrics
 from turncoat.spec.schema import StorageSpec
 
+pytestmark = pytest.mark.cluster
+
 RAISES_IN_SCORING = """
 from torch import nn
 

@@ -79,6 +79,7 @@ def test_a_paused_job_resumes_although_others_have_since_used_the_disk():
     assert pool.place(Task("paused", "a", need, 1, 100, 1, machines=(0,)), {0: 1.0}).machines == (0,)
 
 
+@pytest.mark.cluster
 def test_a_spare_takes_a_lost_machines_place_and_the_bits_stay_the_same(tmp_path):
     steps = ("--set", "steps=150")
     with with_cores(tmp_path, 4, cores=8) as cluster:

@@ -34,6 +34,7 @@ if any(frame.function == "build_bundle" for frame in inspect.stack()) and not ga
 """
 
 
+@pytest.mark.cluster
 def test_a_job_that_is_being_prepared_at_down_runs_after_up(tmp_path):
     gate = tmp_path / "writable" / "gate"  # a job makes no file right beside its cluster
     gate.parent.mkdir()

@@ -95,6 +95,7 @@ def test_a_job_fails_by_name_if_it_cannot_have_the_submitted_contents(tmp_path, 
         prepare()
 
 
+@pytest.mark.cluster
 def test_a_job_runs_as_submitted_and_its_log_is_no_part_of_its_experiment(tmp_path, own):
     (own / "log").touch()
     source = f"""

@@ -46,6 +46,7 @@ def test_a_crash_loop_is_told_with_its_last_words(supervise):
     assert eventually(lambda: child.trouble) == "OSError: no room"
 
 
+@pytest.mark.cluster
 def test_a_machine_says_why_its_keeper_exited(tmp_path):
     events = []
     with Machine(tmp_path / "missing.toml", 0, tmp_path / "disk", keeper=True, notify=events.append):

@@ -20,6 +20,8 @@ from turncoat.queue.errors import NoToken, WrongState
 from turncoat.queue.job import FORMAT, Health
 from turncoat.queue.table import Table
 
+pytestmark = pytest.mark.cluster
+
 
 class Watched(Etcd):
     """Remembers its transactions, and how many entries each gave."""

@@ -20,6 +20,8 @@ from turncoat.queue.errors import BadRequest, NotFound
 from turncoat.queue.kept import grant_key, writes_of
 from turncoat.server.http.tokens import MAX_TOKENS
 
+pytestmark = pytest.mark.cluster
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):

@@ -19,6 +19,8 @@ from turncoat.results.events import read_events
 from turncoat.results.files import read_metrics
 from turncoat.server.dashboard.views import Watch
 
+pytestmark = pytest.mark.cluster
+
 LIAR = {"name": "sign_flip", "ids": [0], "from_step": 3}
 DROP = {"audit.spot": 6, "exchange.late": "drop"}
 STATUS_OF = "name => fetch('/api/jobs', {headers: {'Turncoat-Session': name}}).then(each => each.status)"

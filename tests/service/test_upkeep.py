@@ -84,6 +84,7 @@ def add_finished(node, summary=b"a summary"):
     return job
 
 
+@pytest.mark.cluster
 def test_a_submission_that_this_node_has_not_read_of_is_kept_and_garbage_goes(node):
     package = blob_of(node.blobs, b"acknowledged")
     blob_of(node.blobs, b"garbage")
@@ -92,6 +93,7 @@ def test_a_submission_that_this_node_has_not_read_of_is_kept_and_garbage_goes(no
     assert node.blobs.names() == {package}
 
 
+@pytest.mark.cluster
 def test_nothing_is_removed_while_the_queue_cannot_be_read(node, monkeypatch):
     def fail(*_, **__):
         raise Unavailable("the network is down")
@@ -103,6 +105,7 @@ def test_nothing_is_removed_while_the_queue_cannot_be_read(node, monkeypatch):
     assert node.blobs.has(package)
 
 
+@pytest.mark.cluster
 def test_blobs_that_were_collected_before_their_job_named_them_are_stored_again(node):
     def store():
         names.append(blob_of(node.blobs, b"slow to be named"))
@@ -117,6 +120,7 @@ def test_blobs_that_were_collected_before_their_job_named_them_are_stored_again(
     assert node.other.name_blobs(job, store, package=names[0]) and node.blobs.has(names[0])
 
 
+@pytest.mark.cluster
 def test_a_blob_that_is_stored_again_during_a_collection_stays(node):
     name = blob_of(node.blobs, b"the same data")
     idle = node.blobs.idle((), 0)
@@ -125,6 +129,7 @@ def test_a_blob_that_is_stored_again_during_a_collection_stays(node):
     assert list(idle) == [name] and node.blobs.has(name)
 
 
+@pytest.mark.cluster
 def test_a_node_that_stops_before_it_has_gone_over_its_jobs_removes_none_of_their_blobs(node):
     add_finished(node)
     held = node.blobs.names()
@@ -135,6 +140,7 @@ def test_a_node_that_stops_before_it_has_gone_over_its_jobs_removes_none_of_thei
     assert node.blobs.names() == held and len(held) == 3
 
 
+@pytest.mark.cluster
 def test_tidying_spares_a_job_that_is_newer_than_the_table(node):
     job = add(node, phase="running", outcome=None)
     node.table.refresh()
@@ -145,6 +151,7 @@ def test_tidying_spares_a_job_that_is_newer_than_the_table(node):
     assert [folder.exists() for folder in folders] == [False, True, True]
 
 
+@pytest.mark.cluster
 def test_a_folder_without_hard_links_gives_back_the_blobs_that_are_gone(node, tmp_path):
     job = add_finished(node)
     held, folder = node.blobs.names(), node.files.complete(job)
@@ -157,6 +164,7 @@ def test_a_folder_without_hard_links_gives_back_the_blobs_that_are_gone(node, tm
     assert (folder / "summary.json").read_bytes() == b"a summary"
 
 
+@pytest.mark.cluster
 def test_a_file_that_rots_after_it_was_hashed_is_not_used_and_a_new_upload_replaces_it(node):
     job = add_finished(node)
     data = node.files.complete(job) / "bundle" / "data"
@@ -169,6 +177,7 @@ def test_a_file_that_rots_after_it_was_hashed_is_not_used_and_a_new_upload_repla
     assert data.read_bytes() == b"data"
 
 
+@pytest.mark.cluster
 def test_a_keeper_is_not_ready_with_a_file_that_is_rotten_or_not_hashed_yet(node, monkeypatch):
     job = add_finished(node)
     data = node.files.complete(job) / "bundle" / "data"
@@ -182,6 +191,7 @@ def test_a_keeper_is_not_ready_with_a_file_that_is_rotten_or_not_hashed_yet(node
     assert node.upkeep.lacking() == [job.id]
 
 
+@pytest.mark.cluster
 def test_a_keeper_is_ready_only_after_a_hashing_that_outlasts_the_call_has_ended(node, monkeypatch):
     job, may_hash, has_sound = add_finished(node), threading.Event(), node.blobs.has_sound
     node.files.complete(job)
@@ -198,6 +208,7 @@ def test_a_keeper_is_ready_only_after_a_hashing_that_outlasts_the_call_has_ended
     may_hash.set()
 
 
+@pytest.mark.cluster
 def test_a_node_on_a_copy_without_hard_links_that_is_stopped_as_it_starts_loses_nothing(rig, node, tmp_path):
     jobs = [add_finished(node, b"%d" % number) for number in range(3)]
     node.upkeep.restore_closed()
@@ -216,6 +227,7 @@ def test_a_node_on_a_copy_without_hard_links_that_is_stopped_as_it_starts_loses_
     assert [(files.complete(job) / "summary.json").read_bytes() for job in jobs] == [b"0", b"1", b"2"]
 
 
+@pytest.mark.cluster
 def test_a_job_whose_files_cannot_be_restored_is_logged_once_and_holds_up_no_other(node, caplog):
     sound, broken = add_finished(node), add(node, bundle=blob_of(node.blobs, b"no manifest"))
     node.table.refresh()
@@ -224,6 +236,7 @@ def test_a_job_whose_files_cannot_be_restored_is_logged_once_and_holds_up_no_oth
     assert node.files.holds(sound) and caplog.text.count(f"restoring the files of job {broken.id}:") == 1
 
 
+@pytest.mark.cluster
 def test_a_blob_that_cannot_be_read_counts_as_damaged(node, monkeypatch):
     def open_(path, *mode, **more):
         if path == node.blobs.path(name) and path.stat().st_ino == bad:
@@ -238,6 +251,7 @@ def test_a_blob_that_cannot_be_read_counts_as_damaged(node, monkeypatch):
     assert node.blobs.has_sound(name)
 
 
+@pytest.mark.cluster
 def test_a_blob_with_all_the_hard_links_that_it_can_have_serves_further_jobs(node, monkeypatch):
     def refuse(*_):
         raise OSError(errno.EMLINK, "Too many links")
@@ -248,6 +262,7 @@ def test_a_blob_with_all_the_hard_links_that_it_can_have_serves_further_jobs(nod
     assert node.files.holds(job)
 
 
+@pytest.mark.cluster
 def test_the_scrub_goes_on_after_the_job_where_it_stopped_and_covers_all(node, monkeypatch):
     jobs = [add_finished(node, b"%d" % number) for number in range(3)]
     summaries = [job.results["summary.json"] for job in jobs]
@@ -274,6 +289,7 @@ def test_the_scrub_goes_on_after_the_job_where_it_stopped_and_covers_all(node, m
     assert node.upkeep.lacking() == [jobs[2].id]
 
 
+@pytest.mark.cluster
 def test_a_job_that_a_slow_clock_took_and_closed_is_not_deleted_early(rig, node, monkeypatch):
     then = time.time() - (KEEP_DAYS + 100) * retention.DAY_S
     job = add(node, submitted=then, ended=then, phase="closing")
@@ -288,6 +304,7 @@ def test_a_job_that_a_slow_clock_took_and_closed_is_not_deleted_early(rig, node,
     assert node.table.jobs[job.id].phase == "closed"
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("is_first_start", [False, True])
 def test_a_clock_that_jumps_ahead_on_a_single_keeper_deletes_no_job(rig, node, is_first_start):
     job = add(node)
@@ -316,6 +333,7 @@ def test_only_the_time_that_was_seen_to_pass_counts_whatever_the_date_does(monke
     assert calendar.date_before(6000) == stamps[-101]
 
 
+@pytest.mark.cluster
 def test_a_live_job_with_plugins_has_no_blob_itself_in_its_folder(node):
     """Its scorer may write there. Earlier releases left hard links."""
     job = replace(add_finished(node), phase="running", outcome=None, results={})

@@ -144,6 +144,8 @@ def cluster(tmp_path_factory):
             yield cluster
 
 
+@pytest.mark.cluster
+@pytest.mark.quick
 def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     disk, secret = cluster.out / "machines" / "0", load_cluster(cluster.out / "cluster.toml").secret
     patterns = ["store/*/commits", "etcd/member/snap/db", "node/blobs/*", "node/live/*/*l", "runs/*/host.log"]
@@ -169,6 +171,7 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
         assert program in logs
 
 
+@pytest.mark.cluster
 @pytest.mark.xfail(strict=True, raises=Exposed, reason="Landlock has no rule for a file's mode")
 def test_a_plugin_cannot_change_the_mode_of_a_key(cluster):
     cluster.spec.with_name("mode.py").write_text(CHANGES_A_MODE.format(str(cluster.out / "keys" / "secret")))
@@ -179,18 +182,21 @@ def test_a_plugin_cannot_change_the_mode_of_a_key(cluster):
     assert "PermissionError" in str(refusal.value)
 
 
+@pytest.mark.cluster
 def test_a_plugin_that_is_refused_a_file_is_told_of_the_sandbox(cluster):
     cluster.spec.with_name("logs.py").write_text(f"open({str(cluster.out / 'my.txt')!r}, 'a')")
     with pytest.raises(BadRequest, match=r"PermissionError.*my\.txt.*sandbox"):
         cluster.ann.submit(cluster.spec, ["defense.file=logs.py"])
 
 
+@pytest.mark.cluster
 def test_a_plugin_does_not_get_etcds_certificate_by_leaving_the_manifest(cluster):
     cluster.spec.with_name("drops.py").write_text(DROPS_ITSELF)
     [job] = cluster.ann.submit(cluster.spec, ["defense.file=drops.py"])
     assert "names no plug-in" in cluster.await_job(job, lambda view: view.over).reason
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("name", ["keys/secret", "admin.token", "../link"])
 def test_a_data_path_leads_to_no_key(cluster, name):
     if name == "../link":
@@ -206,12 +212,14 @@ def what_an_attack_finds(experiment, way):
     return experiment.read("summary")["reason"].partition("RuntimeError: it finds ")[2].split("\n")[0]
 
 
+@pytest.mark.cluster
 def test_an_attack_opens_no_file_of_its_run_that_gives_the_audit_key(experiment):
     way = IN_FILES.format(state=os.environ["XDG_STATE_HOME"])
     assert what_an_attack_finds(experiment, way) == "nothing"
     experiment.turncoat("verify", experiment.out)
 
 
+@pytest.mark.cluster
 @pytest.mark.xfail(strict=True, raises=Exposed, reason="`craft` runs in the host, which draws the audits")
 def test_an_attack_does_not_find_the_audit_key_in_its_hosts_memory(experiment):
     if (found := what_an_attack_finds(experiment, IN_MEMORY)) == "the key":
