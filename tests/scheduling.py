@@ -80,6 +80,7 @@ def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="of the cluster tests, run only those marked quick")
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_xdist_auto_num_workers():
     return len(os.sched_getaffinity(0)) - 1
 

@@ -1,5 +1,6 @@
 """The suite's own plug-in, on a small suite of its own."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -70,3 +71,8 @@ def test_a_test_that_starts_etcd_needs_the_mark_and_quick_leaves_out_only_marked
 
 def test_no_more_cores_are_booked_than_there_are_workers(printed):
     assert " 12 passed" in printed(SHARES_CORES, "-n3")
+
+
+def test_one_of_the_usable_cores_is_left_free(request, monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {3, 4, 5})
+    assert request.config.hook.pytest_xdist_auto_num_workers(config=request.config) == 2
