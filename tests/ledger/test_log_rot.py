@@ -14,6 +14,8 @@ from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.health import survey
 from turncoat.ledger.wal import commit_whole_log, raise_term, read_disk, release_space, usable
 
+pytestmark = pytest.mark.cluster
+
 
 def log_of(folder):
     (segment,) = folder.glob("member/wal/*.wal")

@@ -46,6 +46,7 @@ def has_settled(rig):
     return all(wanted in (rig.disk(k) / "etcd/member/snap/db").read_bytes() for k in rig.cluster.keepers)
 
 
+@pytest.mark.cluster
 def test_no_command_starts_an_older_etcd_on_a_newer_disk(rig):
     eventually(lambda: has_settled(rig))
     rig.stop()
@@ -60,6 +61,7 @@ def test_no_command_starts_an_older_etcd_on_a_newer_disk(rig):
     assert stamp_of(rig.disk(1) / "etcd") == before
 
 
+@pytest.mark.cluster
 def test_a_run_does_not_go_on_under_an_older_etcd(tmp_path):
     (tmp_path / "spec.toml").write_text(SPEC)
     command = ["run", tmp_path / "spec.toml", "--out", tmp_path / "run", "--machines", 1]
@@ -71,6 +73,7 @@ def test_a_run_does_not_go_on_under_an_older_etcd(tmp_path):
     assert stamp_of(disk / "etcd") == before
 
 
+@pytest.mark.cluster
 @pytest.mark.parametrize("has_disk", [True, False])
 def test_a_keeper_whose_etcd_does_not_fit_the_others_keeps_its_member(rig, pose_as, has_disk):
     writer = Writer(rig.cluster)
