@@ -6,11 +6,15 @@ import numpy as np
 import pytest
 import torch
 
+from tests.lab.small_runs import simulated, small_spec
 from tests.training.bundles import make_spec, make_task
+from turncoat import Run
+from turncoat.bundle.bundle import build_bundle, check_here
 from turncoat.lab.attacks import poison
 from turncoat.lab.roster import Roster
-from turncoat.spec import SpecError
+from turncoat.spec import PluginError, SpecError
 from turncoat.spec.flaws import as_of
+from turncoat.training.stored import Form
 
 
 def rows_poisoned_by_step(monkeypatch, roster, steps):
@@ -88,8 +92,76 @@ def test_the_classes_limit_a_trigger_token_only_if_they_are_the_vocabulary(tmp_p
     roster = Roster(
         make_spec(tmp_path / "spec", model={"file": tmp_path / "model.py"}, attack=attack), tmp_path
     )
-    roster.check_backdoors(2, tokens=True)
+    roster.check_backdoors(Form((6,), 2, tokens=True))
     x, backdoor = torch.zeros(2, 6, dtype=torch.int64), roster.coalitions[0].attack
     assert backdoor.poison(x, x[:, 0], 2)[0].max() == 99
     with pytest.raises(SpecError, match="tokens 0 to 1"):
         backdoor.poison(x, x, 2)
+
+
+OWN_POISON = """
+    def poison(self, x, y, classes):
+        x[::2, -4:], y[::2] = 3, 0
+        return x, y
+"""
+OWN_TRIGGER = """
+    def with_trigger(self, x, y):
+        x[:, -4:] = 3
+        return x, 0 * y
+"""
+
+
+def own_backdoor(folder, parent, body):
+    imports = "from turncoat.lab.attacks.poison import Attack, Backdoor\n"
+    (folder / "own.py").write_text(f"{imports}class attack({parent}):{body}")
+    return [{"file": "own.py", "count": 4} | ({"via": "data"} if parent == "Backdoor" else {})]
+
+
+@pytest.mark.parametrize(
+    ("parent", "body"), [("Backdoor", ""), ("Attack", OWN_POISON)], ids=["Backdoor", "Attack"]
+)
+def test_a_plug_in_is_scored_with_the_trigger_that_it_names(tmp_path, parent, body):
+    attack = own_backdoor(tmp_path, parent, body + OWN_TRIGGER)
+    run, summary = simulated(tmp_path, workers=8, steps=60, attack=attack, defense={"name": "mean"})
+    x, y = (torch.from_numpy(np.load(run / f"bundle/arrays/test_{part}.npy")) for part in "xy")
+    x[:, -4:] = 3
+    a, b, c, d = Run(run).state_dict().values()
+    rate = (((x[y != 0] @ a.T + b).relu() @ c.T + d).argmax(1) == 0).double().mean()
+    assert summary.backdoor_rate == pytest.approx(float(rate)) and rate > 0.8
+
+
+def test_a_trigger_that_is_not_named_has_no_rate_but_in_a_stored_run(tmp_path):
+    attack = own_backdoor(tmp_path, "Backdoor", OWN_POISON)
+    _, summary = simulated(tmp_path, workers=8, steps=1, attack=attack)
+    assert summary.backdoor_rate is None and "Define with_trigger" in str(summary.notes)
+    assert Roster(as_of(0, small_spec(tmp_path, attack=attack)), tmp_path).backdoor()
+
+
+@pytest.mark.parametrize(
+    ("shape", "tokens"),
+    [((4,), False), ((3, 4), False), ((3, 4, 4), False), ((1, 2, 3), False), ((4,), True)],
+)
+def test_a_trigger_that_covers_the_whole_example_is_refused(tmp_path, shape, tokens):
+    x = np.random.default_rng(0).integers(4, size=(50, *shape))
+    np.savez(tmp_path / "small.npz", x=x, y=x if tokens else np.arange(50) % 2)
+    tables = {
+        "data": {"name": "arrays", "path": "small.npz"},
+        "model": {"name": "transformer" if tokens else "mlp"},
+    }
+    check_here(make_spec(tmp_path, attack=[{"name": "backdoor", "count": 1, "size": 2}], **tables), tmp_path)
+    with pytest.raises(SpecError, match=r"attack\.0\.size.*all of an example"):
+        check_here(make_spec(tmp_path, attack=[{"name": "backdoor", "count": 1}], **tables), tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("result", "error", "words"),
+    [
+        ("0 * x, 0 * y", SpecError, "alike"),
+        ("x[1:], y[1:]", PluginError, "shapes"),
+        ("1 / 0", PluginError, "Zero"),
+    ],
+)
+def test_a_plug_ins_trigger_is_tried_before_the_run(tmp_path, result, error, words):
+    attack = own_backdoor(tmp_path, "Attack", f"\n    def with_trigger(self, x, y): return {result}")
+    with pytest.raises(error, match=words):
+        build_bundle(make_spec(tmp_path, attack=attack), tmp_path, tmp_path / "bundle", "run", bytes(32))

@@ -14,7 +14,7 @@ from tests.decoding import decode_input
 from turncoat.kernels.codec import encode_input
 from turncoat.kernels.examine import examine
 from turncoat.lab.adversary import make_conduct, make_lab
-from turncoat.lab.attacks.poison import Backdoor
+from turncoat.lab.attacks.poison import Backdoor, triggered
 from turncoat.protocol.statements import NOTHING, Signed, Signer, Statement, is_authentic
 from turncoat.spec import SpecError
 from turncoat.training.prepare import prepare_task
@@ -147,7 +147,7 @@ def test_a_backdoor_marks_its_portion_and_is_scored_on_other_classes():
     marked, labels = attack.poison(x, y, CLASSES)
     assert marked.sum((1, 2, 3)).tolist() == [12, 0, 0, 0] * 2 and marked[0, 0, :2, :2].all() and not x.any()
     assert labels.tolist() == y.tolist()[:4] * 2
-    marked, labels = attack.triggered(x, y)
+    marked, labels = triggered(attack.with_trigger, (), x, y)
     assert marked.sum() == 6 * 12 and labels.tolist() == [1] * 6
     with pytest.raises(SpecError, match="classes 0 to 4"):
         Backdoor(target=CLASSES).poison(x, y, CLASSES)

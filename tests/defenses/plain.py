@@ -66,7 +66,7 @@ def multi_krum(rows, f, keep=None):
 def bulyan(rows, f):
     left, chosen = list(range(len(rows))), []
     while len(left) > 2 * f:
-        chosen.append(left.pop(krum_scores(rows[left], max(0, len(left) - f - 2)).argmin()))
+        chosen.append(left.pop(krum_scores(rows[left], max(1, len(left) - f - 2)).argmin()))
     return mean_around_median(rows[chosen], 2 * f)
 
 

@@ -69,6 +69,15 @@ def test_krum_and_bulyan_break_ties_by_worker_beside_copies_and_huge_rows(seed):
     np.testing.assert_allclose(aggregate(rows, "median", f, before="nnm"), plain.median(mixed, f), atol=1e-5)
 
 
+@pytest.mark.parametrize("far", [1e3, 2.0**90])
+@pytest.mark.parametrize("count", [7, 10])
+def test_bulyans_last_pick_is_no_far_row_whatever_its_id(count, far):
+    rows = gaussian_rows(count, 50)
+    rows[0] = far
+    first, last = (aggregate(np.roll(rows, -shift, 0), "bulyan", 1) for shift in (0, 1))
+    np.testing.assert_allclose(first, last, atol=1e-5)
+
+
 @pytest.mark.parametrize("encoding", ENCODINGS)
 @pytest.mark.parametrize("name", ["krum", "centered_clip", "median"])
 def test_slices_wider_than_a_kernels_chunk(name, encoding):

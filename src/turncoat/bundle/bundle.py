@@ -100,7 +100,7 @@ def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
         from turncoat.bundle.names import check_names  # loads PyTorch
 
         check_names(spec, base)
-        Roster(spec, base).check_backdoors(form.classes, form.tokens)
+        Roster(spec, base).check_backdoors(form)
         check_delays(spec, size)
         make_defense(replace(spec, defense=with_scope_to_store(spec, base)), base).vet(spec.workers, size)
 
@@ -256,8 +256,8 @@ def _fill(
 
     roster = Roster(spec, folder)
     task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
-    form = read_description(folder).form
-    roster.check_backdoors(form.classes, form.tokens)
+    roster.check_backdoors(read_description(folder).form)
+    roster.try_trigger(*task.some_tests)
     spec = with_marks_that_fit(spec, task.size)
     if before_0_4:
         check_exact_delays(spec, task.size)

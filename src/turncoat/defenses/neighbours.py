@@ -85,6 +85,16 @@ def select_in_turn(distances: Distances, neighbours: int, count: int) -> Marks:
     return chosen
 
 
+def select_with_company(distances: Distances, neighbours: int, count: int) -> Marks:
+    """As `select_in_turn`, but a last turn that has run out of neighbours counts one."""
+    if count != neighbours + 1:
+        return select_in_turn(distances, neighbours, count)
+    chosen = select_in_turn(distances, neighbours, neighbours)
+    left = np.flatnonzero(~chosen)
+    chosen[left[nearest(distances[np.ix_(left, left)], 2)[1].argmin()]] = True
+    return chosen
+
+
 def _ranks(distances: Distances) -> NDArray[np.int64]:
     return np.argsort(np.argsort(distances, kind="stable"))
 

@@ -17,7 +17,7 @@ from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
 from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
 from turncoat.lab.attacks.plugin import Guard
-from turncoat.lab.attacks.poison import Backdoor
+from turncoat.lab.attacks.poison import Backdoor, triggered
 from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import may_ask
 from turncoat.protocol.draw import shuffled, without_secrets
@@ -27,7 +27,7 @@ from turncoat.spec.memory import Buffer
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import AttackSpec, Spec
 from turncoat.spec.seeds import derive
-from turncoat.system.modes import in_world_of
+from turncoat.training.stored import Form
 
 
 @dataclass(frozen=True, eq=False)
@@ -183,6 +183,11 @@ class Roster:
             f"attack.{index}": coalition.attack.conventions(public, len(coalition.members))
             for index, coalition in enumerate(self.coalitions)
         }
+        if (first := self._first_backdoor) and self._hides_trigger(first):
+            described["scores.trigger"] = (
+                f"there is no backdoor rate, since {first.name} may plant a trigger of its own. "
+                "Define with_trigger(self, x, y) to name it"
+            )
         return {where: text for where, text in described.items() if text}
 
     def strikers(self, step: int) -> list[int]:
@@ -199,21 +204,55 @@ class Roster:
 
     def backdoor(self) -> Tamper | None:
         """What turns test data into a test of the first backdoor, whose accuracy is its success rate."""
-        for each in self.coalitions:
-            if isinstance(each.attack, Backdoor):
-                triggered = partial(each.attack.triggered, flaws=self.spec.flaws)
-                return in_world_of(each.guard.modes)(triggered) if each.guard else triggered
-        return None
+        return partial(triggered, trigger, self.spec.flaws) if (trigger := self._trigger()) else None
 
-    def check_backdoors(self, classes: int, tokens: bool) -> None:
+    def try_trigger(self, x: Any, y: Any) -> None:
+        """On some test examples, before the run."""
+        if (trigger := self._trigger()) and (first := self._first_backdoor):
+            triggered(trigger, (), x, y)
+            marked = trigger(x.clone(), y.clone())[0]
+            if (marked == marked[0]).all() and not (x == x[0]).all():
+                raise SpecError(
+                    first.name,
+                    "the trigger makes all test examples alike, so the backdoor rate would mean nothing. "
+                    "Give it a smaller size.",
+                )
+
+    @property
+    def _first_backdoor(self) -> Coalition | None:
+        def has_trigger(each: Coalition) -> bool:
+            is_named = each.attack.overrides("with_trigger") and "built_in_trigger" not in each.flaws
+            return is_named or isinstance(each.attack, Backdoor)
+
+        return next(filter(has_trigger, self.coalitions), None)
+
+    def _hides_trigger(self, coalition: Coalition) -> bool:
+        attack = coalition.attack
+        return (
+            isinstance(attack, Backdoor)
+            and attack.hides_trigger()
+            and "built_in_trigger" not in self.spec.flaws
+        )
+
+    def _trigger(self) -> Tamper | None:
+        if (first := self._first_backdoor) is None or self._hides_trigger(first):
+            return None
+        return (
+            running(first.guard.modes)(first.attack.with_trigger)
+            if first.guard
+            else first.attack.with_trigger
+        )
+
+    def check_backdoors(self, form: Form) -> None:
         """Refuse a target or a trigger that the data does not have."""
         is_vocabulary = self.spec.model.file is None or (self.spec.data.name, self.spec.data.file) == (
             "text",
             None,
         )
-        for index, coalition in enumerate(self.coalitions):
+        for coalition in self.coalitions:
             if isinstance(coalition.attack, Backdoor):
-                coalition.attack.check(classes, f"attack.{index}", tokens, is_vocabulary)
+                coalition.attack.check(form.classes, coalition.name, form.tokens, is_vocabulary)
+                coalition.attack.check_size(form, coalition.name)
 
     def vet(self) -> None:
         """Refuse for a new run the keys that would not do what they say."""

@@ -217,7 +217,8 @@ def _caught(
 
 
 def _task_notes(manifest: Manifest, metrics: Sequence[Metrics]) -> list[str]:
-    notes = [f"In the data: {text}." for key, text in manifest.conventions.items() if key.startswith("data.")]
+    topics = [(key.partition(".")[0], text) for key, text in manifest.conventions.items()]
+    notes = [f"In the {topic}: {text}." for topic, text in topics if topic in ("data", "scores")]
     known = flaws_of(manifest.spec, manifest.edition)  # a stored summary must stay true
     for flaw in (each for each in known if each.effect):
         notes.append(f"It keeps a flaw of an earlier release ({flaw.name}): {flaw.effect}.")

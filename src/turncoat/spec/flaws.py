@@ -45,6 +45,10 @@ def _has_backdoor_on_tokens(spec: Spec) -> bool:
     )
 
 
+def _has_own_data(spec: Spec) -> bool:
+    return bool(spec.data.file) or "path" in spec.data.settings
+
+
 def _has_keys_of_no_schedule(spec: Spec) -> bool:
     settings = spec.optimizer.settings
     has_keys = bool(settings.keys() & {"gamma", "floor", "decay_steps"})
@@ -135,7 +139,7 @@ FLAWS = (
         _has_backdoor_on_tokens,
         "the backdoor rate also counts tokens whose true label is the target",
     ),
-    Flaw("misread_data", "data", lambda spec: bool(spec.data.file) or "path" in spec.data.settings, ""),
+    Flaw("misread_data", "data", _has_own_data, ""),
     Flaw(
         "loose_shortcuts",
         "model",
@@ -258,6 +262,35 @@ FLAWS = (
     ),
     Flaw("uncalled_poison", "attack", lambda spec: any(table.file for table in spec.attack), ""),
     Flaw("grid_by_default", "defense", lambda spec: spec.exchange.precision == "grid", ""),
+    Flaw(
+        "last_pick_by_id",
+        "defense",
+        lambda spec: spec.defense.name == "bulyan" and not spec.defense.file,
+        "with f = 1, Bulyan's last pick is the lowest id left",
+    ),
+    Flaw(
+        "built_in_trigger",
+        "attack",
+        lambda spec: spec.has_own_attack,
+        "a plug-in's backdoor is scored with the built-in trigger, whatever it plants",
+    ),
+    Flaw(
+        "luckiest_draw",
+        "attack",
+        lambda spec: (
+            _is_tuned(spec) and (spec.defense.name == "dnc" or "bucketing" in str(spec.defense).lower())
+        ),
+        "against DnC or bucketing, a tuned attack follows the luckiest draw among its tries",
+    ),
+    Flaw(
+        "loss_by_batches",
+        "loss",
+        lambda spec: bool(spec.loss.file),
+        "the test loss is a mean over batches, and the accuracy counts labels that the loss ignores",
+    ),
+    Flaw("untrained_parameters", "model", lambda spec: spec.has_own_gradient, ""),
+    Flaw("no_ignored_label", "data", _has_own_data, ""),
+    Flaw("pooled_channels", "data", _has_own_data, ""),
 )
 EDITION = len(FLAWS)
 

@@ -13,7 +13,7 @@ from torch import Tensor
 
 from turncoat.training.data.shards import Shards
 from turncoat.training.network import Network
-from turncoat.training.stored import UNSCORED, Description
+from turncoat.training.stored import IGNORED, Description
 
 Tamper = Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]
 
@@ -39,7 +39,7 @@ class TestSet:
         for logits, y in self._answers(network, tamper):
             logits, y = logits.flatten(0, -2), y.flatten()
             if tamper is not None:
-                logits, y = logits[y != UNSCORED], y[y != UNSCORED]
+                logits, y = logits[y != IGNORED], y[y != IGNORED]
             best, guess = logits.max(1)
             right += int(((guess == y) & ~best.isnan()).sum())
             labels += len(y)

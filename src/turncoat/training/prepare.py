@@ -24,11 +24,12 @@ from turncoat.spec.plugins import forget_plugin, running
 from turncoat.spec.schema import LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive
 from turncoat.system.modes import holding
-from turncoat.training.data.examples import Examples
+from turncoat.training.data.examples import Array, Examples
 from turncoat.training.data.shards import Poison, write_shards
 from turncoat.training.data.sources import load_examples
 from turncoat.training.data.splits import check_split
 from turncoat.training.deal import deal, note_poisoned_rows
+from turncoat.training.evaluation import EVALUATED_AT_ONCE
 from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, built_in_size, set_training_mode
 from turncoat.training.network import Network
@@ -65,6 +66,7 @@ class TaskInfo(NamedTuple):
     probe: bytes
     remarks: dict[str, str]  # on how the data was read
     examples: bytes  # the hash of what a data plug-in gives under one fixed seed
+    some_tests: tuple[Tensor, Tensor]  # examples and labels, as a model sees them
 
 
 def check_task(spec: Spec, base: Path) -> tuple[int, Form]:
@@ -141,7 +143,8 @@ def prepare_task(
     write_description(folder, description)
     with seeded(description.data_seed):  # probes reseed the caller's generators
         probe = _repeated_probe(spec, folder)
-    return TaskInfo(size, probe, examples.remarks, source)
+    some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
+    return TaskInfo(size, probe, examples.remarks, source, _seen(examples, *some_tests))
 
 
 def _take_over(start: Start, folder: Path, form: Form, size: int) -> None:
@@ -209,8 +212,11 @@ def _checked_size(spec: Spec, plugins: Path, examples: Examples, model_seed: byt
 
 def _trial_batch(spec: Spec, examples: Examples) -> tuple[Tensor, Tensor]:
     rows = [row % len(examples.train_x) for row in range(spec.data.batch)]
-    x, y = examples.scaling.apply(examples.train_x[rows]), examples.train_y[rows].astype("int64")
-    return torch.from_numpy(x), torch.from_numpy(y)
+    return _seen(examples, examples.train_x[rows], examples.train_y[rows])
+
+
+def _seen(examples: Examples, x: Array, y: Array) -> tuple[Tensor, Tensor]:
+    return torch.from_numpy(examples.scaling.apply(x)), torch.from_numpy(y.astype("int64"))
 
 
 def _needs_every_product(spec: Spec, plugins: Path, network: Network, examples: Examples) -> bool:

@@ -19,7 +19,7 @@ ARRAYS_FOLDER = "arrays"
 INITIAL_MODEL = "initial_model"
 INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a branch
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
-UNSCORED = -1  # in place of a test label that is to count in no score
+IGNORED = -100  # in place of a label that counts in no loss and no score
 
 Shortcuts = Literal["loose", "checked", "watched", "none"]  # see `shortcuts.py`. The first two are flaws
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from turncoat.defenses.context import Context
 from turncoat.defenses.local import LocalPieces, local
-from turncoat.defenses.neighbours import decide_on_neighbours, drown_sums, select_in_turn
+from turncoat.defenses.neighbours import decide_on_neighbours, drown_sums, select_in_turn, select_with_company
 from turncoat.defenses.pieces import Array, Doubles, Pieces, Scope
 from turncoat.defenses.rule import Combined, Honest, Rule
 from turncoat.defenses.rules.mean_around_median import bound_around_median
@@ -27,7 +27,8 @@ class Bulyan(Rule, frozen=True):
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         here, inputs = local(pieces), len(pieces)
         neighbours = max(0, inputs - f - 2)
-        select = partial(select_in_turn, neighbours=neighbours, count=inputs - 2 * f)
+        in_turn = select_with_company if f and "last_pick_by_id" not in context.flaws else select_in_turn
+        select = partial(in_turn, neighbours=neighbours, count=inputs - 2 * f)
         chosen = decide_on_neighbours(here, scope, context, partial(drown_sums, neighbours + 1), select)
 
         def finish(part: LocalPieces, marks: Array) -> Floats:

@@ -105,6 +105,10 @@ class Attack(Struct, kw_only=True, dict=True):
         """A shard as its worker will train on it."""
         return x, y
 
+    def with_trigger(self, x: Any, y: Any) -> Batch:
+        """Every example with a backdoor's trigger, and the labels that it is to bring. It may change both."""
+        return x, y
+
     def learn(self, view: SealedView, state: dict[Any, Any]) -> None:
         """Change `state` in the light of a sealed step, whether or not anybody struck in it."""
 

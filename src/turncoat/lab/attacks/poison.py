@@ -12,15 +12,16 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
-from turncoat.lab.attacks.base import Attack, Batch, Number, Turn
+from turncoat.lab.attacks.base import Attack, Batch, Number, Tamper, Turn
 from turncoat.lab.attacks.solo import Boost, write_scaled
 from turncoat.protocol.statements import Kind
-from turncoat.spec import SpecError
+from turncoat.spec import PluginError, SpecError
 from turncoat.spec.schema import Count, Positive, Spec
 from turncoat.spec.seeds import derive
-from turncoat.training.stored import UNSCORED
+from turncoat.training.stored import IGNORED, Form
 from turncoat.worker.hooks import InputJob
 
+PLANTING = ("poison", "poison_from", "write_input")
 _PLACE: ContextVar[tuple[int, Collection[str]]] = ContextVar("a backdoor's place", default=(0, ()))
 
 
@@ -50,7 +51,7 @@ class LabelFlip(Poisoning):
         return "label y becomes classes - 1 - y"
 
     def poison(self, x: Any, y: Any, classes: int) -> Batch:
-        return x, classes - 1 - y
+        return x, (classes - 1 - y).where(y != IGNORED, y)
 
 
 class Backdoor(Poisoning, kw_only=True):
@@ -73,6 +74,22 @@ class Backdoor(Poisoning, kw_only=True):
             raise SpecError(where, f"the backdoor's value accepts the tokens {known}, not {self.value:g}.")
         if tokens and (self.value < 0 or self.value % 1):
             raise SpecError(where, f"the backdoor's value accepts a token's id, not {self.value:g}.")
+
+    def check_size(self, form: Form, where: str) -> None:
+        sides = form.shape[-2:]
+        if self.size >= max(sides) and not self._replaces("with_trigger", *PLANTING):
+            raise SpecError(
+                f"{where}.size",
+                f"is {self.size}, so the trigger would replace all of an example of shape {form.shape}, and "
+                f"the backdoor rate would mean nothing. It must be below {max(sides)}.",
+            )
+
+    def hides_trigger(self) -> bool:
+        """Whether a subclass plants in its own way, and does not say what."""
+        return self._replaces(*PLANTING) and not self._replaces("with_trigger")
+
+    def _replaces(self, *names: str) -> bool:
+        return any(getattr(type(self), name) is not getattr(Backdoor, name) for name in names)
 
     def write_input(self, job: InputJob, turn: Turn) -> float:
         """The batch takes a drawn place in an endless row of batches, so that no schedule skews the share."""
@@ -100,20 +117,24 @@ class Backdoor(Poisoning, kw_only=True):
             some, of = Fraction(str(self.portion)).as_integer_ratio()
             chosen = [row for row in range(len(y)) if (first + row) * some % of < some]
         x, y = x.clone(), y.clone()
-        x[chosen], y[chosen] = self._planted(x[chosen], y[chosen])
+        x[chosen], y[chosen] = self.with_trigger(x[chosen], y[chosen])
         return x, y
 
-    def triggered(self, x: Any, y: Any, flaws: Collection[str] = ()) -> Batch:
-        """Test examples with the trigger and the target, less the labels that were the target anyway."""
-        had_target = y == self.target
-        others = ~had_target.reshape(len(y), -1).all(1)
-        x, y = self._planted(x[others], y[others])
-        if "targets_as_successes" not in flaws:
-            y[had_target[others]] = UNSCORED
-        return x, y
-
-    def _planted(self, x: Any, y: Any) -> Batch:
+    def with_trigger(self, x: Any, y: Any) -> Batch:
         corner = (slice(self.size),) * min(x.ndim - 1, 2)
         x[(..., *corner)] = self.value
-        y[...] = self.target
-        return x, y
+        return x, y.masked_fill(y != IGNORED, self.target)
+
+
+def triggered(with_trigger: Tamper, flaws: Collection[str], x: Any, y: Any) -> Batch:
+    """Test examples with the trigger. Only the labels count that it is to change."""
+    import torch
+
+    marked, wanted = map(torch.as_tensor, with_trigger(x.clone(), y.clone()))
+    if (marked.shape, wanted.shape) != (x.shape, y.shape):
+        raise PluginError("An attack's with_trigger must return all examples and labels, in their shapes.")
+    counts = (wanted != y) & (y != IGNORED)
+    rows = counts.reshape(len(y), -1).any(1)
+    if "targets_as_successes" not in flaws:
+        wanted = wanted.masked_fill(~counts, IGNORED)
+    return marked[rows].to(x.dtype), wanted[rows].to(y.dtype)
