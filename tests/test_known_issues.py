@@ -164,7 +164,6 @@ def defend(rows):
     holds(pinned(prepare(), notes) != "")
 
 
-@known("only a data plug-in's import statements are seen")
 def test_what_a_helper_reads_is_pinned_after_import_module_in_a_data_plug_in(tmp_path, tmp_path_factory):
     (factor := tmp_path_factory.mktemp("own") / "factor").write_text("1")
     holds(pinned(sharing_a_helper(tmp_path, factor.parent, "importlib.import_module('common')")(), factor))

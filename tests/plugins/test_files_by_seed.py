@@ -65,7 +65,6 @@ else:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=Apart, reason="another plug-in might import the same helper")
 def test_so_are_seeds_of_which_the_first_made_the_cache_of_a_data_helper(tmp_path):
     (tmp_path / "raw.txt").write_text("0 1 " * 30)
     (tmp_path / "labels.py").write_text(CACHING_HELPER)

@@ -15,8 +15,9 @@ from pathlib import Path
 import numpy as np
 
 from turncoat.bench.baseline import time_steps
-from turncoat.defenses import Contexts, LocalPieces, combine, make_defense
+from turncoat.defenses import LocalPieces, combine
 from turncoat.exchange.choice import may_use_sums
+from turncoat.host.step import Rules
 from turncoat.kernels.examine import examine, hash_rows
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_lab
@@ -79,8 +80,8 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
     taken["wake-ups"] = 1000 * statistics.median(time_steps(spec.workers, lambda *_: None, 0))
 
     set_threads(cores)
-    lab, defense, state = make_lab(spec, bundle), make_defense(spec, bundle), states[0]
-    before = Before([], Contexts(defense.root_size, bundle, task).at(step, state))
+    rules, state = Rules(manifest, bundle, lab := make_lab(spec, bundle)), states[0]
+    defense, before = rules.defense, Before([], rules.context(step, state))
     start, held = state[0].reshape(layout.slices, -1), set(lab.held(step))
 
     def pieces_of(senders: list[int]) -> LocalPieces:

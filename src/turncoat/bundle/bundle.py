@@ -269,7 +269,8 @@ def _fill(
 def _write_manifest(
     folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: Start | None
 ) -> Manifest:
-    if has_own_imports():
+    in_forks = [folder / table.file for table in (spec.model, spec.loss) if table.file]
+    if has_own_imports() or any(b"sys.path" in path.read_bytes() for path in in_forks):
         run_apart(_load_plugins, spec, folder)
     manifest = Manifest(
         run=run_id,

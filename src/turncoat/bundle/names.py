@@ -2,6 +2,7 @@
 
 import inspect
 from collections.abc import Collection, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from turncoat.spec import Spec, SpecError, load_plugin, plugin_errors
 from turncoat.spec.schema import LossSpec
 from turncoat.spec.shadowed import shadowed
 from turncoat.training.data.sources import SOURCES
+from turncoat.training.forked import in_fork
 from turncoat.training.models import MODELS
 from turncoat.training.optimizers import OPTIMIZERS
 from turncoat.training.own_optimizer import keys_of_schedule
@@ -31,7 +33,10 @@ def check_names(spec: Spec, base: Path) -> None:
         if table.file:
             _check_name(where, table, built_in)
             passed_on = {"optimizer": "momentum", "defense": "f"}.get(where)
-            names = _parameters(base / table.file, function, arguments).keys() - {passed_on}
+            listed = partial(_names, base / table.file, function, arguments)
+            names = {*(in_fork(listed, list[str]) if where in ("model", "data", "loss") else listed())} - {
+                passed_on
+            }
             _check_settings(where, table, names, ours)
     for index, attack in enumerate(spec.attack):
         if attack.file:
@@ -60,6 +65,10 @@ def _check_settings(where: str, table: Any, names: Collection[str], ours: Collec
     for name in sorted(names):
         if name.lower() in taken or (name in ours and name in table.settings):
             raise shadowed(where, name, table.file)
+
+
+def _names(path: Path, function: str, arguments: int) -> list[str]:
+    return list(_parameters(path, function, arguments))
 
 
 def _parameters(path: Path, function: str, arguments: int) -> Mapping[str, inspect.Parameter]:

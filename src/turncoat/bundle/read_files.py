@@ -9,6 +9,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +23,7 @@ from turncoat.system.read_files import (
     read_by_early_imports,
     what_became_of,
 )
+from turncoat.training.forked import in_fork
 
 MAX_NAMED = 4
 
@@ -43,8 +45,9 @@ def storing_reads(bundle: Path, plugins: Sequence[Plugin], submitted: Submitted)
     files = ReadFiles(bundle, Pins([folder], folder), submitted=submitted)
     with files_given(bundle, files), pinning_imports(files):
         yield
-        with plugin_errors():
-            _pin_the_rest(files, plugins)
+        for plugin in plugins:
+            in_fork(plugin_errors()(partial(_pin_the_rest, files, [plugin])))
+        files.pins.noted_in = None
 
 
 @contextmanager
@@ -57,7 +60,9 @@ def noting_reads(base: Path, plugins: Sequence[Plugin]) -> Iterator[Pins]:
         give_files(plugin.path, files, plugin.table)
     with pinning_imports(files):
         yield files.pins
-    _pin_the_rest(files, plugins)
+    for plugin in plugins:
+        in_fork(partial(_pin_the_rest, files, [plugin]))
+    files.pins.catch_up()
 
 
 def _pin_the_rest(files: ReadFiles, plugins: Sequence[Plugin]) -> None:
@@ -69,7 +74,6 @@ def _pin_the_rest(files: ReadFiles, plugins: Sequence[Plugin]) -> None:
     for table, path, settings in plugins:
         for name in _names([constants[path], settings]):
             files.reads(name, table + NAMING)
-    files.pins.noted_in = None
 
 
 def as_a_replay(bundle: Path) -> AbstractContextManager[None]:

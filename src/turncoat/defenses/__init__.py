@@ -1,7 +1,7 @@
 """Defenses: one rule a file, each with its bound, over pieces that may lie on many machines."""
 
 from turncoat.defenses.bounds import Deviation, from_honest_mean, from_honest_only, squared_distance
-from turncoat.defenses.context import Context, Contexts
+from turncoat.defenses.context import Context
 from turncoat.defenses.defense import RULES, STAGES, Defense, combine, make_defense
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Link, Pieces
@@ -13,7 +13,6 @@ __all__ = [
     "STAGES",
     "Combined",
     "Context",
-    "Contexts",
     "Defense",
     "Deviation",
     "Link",

@@ -2,19 +2,12 @@
 
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from functools import cache
-from pathlib import Path
-from typing import TYPE_CHECKING
 
 import numpy as np
 
 from turncoat.defenses.rounding import EXACT, Rounding
 from turncoat.spec.layout import Bytes, Floats
-from turncoat.spec.memory import Buffer, Memory, memory_of
-from turncoat.training.state import MODEL_ROW
-
-if TYPE_CHECKING:
-    from turncoat.training.task import Task
+from turncoat.spec.memory import Buffer, Memory
 
 
 def _no_root() -> Floats:
@@ -37,28 +30,6 @@ class Context:
     def fine_pairs(self) -> bool:
         """Whether distances between inputs that lie far apart get all their digits."""
         return "rough_far_pairs" not in self.flaws
-
-
-class Contexts:
-    """Makes each step's context from the state before it, for any thread."""
-
-    def __init__(self, root_size: int, bundle: Path, task: "Task | None" = None) -> None:
-        """With a root set and no `task` this loads PyTorch, which takes seconds."""
-        if root_size and task is None:
-            from turncoat.training.task import Task
-
-            task = Task(bundle, in_memory=True)
-        self._root_size, self._task = root_size, task
-
-    def at(self, step: int, before: Floats) -> Context:
-        @cache
-        def root() -> Floats:
-            assert self._task is not None
-            gradient = self._task.root_gradient(before[MODEL_ROW], step, self._root_size)
-            # That of a model which has diverged gives no direction.
-            return gradient if np.isfinite(gradient).all() else np.zeros_like(gradient)
-
-        return Context(step, memory_of(before), root)
 
 
 def with_section(answer: np.ndarray, section: bytes) -> Bytes:

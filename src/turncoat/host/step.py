@@ -6,12 +6,12 @@ A host holds its stripes, and its `Pieces` reach the other hosts. `simulate` and
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import numpy as np
 
-from turncoat.defenses import Combined, Contexts, Pieces, combine, make_defense
+from turncoat.defenses import Combined, Context, Pieces, combine, make_defense
 from turncoat.defenses.pieces import Array
+from turncoat.host.root import Root
 from turncoat.kernels.codec import encode
 from turncoat.kernels.examine import hash_rows
 from turncoat.kernels.parallel import parallel
@@ -19,12 +19,9 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Built
 from turncoat.protocol.record import Admitted, Entry, outcome_of
 from turncoat.spec.layout import Floats
-from turncoat.spec.memory import Take, next_state
-from turncoat.training.state import advance_state
+from turncoat.spec.memory import Take, memory_of, next_state
+from turncoat.training.state import MODEL_ROW, advance_state
 from turncoat.worker.hooks import Before, Lab, Sent, crafted_seed
-
-if TYPE_CHECKING:
-    from turncoat.training.task import Task
 
 Encoded = tuple[Floats, Array]  # the scales and the pieces of some slices of one input
 
@@ -32,10 +29,14 @@ Encoded = tuple[Floats, Array]  # the scales and the pieces of some slices of on
 class Rules:
     """What all steps of a run compute with."""
 
-    def __init__(self, manifest: Manifest, bundle: Path, lab: Lab, task: "Task | None" = None) -> None:
+    def __init__(self, manifest: Manifest, bundle: Path, lab: Lab) -> None:
         self.spec, self.layout, self.bundle, self.lab = manifest.spec, manifest.layout, bundle, lab
         self.defense = make_defense(manifest.spec, bundle)
-        self.contexts = Contexts(self.defense.root_size, bundle, task)
+        self.root = Root(manifest.spec, bundle, self.defense.root_size)
+
+    def context(self, step: int, before: Floats) -> Context:
+        """The defense's, from the state before that step."""
+        return Context(step, memory_of(before), cache(partial(self.root.gradient, before[MODEL_ROW], step)))
 
     def start_of(self, state: Floats) -> Floats:
         """The state's aggregate, slice by slice."""
@@ -54,7 +55,7 @@ class Step:
         self.number, self.pieces = number, pieces
         self.start = rules.start_of(state)[pieces.slices.start : pieces.slices.stop]
         self.start.flags.writeable = False
-        self._before = Before(convicted, rules.contexts.at(number, state))
+        self._before = Before(convicted, rules.context(number, state))
         self._honest_mean: Callable[[], Floats] | None = None
 
     def craft(self, room: Callable[[int], Sequence[Encoded]]) -> Sequence[Encoded]:

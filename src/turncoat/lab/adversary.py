@@ -48,7 +48,7 @@ def make_lab(spec: Spec, folder: Path) -> "Adversary":
     return Adversary(spec, folder)
 
 
-def make_conduct(script: bytes, task: "Task", folder: Path) -> Conduct:
+def make_conduct(script: bytes, task: "Task | None", folder: Path) -> Conduct:
     if not script:
         return Conduct()
     worker, briefing = msgspec.msgpack.decode(script, type=tuple[int, bytes])

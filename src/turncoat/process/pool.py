@@ -4,6 +4,8 @@ They inherit the caller's memory, so a job names its data rather than carrying i
 go to arrays made by `shared` before the fork. A batch is sent to all of them, and each takes the next
 job that nobody has taken. Nothing here has a name in the file system, and the processes die with
 their parent, so a crash leaves nothing behind. Make a pool before starting any thread.
+
+Between the caller and them stands their *founder*, which loads what only they may hold: the model.
 """
 
 import math
@@ -15,6 +17,8 @@ import socket
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, Self, TypeVar, get_type_hints
@@ -34,6 +38,7 @@ R = TypeVar("R")
 
 MIN_PROCESSES = 2  # a second opinion must come from another process
 
+_UNREAPED = 256  # in place of an exit code
 MAP_NORESERVE = 0x4000  # of mmap(2): without it, Linux refuses a mapping larger than its memory
 
 
@@ -76,31 +81,29 @@ class _Answer(msgspec.Struct, array_like=True):
 class Pool:
     """Each of `functions` has one annotated argument and an annotated result."""
 
-    def __init__(self, functions: Sequence[Callable[[Any], Any]], cores: int) -> None:
+    def __init__(
+        self, functions: Sequence[Callable[[Any], Any]], cores: int, load: Callable[[], object] = object
+    ) -> None:
         self._functions = list(functions)
         hints = [get_type_hints(function) for function in functions]
         self._result_decoders = [msgspec.msgpack.Decoder(hint.pop("return")) for hint in hints]
         self._job_decoders = [msgspec.msgpack.Decoder(*hint.values()) for hint in hints]
         self._taken = shared((1,), np.int64)
         self._lock = multiprocessing.get_context("fork").Lock()
-        self._pids: dict[Connection, int] = {}
-        self._vigils: dict[Connection, Vigil] = {}
-        parent = os.getpid()
-        sys.stdout.flush()
-        for _ in range(max(cores, MIN_PROCESSES)):
-            mine, theirs = (Connection(end.detach()) for end in socket.socketpair())
-            self._vigils[mine] = Vigil()
-            if not (pid := os.fork()):
-                try:
-                    die_with_parent(parent)
-                    vigil.own = vigil.own and self._vigils[mine]
-                    self._serve(theirs)
-                finally:
-                    os._exit(1)
-            theirs.close()
-            self._pids[mine] = pid
-        self._connections = list(self._pids)
-        self._cores = cores
+        count, self._cores = max(cores, MIN_PROCESSES), cores
+        self._pids, self._codes = shared((2, count + 1), np.int64)  # by process; the founder is the last
+        self._codes[:] = _UNREAPED
+        self._vigils = [Vigil() for _ in range(count + 1)]
+        pairs = [[Connection(end.detach()) for end in socket.socketpair()] for _ in range(count + 1)]
+        self._connections, theirs = map(list, zip(*pairs, strict=True))
+        self._pids[-1] = self._fork(count, partial(self._found, load, theirs))
+        for connection in theirs:
+            connection.close()
+        try:
+            self._collect({self._connections[count]: count}, 0)
+        except BaseException:
+            self.close()
+            raise
 
     def __enter__(self) -> Self:
         return self
@@ -109,12 +112,16 @@ class Pool:
         self.close()
 
     def close(self) -> None:
-        for pid in self._pids.values():
-            os.kill(pid, signal.SIGKILL)
-        for connection, pid in self._pids.items():
-            os.waitpid(pid, 0)
+        *others, founder = range(len(self._pids))
+        for process in others if self._pids[others].all() else [founder]:
+            if self._codes[process] == _UNREAPED:
+                with suppress(ProcessLookupError):
+                    os.kill(self._pids[process], signal.SIGKILL)
+        if self._codes[founder] == _UNREAPED:
+            os.kill(self._pids[founder], signal.SIGCONT)
+            self._reap_founder()
+        for connection in self._connections:
             connection.close()
-        self._pids.clear()
 
     def map(self, function: Callable[[J], R], jobs: Sequence[J]) -> list[R]:
         return [done.result for done in self.start(function, jobs)()]
@@ -141,11 +148,11 @@ class Pool:
             try:
                 self._connections[process].send_bytes(message)
             except ConnectionError:
-                raise self._death(self._connections[process]) from None
+                raise self._death(process) from None
         return lambda: self._collect({self._connections[process]: process for process in messages}, index)
 
     def _spread(self, avoid: Sequence[int]) -> dict[int, list[int]]:
-        count = len(self._connections)
+        count = len(self._connections) - 1
         shares: dict[int, list[int]] = {}
         for job, avoided in enumerate(avoid):
             process = job % count if job % count != avoided else (job + 1) % count
@@ -156,14 +163,14 @@ class Pool:
         done: dict[int, Done[Any]] = {}
         while busy:
             while not (answered := wait(list(busy), TICK_S)):
-                for each in busy:
-                    self._vigils[each].look(self._pids[each])
+                for each in busy.values():
+                    self._vigils[each].look(int(self._pids[each]))
             for connection in answered:
                 assert isinstance(connection, Connection)
                 try:
                     answer = msgspec.msgpack.decode(connection.recv_bytes(), type=_Answer)
                 except (EOFError, ConnectionError):
-                    raise self._death(connection) from None
+                    raise self._death(busy[connection]) from None
                 if answer.failure is not None:
                     raise answer.failure.exception()
                 process = busy.pop(connection)
@@ -171,12 +178,51 @@ class Pool:
                     done[job] = Done(self._result_decoders[index].decode(result), process)
         return [done[job] for job in range(len(done))]
 
-    def _death(self, connection: Connection) -> Crashed:
-        _, status = os.waitpid(self._pids.pop(connection), 0)
-        return death(os.waitstatus_to_exitcode(status), verdict=self._vigils[connection].verdict)
+    def _death(self, process: int) -> Crashed:
+        """A process whose connection has closed has its code noted, unless its founder has died."""
+        if self._codes[process] == _UNREAPED:
+            self._reap_founder()
+        return death(int(self._codes[process]), verdict=self._vigils[process].verdict)
 
-    def _serve(self, connection: Connection) -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the parent finishes its step, then kills us
+    def _reap_founder(self) -> None:
+        _, status = os.waitpid(self._pids[-1], 0)
+        self._codes[self._codes == _UNREAPED] = os.waitstatus_to_exitcode(status)
+
+    def _fork(self, process: int, work: Callable[[], None]) -> int:
+        parent = os.getpid()
+        sys.stdout.flush()
+        if not (pid := os.fork()):
+            try:
+                die_with_parent(parent)
+                signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the caller finishes its step, then kills us
+                vigil.own = vigil.own and self._vigils[process]
+                work()
+            finally:
+                os._exit(1)
+        return pid
+
+    def _found(self, load: Callable[[], object], ends: list[Connection]) -> None:
+        """It keeps a process's end of the connection open until it has noted how that process died."""
+        answer, living = _Answer([], None), {}
+        try:
+            load()
+            for process in range(len(ends) - 1):
+                self._pids[process] = pid = self._fork(process, partial(self._serve, ends, process))
+                living[pid] = process
+        except (Exception, SystemExit) as error:
+            answer.failure = Failure.of(error)
+        sys.stdout.flush()
+        ends[-1].send_bytes(msgspec.msgpack.encode(answer))
+        while living:
+            pid, status = os.wait()
+            if pid in living:
+                self._codes[living[pid]] = os.waitstatus_to_exitcode(status)
+                ends[living.pop(pid)].close()
+
+    def _serve(self, ends: list[Connection], process: int) -> None:
+        connection = ends.pop(process)
+        for other in ends:
+            other.close()
         while True:
             batch = msgspec.msgpack.decode(connection.recv_bytes(), type=_Batch)
             function, decoder = self._functions[batch.function], self._job_decoders[batch.function]

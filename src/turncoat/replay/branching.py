@@ -21,7 +21,7 @@ from turncoat.replay.inheritance import Inheritance
 from turncoat.replay.rebuild import last_admitted, replayed
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, SpecError
-from turncoat.training.stored import FIXED_TENSORS_FILE, Start
+from turncoat.training.stored import FIXED_TENSORS_FILE, INITIAL_PARENTS, Start, map_array, read_description
 
 FLAG = "--from"
 
@@ -88,8 +88,10 @@ def _start(spec: Spec, base: Path, source: Path, step: int) -> Start:
     inheritance = _inheritance(spec, base, source)
     with replayed(source, step, min(usable_cores(), spec.workers), wanted) as engine:
         nothing = zero_input(engine.layout)
+        has_parents = read_description(source / BUNDLE).has_parents
+        theirs = map_array(source / BUNDLE, INITIAL_PARENTS) if has_parents else [nothing] * spec.workers
         found = (
-            engine.parent(worker) if worker in wanted else engine.task.initial_parent(worker)
+            engine.parent(worker) if worker in wanted else theirs[worker]
             for worker in range(spec.workers if wanted else 0)
         )
         return Start(
@@ -99,5 +101,5 @@ def _start(spec: Spec, base: Path, source: Path, step: int) -> Start:
             keeps_split=inheritance.keeps_split,
             unset_keys=inheritance.unset_keys,
             state=inheritance.state(engine.state),
-            parents=[nothing if parent is None else parent for parent in found],
+            parents=list(found),
         )

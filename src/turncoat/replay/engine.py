@@ -2,7 +2,7 @@
 
 Every input lies in one shared array. A worker has two slots that take turns as its parent and as its
 next input, and a third for a draft. The pool's processes write inputs for any worker, and this
-process runs each `Step` on them in threads. Use it only in a clean process.
+process runs each `Step` on them in threads. Use it only in a clean process, which never loads the model.
 """
 
 import functools
@@ -28,8 +28,10 @@ from turncoat.protocol.record import Admitted, Entry
 from turncoat.spec import PluginError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
+from turncoat.system.modes import let_floats_spread
 from turncoat.training.arithmetic import VERSION, unlike
 from turncoat.training.state import advance_state, initial_state, state_rows
+from turncoat.training.stored import read_description
 from turncoat.training.task import Task
 from turncoat.worker.hooks import Conduct, InputJob
 
@@ -69,19 +71,6 @@ class Made(Struct, frozen=True, array_like=True):
         return not math.isnan(self.norm)
 
 
-def load_task(manifest: Manifest, bundle: Path) -> Task:
-    """The run's task, provided that this machine gives the run's bits."""
-    if manifest.arithmetic != VERSION:
-        raise CannotReproduce(
-            f"the run has arithmetic version {manifest.arithmetic}, and this release {VERSION}"
-        )
-    with watched():
-        task = Task(bundle)
-        if task.probe() != manifest.probe:
-            raise CannotReproduce(f"this machine's probe gradient differs. {unlike(manifest.made_with)}")
-    return task
-
-
 class Engine:
     """Holds the state after `step` and the workers' parents. `extra` are more functions for its pool.
 
@@ -98,13 +87,17 @@ class Engine:
     ) -> None:
         self.spec, self.layout = spec, layout = manifest.spec, manifest.layout
         watch_only_if(bool(plugin_files(spec)))
-        self._bundle = bundle
-        self.task = load_task(manifest, bundle)
+        self._manifest, self._bundle = manifest, bundle
+        if manifest.arithmetic != VERSION:
+            raise CannotReproduce(
+                f"the run has arithmetic version {manifest.arithmetic}, and this release {VERSION}"
+            )
+        let_floats_spread(not read_description(bundle).contains_floats)
         self.lab = make_lab(spec, bundle)
-        self._rules = Rules(manifest, bundle, self.lab, self.task)
+        self._rules = Rules(manifest, bundle, self.lab)
         self.defense = self._rules.defense
         self.scripts = [self.lab.script(worker) for worker in range(spec.workers)]
-        conduct = functools.cache(lambda script: make_conduct(script, self.task, bundle))
+        conduct = functools.cache(lambda script: make_conduct(script, None, bundle))
         self.conducts: list[Conduct] = [conduct(script) for script in self.scripts]
 
         self._rows = state_rows(spec)  # of the current state
@@ -122,7 +115,7 @@ class Engine:
         self.convicted: Collection[int] = ()  # up to `step`; whoever drives the engine keeps it so
         self.set_state(0, initial_state(spec, bundle))
 
-        self.cores, self.pool = cores, Pool([self.compute, *extra(self)], cores)
+        self.cores, self.pool = cores, Pool([self.compute, *extra(self)], cores, lambda: self.task)
         set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
 
     def __enter__(self) -> Self:
@@ -130,6 +123,17 @@ class Engine:
 
     def __exit__(self, *_: object) -> None:
         self.pool.close()
+        self._rules.root.close()
+
+    @functools.cached_property
+    def task(self) -> Task:
+        """The run's, provided that this machine gives the run's bits. Only for forks, such as the pool's."""
+        with watched():
+            task = Task(self._bundle)
+            if task.probe() != self._manifest.probe:
+                difference = unlike(self._manifest.made_with)
+                raise CannotReproduce(f"this machine's probe gradient differs. {difference}")
+        return task
 
     @property
     def state(self) -> Floats:

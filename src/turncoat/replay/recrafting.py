@@ -17,6 +17,7 @@ from turncoat.process.clean_process import watched
 from turncoat.protocol.record import COPY_PERIOD, decode_record
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.layout import Bytes
+from turncoat.training.forked import in_fork
 from turncoat.worker.hooks import InputJob
 
 if TYPE_CHECKING:
@@ -47,7 +48,7 @@ def recraft(engine: "Engine", holders: Holders, inputs: dict[int, tuple[int, byt
 
     Nor does it get its state, and vectors may be missing. So an error is only a wrong guess.
     """
-    found = {}
+    guesses = []
     for step in {step for step, _ in inputs.values()}:
         choices = defaultdict(list)  # for each vector; a step that was begun again has several
         for digest, copies in holders.copies.items():
@@ -55,7 +56,12 @@ def recraft(engine: "Engine", holders: Holders, inputs: dict[int, tuple[int, byt
             if indexes and (fetched := holders.fetch(digest)):
                 for index in indexes:
                     choices[index].append(np.frombuffer(fetched[1], np.uint8))
-        for crafted in product(*(choices[index] for index in range(len(choices)))) if choices else ():
+        if choices:
+            guesses.append((step, product(*(choices[index] for index in range(len(choices))))))
+
+    def written() -> dict[bytes, Bytes]:
+        found = {}
+        for step, crafted in ((step, crafted) for step, ways in guesses for crafted in ways):
             for worker, (sent_step, digest) in inputs.items():
                 if sent_step == step and digest not in found:
                     out, state = np.zeros_like(crafted[0]), engine.state
@@ -64,4 +70,6 @@ def recraft(engine: "Engine", holders: Holders, inputs: dict[int, tuple[int, byt
                         engine.conducts[worker].write_input(job)
                     if hash_of(out) == digest:
                         found[digest] = out
-    return found
+        return found
+
+    return in_fork(written, dict[bytes, Bytes]) if guesses else {}

@@ -4,17 +4,15 @@ Plug-ins draw from global generators, so none of this may share a process with t
 """
 
 import functools
-import threading
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
 
 import numpy as np
 
 from turncoat.defenses import plugin_files_of
 from turncoat.lab.roster import Roster
-from turncoat.process.clean_process import CleanProcess, Crashed, Hung, watch_only_if, watched
+from turncoat.process.clean_process import watch_only_if, watched
+from turncoat.process.lasting import LastingProcess
 from turncoat.protocol.manifest import SIMULATION, read_manifest
 from turncoat.results.files import Evaluation
 from turncoat.results.summary import finite
@@ -22,87 +20,34 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows
 from turncoat.spec.plugins import module_of
 from turncoat.spec.schema import Spec
-from turncoat.system.family import is_paused
 from turncoat.system.modes import FLOATS, current_modes, let_floats_spread
 from turncoat.training.state import AGGREGATE_ROW, advance_state
 from turncoat.training.stored import read_description
 
-T = TypeVar("T")
-
 EVALUATION_PATIENCE = 5  # times the hang limit
-TRIES = 5  # of a process that dies
-LOOK_S, PAUSED_LOOKS = 0.5, 10  # in a row, after which a process that is paused alone is replaced
 
 
-class Evaluator:
-    """One call at a time. Its process starts with the first, and again if it dies or is paused."""
-
+class Evaluator(LastingProcess):
     def __init__(self, bundle: Path) -> None:
+        super().__init__()
         self._bundle = bundle
-        self._process: CleanProcess | None = None
-        self._interrupted = False
 
     def evaluate(self, model: Floats) -> Evaluation:
         """The model's score on the test set."""
-        return self._call(_evaluate, model.data)
+        return self.call(_evaluate, self._bundle, model.data)
 
     def advance_state(self, spec: Spec, step: int, before: Floats, after: Floats, bundle: Path) -> None:
         """As the function of that name, which needs no process for a built-in optimizer."""
         if spec.optimizer.file is None and not self._flushes:
             advance_state(spec, step, before, after, bundle)
             return
-        advanced = self._call(_advance, step, before.data, after[AGGREGATE_ROW].data)
+        advanced = self.call(_advance, self._bundle, step, before.data, after[AGGREGATE_ROW].data)
         rows = np.frombuffer(advanced, np.float32).reshape(-1, after.shape[1])
         after[: len(rows)] = rows
 
     @functools.cached_property
     def _flushes(self) -> bool:
-        return bool(_spreading_files(self._bundle)) and self._call(_spread_floats)
-
-    def interrupt(self) -> None:
-        """From any thread: make this call and all later ones fail."""
-        self._interrupted = True
-        if (process := self._process) is not None:
-            process.kill()
-
-    def close(self) -> None:
-        """Call it once no other call is under way."""
-        process, self._process = self._process, None
-        if process is not None:
-            process.close()
-
-    def _call(self, function: Callable[..., T], *arguments: object, tries: int = TRIES) -> T:
-        process = self._process = self._process or CleanProcess()
-        if self._interrupted:
-            process.kill()
-        try:
-            with _killed_if_paused(process):
-                return process.call(function, self._bundle, *arguments)
-        except Crashed as error:
-            self.close()
-            if tries == 1 or self._interrupted or isinstance(error, Hung):
-                raise
-        return self._call(function, *arguments, tries=tries - 1)
-
-
-@contextmanager
-def _killed_if_paused(process: CleanProcess) -> Iterator[None]:
-    done = threading.Event()
-
-    def watch() -> None:
-        looks = 0
-        while not done.wait(LOOK_S):
-            looks = looks + 1 if is_paused(process.pid) else 0
-            if looks >= PAUSED_LOOKS:
-                process.kill()
-
-    watcher = threading.Thread(target=watch, name="evaluator", daemon=True)
-    watcher.start()
-    try:
-        yield
-    finally:
-        done.set()
-        watcher.join()
+        return bool(_spreading_files(self._bundle)) and self.call(_spread_floats, self._bundle)
 
 
 @functools.cache

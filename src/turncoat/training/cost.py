@@ -2,13 +2,16 @@
 
 import math
 import time
+from functools import partial
 from pathlib import Path
 
 import torch
 
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import LossSpec, Spec
+from turncoat.training.data.examples import Examples
 from turncoat.training.data.sources import load_examples
+from turncoat.training.forked import in_fork
 from turncoat.training.models import build_model
 from turncoat.training.network import Network
 from turncoat.training.plugins import gradient_modes
@@ -30,6 +33,11 @@ def gradient_s(spec: Spec, base: Path, size: int) -> float:
     examples = load_examples(spec.data, base, base)
     if size > MOST_TIMED:
         return dense_s * int(examples.train_y[0].size)  # one label for each token
+    timed_s = in_fork(partial(_timed_s, spec, base, examples), float)
+    return max(dense_s, math.exp2(round(math.log2(timed_s))))
+
+
+def _timed_s(spec: Spec, base: Path, examples: Examples) -> float:
     torch.set_num_threads(1)
     network = Network(build_model(spec.model, examples.form, base))
     rows = [row % len(examples.train_x) for row in range(min(spec.data.batch, MOST_SAMPLES))]
@@ -41,4 +49,4 @@ def gradient_s(spec: Spec, base: Path, size: int) -> float:
         with running(gradient_modes(spec.model, LossSpec(), base)):
             torch.autograd.backward(network.loss(x, y))
         times_s.append(time.thread_time() - began_s)
-    return max(dense_s, math.exp2(round(math.log2(max(min(times_s), 1e-6) * spec.data.batch / len(rows)))))
+    return max(min(times_s), 1e-6) * spec.data.batch / len(rows)

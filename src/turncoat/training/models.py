@@ -130,11 +130,17 @@ MODELS: dict[str, type[Mlp] | type[Cnn] | type[Transformer]] = {
 }
 
 
+def load_model(spec: ModelSpec, base: Path) -> None:
+    """Run a plug-in's top level, unless this process has. What that draws is no part of `build`'s draws."""
+    if spec.file is not None:
+        with undrawn():
+            module_of(base / spec.file)
+
+
 def build_model(spec: ModelSpec, form: Form, base: Path) -> nn.Module:
     """Make the model that `spec` names, drawing its initial values from the global generators."""
     if spec.file is not None:
-        with undrawn():  # its top level runs only before a process's first model
-            module_of(base / spec.file)
+        load_model(spec, base)
         module = call_plugin(base / spec.file, "build", "model", spec.settings, form.shape, form.classes)
         if not isinstance(module, nn.Module):
             raise SpecError(

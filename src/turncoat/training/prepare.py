@@ -2,14 +2,18 @@
 
 Audits convict whoever sends an input that recomputation contradicts. So a model is refused here if its
 gradient could depend on anything but the vector, the batch and the seeded generators.
+
+A researcher's model is tried in forks. One runs the file's top level, and each of its own forks builds the
+model once, as every process of a run does.
 """
 
 import shutil
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
@@ -19,8 +23,8 @@ from safetensors.torch import save
 from torch import Tensor
 
 from turncoat.spec.errors import PluginError, SpecError
-from turncoat.spec.layout import Layout
-from turncoat.spec.plugins import forget_plugin, running
+from turncoat.spec.layout import Floats, Layout
+from turncoat.spec.plugins import running
 from turncoat.spec.schema import LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive
 from turncoat.system.modes import holding
@@ -30,14 +34,15 @@ from turncoat.training.data.sources import load_examples
 from turncoat.training.data.splits import check_split
 from turncoat.training.deal import deal, note_poisoned_rows
 from turncoat.training.evaluation import EVALUATED_AT_ONCE
+from turncoat.training.forked import in_fork
 from turncoat.training.losses import make_loss
-from turncoat.training.models import build_model, built_in_size, set_training_mode
+from turncoat.training.models import build_model, built_in_size, load_model, set_training_mode
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
 from turncoat.training.plugins import gradient_modes
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
-from turncoat.training.shortcuts import choose_shortcuts
+from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
 from turncoat.training.state import MODEL_ROW
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
@@ -49,12 +54,15 @@ from turncoat.training.stored import (
     Shortcuts,
     Start,
     loading_seed,
+    map_array,
     read_description,
     write_array,
     write_description,
 )
 from turncoat.training.task import WAVERS, Task
 from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_views
+
+T = TypeVar("T")
 
 MAX_BATCH = 65_536
 MAX_REPEATS = 4096  # of a plug-in's gradient
@@ -72,7 +80,13 @@ class TaskInfo(NamedTuple):
 def check_task(spec: Spec, base: Path) -> tuple[int, Form]:
     """Refuse a model or data that cannot run, and return the number of parameters and the data's form."""
     examples = _checked_examples(spec, base, base, loading_seed(spec))
-    return _checked_size(spec, base, examples, derive(spec.seed, "model")), examples.form
+    size = _built_in_size(spec, examples)
+    if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file:
+        trial = partial(_vetted_model, spec, base, examples, derive(spec.seed, "model"))
+        model, sizes = _own(spec, trial, tuple[Floats, list[int]])
+        vet_optimizer(spec, base, model, sizes)
+        size = len(model)
+    return size, examples.form
 
 
 def prepare_task(
@@ -98,27 +112,20 @@ def prepare_task(
     source = _hash_of_source(spec, folder, base or folder) if spec.data.file else b""
     if before_0_4:
         examples = examples.with_labels_as_classes()
-    size = _checked_size(spec, folder, examples, model_seed)
+    _built_in_size(spec, examples)
     shards = deal(spec, examples, sharers, start)
     with seeded(derive(spec.seed, "poison")):
         write_shards(folder, examples, shards, poison)
     note_poisoned_rows(folder, shards)
 
-    network = _new_network(spec, folder, examples, model_seed)
-    write_array(folder, INITIAL_MODEL, network.vector(Layout(spec.workers, size).padded))
-    fixed = {name: tensor.detach().contiguous().clone() for name, tensor in network.fixed_tensors().items()}
-    (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))
-    if start is not None:
-        _take_over(start, folder, examples.form, size)
     description = Description(
         workers=spec.workers,
-        size=size,
+        size=0,
         encoding=spec.exchange.encoding,
         batch=spec.data.batch,
         worker_momentum=spec.optimizer.worker_momentum,
         model=spec.model,
         loss=spec.loss,
-        sizes=tuple(parameter.numel() for parameter in network.parameters),
         form=examples.form,
         model_seed=model_seed,
         data_seed=data_seed(spec.seed),
@@ -128,23 +135,52 @@ def prepare_task(
         contains_floats=True,
         steps_before=spec.origin.steps_before if spec.origin else 0,
         has_parents=bool(start and start.parents),
-        every_product=bool(spec.model.file)
-        and not before_0_4
-        and _needs_every_product(spec, folder, network, examples),
     )
+    probe = _own(spec, partial(_write_model, spec, folder, examples, description, start), bytes)
+    if spec.has_own_gradient and in_fork(lambda: Task(folder).probe(), bytes) != probe:
+        raise PluginError(WAVERS)  # as when its top level draws from a generator of its own
+    stored = read_description(folder)
+    vet_optimizer(spec, folder, map_array(folder, INITIAL_MODEL)[: stored.size], stored.sizes)
+    some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
+    return TaskInfo(stored.size, probe, examples.remarks, source, _seen(examples, *some_tests))
+
+
+def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
+    """For work that builds the model."""
+    return in_fork(work, kind) if spec.has_own_gradient else work()
+
+
+def _write_model(
+    spec: Spec, folder: Path, examples: Examples, draft: Description, start: Start | None
+) -> bytes:
+    """Write the initial model, and `draft` with the model's part filled in. Returns the probe."""
+    with seeded(draft.model_seed):
+        load_model(spec.model, folder)
+    if spec.model.file or spec.loss != LossSpec():
+        _own(spec, partial(_vetted_model, spec, folder, examples, draft.model_seed), Any)
+    description = _own(spec, partial(_stored_model, spec, folder, examples, draft), Description)
+    if start is not None:
+        _take_over(start, folder, examples.form, description.size)
     if start is not None and _loss_of(start.spec, start.bundle) == _loss_of(spec, folder):
-        description = replace(description, shortcuts=theirs.shortcuts)
-    elif spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
-        wanted: Shortcuts = "checked" if "unseen_node_hooks" in spec.flaws else "watched"
-        with seeded(description.data_seed):
-            description = replace(
-                description, shortcuts=choose_shortcuts(folder, description, network.module, wanted)
-            )
+        description = replace(description, shortcuts=read_description(start.bundle).shortcuts)
+    elif description.shortcuts in ("checked", "watched"):
+        description = replace(description, shortcuts=tried_shortcuts(folder, description))
     write_description(folder, description)
     with seeded(description.data_seed):  # probes reseed the caller's generators
-        probe = _repeated_probe(spec, folder)
-    some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
-    return TaskInfo(size, probe, examples.remarks, source, _seen(examples, *some_tests))
+        return _own(spec, partial(_repeated_probe, spec, folder), bytes)
+
+
+def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Description) -> Description:
+    network = _new_network(spec, folder, examples, draft.model_seed)
+    write_array(folder, INITIAL_MODEL, network.vector(Layout(spec.workers, network.size).padded))
+    fixed = {name: tensor.detach().contiguous().clone() for name, tensor in network.fixed_tensors().items()}
+    (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))
+    if spec.model.file and draft.sets_training_mode:
+        draft = replace(draft, every_product=_needs_every_product(spec, folder, network, examples))
+    if spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
+        wanted: Shortcuts = "checked" if "unseen_node_hooks" in spec.flaws else "watched"
+        draft = replace(draft, shortcuts=allowed_shortcuts(network.module, wanted))
+    return replace(draft, size=network.size, sizes=tuple(each.numel() for each in network.parameters))
 
 
 def _take_over(start: Start, folder: Path, form: Form, size: int) -> None:
@@ -192,12 +228,15 @@ def _new_network(spec: Spec, plugins: Path, examples: Examples, seed: bytes) -> 
     return Network(module, make_loss(spec.loss, module, plugins))
 
 
-def _checked_size(spec: Spec, plugins: Path, examples: Examples, model_seed: bytes) -> int:
-    """The number of parameters. A researcher's code is also tried."""
-    if spec.model.file is None:
-        size = built_in_size(spec.model, examples.form, labels=examples.train_y[0].size)
-        if spec.loss == LossSpec() and spec.optimizer.file is None:
-            return size
+def _built_in_size(spec: Spec, examples: Examples) -> int:
+    """The number of a built-in model's parameters, or its refusal."""
+    return 0 if spec.model.file else built_in_size(spec.model, examples.form, labels=examples.train_y[0].size)
+
+
+def _vetted_model(
+    spec: Spec, plugins: Path, examples: Examples, model_seed: bytes
+) -> tuple[Floats, list[int]]:
+    """The initial vector, and the sizes of its parameters."""
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples, model_seed)
     x, y = _trial_batch(spec, examples)
@@ -206,8 +245,7 @@ def _checked_size(spec: Spec, plugins: Path, examples: Examples, model_seed: byt
         vet_forward(network, x, expected)
         vet_views(network, x)
         vet_loss(network, x, y)
-    vet_optimizer(spec, plugins, network.vector(network.size), [each.numel() for each in network.parameters])
-    return network.size
+    return network.vector(network.size), [each.numel() for each in network.parameters]
 
 
 def _trial_batch(spec: Spec, examples: Examples) -> tuple[Tensor, Tensor]:
@@ -229,18 +267,13 @@ def _needs_every_product(spec: Spec, plugins: Path, network: Network, examples: 
 
 
 def _repeated_probe(spec: Spec, folder: Path) -> bytes:
-    task, is_plugin = Task(folder), spec.has_own_gradient
-    probes = {task.probe(), task.probe(), Task(folder).probe()}
-    wavers = len(probes) > 1 or (is_plugin and _wavers(task))
-    if is_plugin and not wavers:
-        task.try_evaluation()
-        with suppress(PluginError):  # of a top level that can run only once in a process
-            for file in filter(None, (spec.model.file, spec.loss.file)):
-                forget_plugin(folder / file)
-            wavers = Task(folder).probe() not in probes
-    if wavers:
+    task = Task(folder)
+    probe = task.probe()
+    if task.probe() != probe or (spec.has_own_gradient and _wavers(task)):
         raise PluginError(WAVERS)
-    return probes.pop()
+    if spec.has_own_gradient:
+        task.try_evaluation()
+    return probe
 
 
 def _wavers(task: Task) -> bool:

@@ -5,6 +5,7 @@ the gradient is also tried both ways, and unless they are seen to agree the mode
 they do, each pass is still watched for hooks on those parts.
 """
 
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from torch import nn
 
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Floats
+from turncoat.training.forked import in_fork
 from turncoat.training.node_hooks import have_hooked_accumulators
 from turncoat.training.products import MIN_NATIVE_WEIGHTS
 from turncoat.training.stored import Description, Shortcuts, write_description
@@ -24,26 +26,36 @@ OF_ITS_OWN = 1e-3  # the error that a parameter's gradient may have, as shares o
 OF_THE_WHOLE = 1e-5
 
 
-def choose_shortcuts(
-    folder: Path, description: Description, module: nn.Module, wanted: Shortcuts
-) -> Shortcuts:
-    """The `wanted` ones, or none. It writes over the description in `folder`."""
-    if _hooks_a_node(module) or (wanted == "watched" and have_hooked_accumulators(module.parameters())):
-        return "none"
-    tasks = []
-    for shortcuts in (wanted, "none"):
+def allowed_shortcuts(module: nn.Module, wanted: Shortcuts) -> Shortcuts:
+    """The `wanted` ones, or none if the module has hooks that they would pass by."""
+    is_hooked = _hooks_a_node(module) or (
+        wanted == "watched" and have_hooked_accumulators(module.parameters())
+    )
+    return "none" if is_hooked else wanted
+
+
+def tried_shortcuts(folder: Path, description: Description) -> Shortcuts:
+    """Those of the description, or none. It writes over the one in `folder`."""
+
+    def gradients(shortcuts: Shortcuts) -> tuple[list[Floats], bool]:
         write_description(folder, replace(description, shortcuts=shortcuts))
-        tasks.append(Task(folder))
+        task = Task(folder)
+        return [task.gradient(task.initial_model, step + 1, 0)[0] for step in range(TRIALS)], task.is_stack
+
+    try:
+        (ours, is_stack), (plain, _) = (
+            in_fork(partial(gradients, each), tuple[list[Floats], bool])
+            for each in (description.shortcuts, "none")
+        )
+    except PluginError:  # if PyTorch alone raises too, the probe will tell
+        return "none"
     cuts, differences = list(accumulate(description.sizes)), 0
     untried = {index for index, size in enumerate(description.sizes) if size >= MIN_NATIVE_WEIGHTS}
-    for step in range(1, TRIALS + 1):
-        try:
-            ours, plain = (np.split(task.gradient(task.initial_model, step, 0)[0], cuts) for task in tasks)
-        except PluginError:  # if PyTorch alone raises too, the probe will tell
-            return "none"
-        differences += _differ(ours, plain)
-        untried = {index for index in untried if not plain[index].any()}  # as below a layer that starts at 0
-    return "none" if differences > TRIALS / 2 or (untried and not tasks[0].is_stack) else wanted
+    for trial in zip(ours, plain, strict=True):
+        one, other = (np.split(gradient, cuts) for gradient in trial)
+        differences += _differ(one, other)
+        untried = {index for index in untried if not other[index].any()}  # as below a layer that starts at 0
+    return "none" if differences > TRIALS / 2 or (untried and not is_stack) else description.shortcuts
 
 
 def _hooks_a_node(module: nn.Module) -> bool:

@@ -31,6 +31,7 @@ from turncoat.training.autograd import Autograd, Encode, Unfinished
 from turncoat.training.data.shards import Shards
 from turncoat.training.evaluation import Tamper as Tamper
 from turncoat.training.evaluation import TestSet
+from turncoat.training.forked import in_fork
 from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, set_training_mode
 from turncoat.training.network import Network
@@ -69,9 +70,6 @@ class Task:
         self._network = self._load_network()
         with holding(self._modes):
             self._stack = self._as_stack()
-        self._autograd = Autograd(
-            self._network, self.layout, description.every_product, description.shortcuts
-        )
 
     @property
     def is_stack(self) -> bool:
@@ -129,14 +127,18 @@ class Task:
 
     def evaluate(self, model: Floats, tamper: Tamper | None = None) -> tuple[float, float]:
         """Loss and accuracy on the test set. `tamper` may drop examples. Both are NaN if it leaves none."""
+        tests = self._tests
+
+        def score() -> tuple[float, float]:
+            with self._evaluating(model):
+                return tests.score(self._network, tamper)
+
         # A researcher's model may cache what follows from its weights until it next trains.
-        network = self._load_network() if self._description.model.file else self._network
-        with self._evaluating(network, model):
-            return self._tests.score(network, tamper)
+        return in_fork(score, tuple[float, float]) if self._description.model.file else score()
 
     def try_evaluation(self) -> None:
         """Raise what `evaluate` would for a batch of any of its sizes, at a small part of its cost."""
-        with self._evaluating(self._network, self.initial_model):
+        with self._evaluating(self.initial_model):
             self._tests.try_sizes(self._network)
 
     def probe(self) -> bytes:
@@ -155,9 +157,9 @@ class Task:
         return {name: tensor.clone() for name, tensor in self._network.module.state_dict().items()}
 
     @contextmanager
-    def _evaluating(self, network: Network, model: Floats) -> Iterator[None]:
-        network.bind(model)
-        with seeded(self._seed("evaluation", 0, 0)), running(self._modes), network.evaluating():
+    def _evaluating(self, model: Floats) -> Iterator[None]:
+        self._network.bind(model)
+        with seeded(self._seed("evaluation", 0, 0)), running(self._modes), self._network.evaluating():
             yield
 
     def _encoder(self, step: int, worker: int, parent: Bytes | None, out: Bytes) -> Encode:
@@ -242,6 +244,11 @@ class Task:
             return None
         layers = stacked_layers(self._network, torch.from_numpy(x))
         return Stack(self._network, layers, x.shape, self.layout.slices) if layers else None
+
+    @cached_property
+    def _autograd(self) -> Autograd:
+        description = self._description
+        return Autograd(self._network, self.layout, description.every_product, description.shortcuts)
 
     @cached_property
     def _tests(self) -> TestSet:

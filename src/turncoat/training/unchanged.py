@@ -5,6 +5,7 @@ with room for rounding, since another processor may draw and standardise them sl
 """
 
 from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -15,6 +16,7 @@ from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.schema import Spec
 from turncoat.training.data.examples import Array
 from turncoat.training.data.sources import load_examples
+from turncoat.training.forked import in_fork
 from turncoat.training.randomness import seeded
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
@@ -74,11 +76,12 @@ def model_has_changed(spec: Spec, bundle: Path) -> bool:
     def values(vector: Array, fixed: dict[str, "Tensor"]) -> dict[str, Array]:
         return {"": vector} | {name: _values(tensor) for name, tensor in fixed.items()}
 
-    def built() -> dict[str, Array]:
+    def build() -> dict[str, Array]:
         with seeded(description.model_seed):
             network = Network(build_model(description.model, description.form, bundle))
         return values(network.vector(network.size), network.fixed_tensors())
 
+    built = partial(in_fork, build, dict[str, Array])
     stored, now = values(initial[: description.size], load_file(bundle / FIXED_TENSORS_FILE)), built()
     if stored.keys() != now.keys():
         return True

@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from tokenize import TokenError
 from typing import Annotated, Any
@@ -18,7 +18,7 @@ from msgspec import Meta
 from safetensors import SafetensorError
 
 from turncoat.spec.errors import SpecError, choose
-from turncoat.spec.plugins import forget_plugin, plugin_errors
+from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
 from turncoat.training.data.examples import HELD_OUT_SHARE, Array, Examples, Scaling, from_arrays
@@ -26,6 +26,7 @@ from turncoat.training.data.images import read_cifar, read_idx_folder
 from turncoat.training.data.names import as_array
 from turncoat.training.data.tables import TableFormat, read_table
 from turncoat.training.debian import package_root, unpack_package
+from turncoat.training.forked import in_fork
 from turncoat.training.plugins import call_plugin
 from turncoat.training.stored import Form
 
@@ -166,8 +167,11 @@ def load_examples(spec: DataSpec, plugins: Path, base: Path) -> Examples:
     common = build(Arrays, {"path": "", "normalize": normalize, "tokens": tokens}, "data")
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    forget_plugin(plugins / spec.file)  # an earlier call may have drawn from a generator at its top
-    arrays = call_plugin(plugins / spec.file, "load", "data", settings)
+    return in_fork(partial(_own_examples, plugins / spec.file, settings, common), Examples)
+
+
+def _own_examples(path: Path, settings: Mapping[str, Any], common: Arrays) -> Examples:
+    arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):
         raise SpecError("data.file", f"load() must return a dict of arrays, not {type(arrays).__name__}.")
     with plugin_errors():

@@ -1,0 +1,71 @@
+"""The gradient on the root set, which some defenses compare the inputs with.
+
+A built-in model is computed in this process, and a researcher's in one of its own.
+"""
+
+import threading
+from functools import cache
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from turncoat.process.clean_process import Crashed, Killed, watched
+from turncoat.process.lasting import LastingProcess
+from turncoat.spec import PluginError, Spec
+from turncoat.spec.layout import Floats
+from turncoat.system.plugin_calls import plugin_call
+
+if TYPE_CHECKING:
+    from turncoat.training.task import Task
+
+
+class Root:
+    """Any thread may ask. With a root set, making one loads PyTorch, which takes seconds."""
+
+    def __init__(self, spec: Spec, bundle: Path, size: int) -> None:
+        self._bundle, self._size = bundle, size
+        self._process, self._turn = LastingProcess(), threading.Lock()
+        self._task = _new_task(bundle) if size and not spec.has_own_gradient else None
+        if size and spec.has_own_gradient:
+            self._process.call(_load, bundle)
+
+    def gradient(self, model: Floats, step: int) -> Floats:
+        if self._task is not None:
+            with self._turn:
+                gradient = self._task.root_gradient(model, step, self._size)
+        else:
+            gradient = np.frombuffer(self._ask(model, step), np.float32).copy()
+        # That of a model which has diverged gives no direction.
+        return gradient if np.isfinite(gradient).all() else np.zeros_like(gradient)
+
+    def close(self) -> None:
+        self._process.close()
+
+    def _ask(self, model: Floats, step: int) -> bytes:
+        try:
+            with plugin_call():
+                return self._process.call(_gradient, self._bundle, model.data, step, self._size)
+        except Killed:
+            raise
+        except Crashed as error:
+            raise PluginError(f"The model's gradient on the root set failed: {error}") from error
+
+
+def _new_task(bundle: Path) -> "Task":
+    from turncoat.training.task import Task  # loads PyTorch
+
+    return Task(bundle, in_memory=True)
+
+
+_task_of = cache(_new_task)
+
+
+def _load(bundle: Path) -> None:
+    with watched():
+        _task_of(bundle)
+
+
+def _gradient(bundle: Path, model: bytes, step: int, size: int) -> bytes:
+    with watched():
+        return _task_of(bundle).root_gradient(np.frombuffer(model, np.float32), step, size).tobytes()

@@ -1,0 +1,110 @@
+"""Runs a model, a loss or a data plug-in in a fork, so that nothing which it sets reaches the caller.
+
+Otherwise it is as if the caller had done the work: the fork draws what the caller would, its errors are
+raised here, and if it dies, so does the caller. Its answer is MessagePack, with the arrays as .npy beside it.
+"""
+
+import os
+import signal
+import sys
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import IO, Any, NoReturn, TypeVar
+
+import msgspec
+import numpy as np
+
+from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.system.processes import die_with_parent
+from turncoat.system.stopwatch import TICK_S
+from turncoat.training.randomness import get_states, set_states
+
+T = TypeVar("T")
+
+_CARRIED: dict[str, type[Exception]] = {
+    kind.__name__: kind for kind in (SpecError, PluginError, OSError, MemoryError, RuntimeError)
+}
+_AWAITED = {signal.SIGCHLD, signal.SIGALRM}
+
+
+def in_fork(work: Callable[[], T], kind: Any = None) -> T:
+    """The result of `work`, whose type is `kind`."""
+    with _memory() as answer, _memory() as arrays:
+        _flush()
+        parent, drawn = os.getpid(), get_states()
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
+        try:
+            if not (pid := os.fork()):
+                die_with_parent(parent)
+                signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+                set_states(drawn)  # a fork seeds Python's generator anew
+                _answer(work, answer, arrays)
+            code = _exit_code(pid)
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        answer.seek(0), arrays.seek(0)
+        if code or not (said := answer.read()):
+            _die(code)
+        result, error, words, is_missing = msgspec.msgpack.decode(said, ext_hook=lambda *_: np.load(arrays))
+    if error:
+        raise _CARRIED[error](*words) from FileNotFoundError() if is_missing else None
+    converted: T = msgspec.convert(result, kind, dec_hook=lambda _, array: array)
+    return converted
+
+
+def _memory() -> IO[bytes]:
+    return os.fdopen(os.memfd_create("turncoat-forked"), "w+b", buffering=0)
+
+
+def _flush() -> None:
+    with suppress(OSError, ValueError):
+        sys.stdout.flush(), sys.stderr.flush()
+
+
+def _answer(work: Callable[[], object], answer: IO[bytes], arrays: IO[bytes]) -> NoReturn:
+    def set_aside(array: np.ndarray) -> msgspec.msgpack.Ext:
+        np.save(arrays, array, allow_pickle=False)
+        return msgspec.msgpack.Ext(0, b"")
+
+    try:
+        try:
+            said = msgspec.msgpack.encode((work(), "", (), False), enc_hook=set_aside)
+        except BaseException as error:
+            is_missing = isinstance(error.__cause__, FileNotFoundError)
+            said = msgspec.msgpack.encode((None, *_described(error), is_missing))
+        _flush()
+        answer.write(said)
+        os._exit(0)
+    finally:
+        os._exit(1)
+
+
+def _described(error: BaseException) -> tuple[str, list[Any]]:
+    if isinstance(error, SpecError):
+        return "SpecError", [as_reason(error.field), as_reason(error.message)]
+    for kind in (PluginError, OSError, MemoryError):
+        if isinstance(error, kind):
+            return kind.__name__, [as_reason(str(error))]
+    return "RuntimeError", [as_reason(traceback.format_exc())]
+
+
+def _exit_code(pid: int) -> int:
+    """SIGALRM ends a process that hangs and has it say where, so it is passed on."""
+    try:
+        while not (ended := os.waitpid(pid, os.WNOHANG))[0]:
+            if (heard := signal.sigtimedwait(_AWAITED, TICK_S)) and heard.si_signo == signal.SIGALRM:
+                os.kill(pid, signal.SIGALRM)
+    except BaseException:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        raise
+    return os.waitstatus_to_exitcode(ended[1])
+
+
+def _die(code: int) -> NoReturn:
+    if code < 0:
+        with suppress(OSError):  # SIGKILL has no handler
+            signal.signal(-code, signal.SIG_DFL)
+        signal.raise_signal(-code)
+    os._exit(code)

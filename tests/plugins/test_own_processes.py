@@ -1,0 +1,82 @@
+"""A model shares its processes only with its loss, and a data plug-in shares its process with nobody."""
+
+import pytest
+
+from tests.lab.small_runs import CORES, simulated, small_spec, verdict
+from tests.plugins.files import SOURCES, write
+from turncoat import Experiment, PluginError
+from turncoat.process.clean_process import Crashed, run_apart
+from turncoat.queue.bundle_builder import check_all
+
+MODEL = SOURCES["model"]
+ALONE = "import colorsys; assert vars(colorsys).setdefault('owner', __file__) == __file__, 'it has company'"
+NO_OPTIMIZER = "from turncoat.training.optimizers import Sgd; Sgd.update = None"
+FLTRUST = {"name": "fltrust", "root_size": 77}
+
+
+@pytest.mark.cluster
+def test_a_model_is_loaded_in_no_process_that_applies_the_steps(experiment):
+    model = write(experiment.spec.parent, "m", MODEL, NO_OPTIMIZER)
+    flags = f"--set=model={{file='{model}'}}", "--set=defense.name=fltrust", "--set=exchange.late=wait"
+    experiment.run(*flags, "--set=steps=3", "--machines=1")
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags, "--set=steps=3")
+    assert verdict(experiment.out, [1, 2, 3])[0]
+
+
+def test_a_branch_has_neither_its_origins_model_nor_its_data(tmp_path):
+    tables = {name: {"file": write(tmp_path, name, SOURCES[name], ALONE)} for name in ("model", "data")}
+    experiment = Experiment(tmp_path, workers=4, steps=2, **tables)
+    origin = experiment.simulate(tmp_path / "origin", cores=1)
+    assert experiment.simulate(tmp_path / "branch", cores=1, start=(origin, 1)).summary.state == "finished"
+
+
+def test_the_checks_of_a_sweep_and_of_a_submission_carry_nothing_from_one_model_to_the_next(tmp_path):
+    small_spec(tmp_path)
+    files = [write(tmp_path, name, MODEL, ALONE) for name in ("first", "second")]
+    data, sweep = {"name": "arrays", "path": "data.npz"}, {"model.file": files}
+    experiment = Experiment(tmp_path, workers=4, steps=1, data=data, model={"file": files[0]}, sweep=sweep)
+    run_apart(check_all, experiment.specs, tmp_path)
+    assert [run.summary.state for run in experiment.sweep(tmp_path / "out", CORES)] == ["finished"] * 2
+
+
+def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path):
+    log = tmp_path / "builds"
+    source = MODEL.replace("    return", f"    print(os.getpid(), file=open({str(log)!r}, 'a'))\n    return")
+    model, builders = {"file": write(tmp_path, "m", source)}, []
+    for steps in (1, 4):
+        simulated(tmp_path, f"run {steps}", 1, workers=4, steps=steps, evaluate_every=1, model=model)
+        builders.append(log.read_text().split())
+        log.unlink()
+    assert len(builders[0]) == len(builders[1]) == len(set(builders[1]))
+
+
+def test_the_root_gradient_outlives_its_process(tmp_path):
+    source = f"""
+class Net(nn.Linear):
+    def forward(self, x):
+        if len(x) == 77 and not os.path.isdir({str(tmp_path / "killed")!r}):
+            os.mkdir({str(tmp_path / "killed")!r}), os.kill(os.getpid(), 9)
+        return super().forward(x)
+def build(shape, classes):
+    return Net(shape[0], classes)
+"""
+    run, summary = simulated(tmp_path, steps=2, model={"file": write(tmp_path, "m", source)}, defense=FLTRUST)
+    assert (tmp_path / "killed").exists() and summary.state == "finished"
+    assert verdict(run, [1, 2])[0]
+
+
+@pytest.mark.parametrize(
+    ("line", "error", "said"),
+    [
+        ("raise KeyError('no weights')", PluginError, "(?s)in build.*no weights"),
+        ("import ctypes; ctypes.string_at(0)", Crashed, "(?s)signal 11.*in build"),
+        ("os._exit(0)", Crashed, "exit code 0"),
+        ("while True: pass", Crashed, "(?s)hung.*in build"),
+    ],
+    ids=["raises", "crashes", "exits", "hangs"],
+)
+def test_a_build_that_goes_wrong_in_its_fork_is_told_with_its_place(tmp_path, monkeypatch, line, error, said):
+    monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "1" if "while" in line else "120")
+    model = write(tmp_path, "m", f"def build(shape, classes):\n    {line}")
+    with pytest.raises(error, match=said):
+        simulated(tmp_path, model={"file": model})
