@@ -27,7 +27,14 @@ from turncoat.lab.adversary import make_lab
 from turncoat.lab.delays import check_delays, check_exact_delays, with_delays_that_fit
 from turncoat.lab.roster import Roster
 from turncoat.process.clean_process import CleanProcess, run_apart, watched
-from turncoat.protocol.manifest import EXTENSIONS_FILE, FILE_NAME, Manifest, planned_ends, read_manifest
+from turncoat.protocol.manifest import (
+    EXTENSIONS_FILE,
+    FILE_NAME,
+    Manifest,
+    flaws_in,
+    planned_ends,
+    read_manifest,
+)
 from turncoat.protocol.statements import Signer, hash_of, key_seed
 from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
@@ -147,7 +154,7 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
 def check_sources(spec: Spec, base: Path, folder: Path) -> None:
     """Refuse to go on with the run whose bundle is `folder`, if the spec's files now give another task."""
     if spec.data.file or spec.model.file:
-        run_apart(check_sources_here, spec, base, folder)
+        run_apart(check_sources_here, spec, base, folder, flaws=flaws_in(folder))
     else:
         check_sources_here(spec, base, folder)
 

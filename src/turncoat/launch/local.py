@@ -88,7 +88,7 @@ def _begin(
     spec: Spec, base: Path, out: Path, machines: int, cpus: Cpus, watch: Watch, fork: Fork | None
 ) -> Summary:
     _check_new(spec, out, machines)
-    with CleanProcess() as preparer:
+    with CleanProcess(flaws=spec.flaws) as preparer:
         check_room(spec, check_spec(spec, base, preparer), machines, out)
         check_etcd(local_keepers(machines))
         make_folder(out)

@@ -278,7 +278,7 @@ class Machine:
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
         except (ClusterError, FormatError) as error:
             raise OSError(str(error)) from error
-        return Terms(sandbox, msgspec.msgpack.encode(briefing))
+        return Terms(sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws)
 
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]

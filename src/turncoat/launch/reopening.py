@@ -33,7 +33,7 @@ def give_parents_back(out: Path, manifest: Manifest) -> None:
     if manifest.spec.optimizer.worker_momentum and FolderHistory(out).head()[0] == manifest.spec.steps:
         print("Replaying the workers' momentum from the last stored inputs.", file=sys.stderr)
         try:
-            run_apart(_save_parents, out, manifest)
+            run_apart(_save_parents, out, manifest, flaws=manifest.spec.flaws)
         except CannotReproduce as error:
             raise SpecError("--out", f"this run cannot be extended here: {error}.") from error
 

@@ -37,10 +37,11 @@ def module_command(module: str, **flags: object) -> list[str]:
 
 
 class Terms(NamedTuple):
-    """For one start, as `spawn` takes them."""
+    """For one start."""
 
     sandbox: Sandbox | None
     handed: bytes
+    flaws: Collection[str] = ()  # of its run
 
 
 class Child:
@@ -162,9 +163,18 @@ class Child:
                 self._log.replace(self._log.with_suffix(".old.log"))
 
     def _run(self, output: Output, terms: Terms) -> int:
-        environment, outputs = worker_environment() if self._warm else None, [output.descriptor] * 2
+        environment, outputs = (
+            worker_environment(terms.flaws) if self._warm else None,
+            [output.descriptor] * 2,
+        )
         process = spawn(
-            self._command, outputs, env=environment, leads=True, cold=not self._warm, **terms._asdict()
+            self._command,
+            outputs,
+            env=environment,
+            leads=True,
+            cold=not self._warm,
+            sandbox=terms.sandbox,
+            handed=terms.handed,
         )
         with self._lock:
             self.pid = process.pid

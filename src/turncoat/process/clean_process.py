@@ -15,7 +15,7 @@ import signal
 import socket
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -127,9 +127,17 @@ def death(code: int, last_words: int | None = None, verdict: str = "") -> Crashe
 
 
 class CleanProcess:
-    """A clean process that answers one call at a time. It is killed if, during a call, it `must_end`."""
+    """A clean process that answers one call at a time. It is killed if, during a call, it `must_end`.
 
-    def __init__(self, sandbox: Sandbox | None = None, must_end: Callable[[], bool] = lambda: False) -> None:
+    `flaws` are those of the run that it computes for.
+    """
+
+    def __init__(
+        self,
+        sandbox: Sandbox | None = None,
+        must_end: Callable[[], bool] = lambda: False,
+        flaws: Collection[str] = (),
+    ) -> None:
         self._must_end = must_end
         mine, theirs = socket.socketpair()
         self._last_words = os.fdopen(os.memfd_create("turncoat-last-words"), "rb")
@@ -141,7 +149,7 @@ class CleanProcess:
                 [sys.executable, "-P", "-c", f"from {__name__} import serve; serve(*{files})"],
                 [output.descriptor for output in self._outputs],
                 pass_fds=files,
-                env={**worker_environment(), "PYTHONDONTWRITEBYTECODE": "1"},
+                env={**worker_environment(flaws), "PYTHONDONTWRITEBYTECODE": "1"},
                 sandbox=sandbox,
             )
         self._connection = Connection(mine.detach())
@@ -211,8 +219,13 @@ def _pass_on(descriptor: int, data: bytes) -> None:
             file.write(data)
 
 
-def run_apart(function: Callable[..., T], *arguments: object, hear: Callable[[Any], None] | None = None) -> T:
-    with CleanProcess() as process:
+def run_apart(
+    function: Callable[..., T],
+    *arguments: object,
+    hear: Callable[[Any], None] | None = None,
+    flaws: Collection[str] = (),
+) -> T:
+    with CleanProcess(flaws=flaws) as process:
         return process.call(function, *arguments, hear=hear)
 
 

@@ -1,7 +1,7 @@
 """A clean process that keeps what it has loaded between calls, such as a model."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -19,7 +19,8 @@ PAUSE_S = 5.0  # after which a process that is paused alone is replaced
 class LastingProcess:
     """It starts with the first call, and again if it dies or is paused. Threads take turns with it."""
 
-    def __init__(self) -> None:
+    def __init__(self, flaws: Collection[str] = ()) -> None:
+        self._flaws = flaws
         self._process: CleanProcess | None = None
         self._interrupted = False
         self._turn, self._paused = threading.Lock(), Stopwatch()
@@ -41,7 +42,7 @@ class LastingProcess:
             process.close()
 
     def _call(self, function: Callable[..., T], arguments: tuple[object, ...], tries: int) -> T:
-        process = self._process = self._process or CleanProcess(must_end=self._stays_paused)
+        process = self._process = self._process or CleanProcess(None, self._stays_paused, self._flaws)
         if self._interrupted:
             process.kill()
         self._paused = Stopwatch()

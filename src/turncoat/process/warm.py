@@ -37,7 +37,7 @@ import msgspec
 from turncoat.system import processes
 from turncoat.system.files import write_all
 from turncoat.system.sandbox import Rules, Sandbox, enter, landlock_version
-from turncoat.training.arithmetic import worker_environment
+from turncoat.training.arithmetic import UNPINNED, worker_environment
 
 T = TypeVar("T")
 
@@ -147,7 +147,7 @@ def spawn(
         if handed:
             stdin = held.enter_context(os.fdopen(os.memfd_create("turncoat-handed"), "w+b")).fileno()
             write_all(stdin, memoryview(handed))
-        if _starter and not cold:
+        if _starter and not cold and UNPINNED not in env:  # the starter has loaded NumPy, pinned
             files = {number: number for number in pass_fds} | ({} if stdin is None else {0: stdin})
             files |= {1: outputs[0], 2: outputs[1]}
             # A forked starter may have died, and a process with threads cannot fork another.

@@ -69,6 +69,14 @@ def read_manifest(bundle: Path) -> tuple[Manifest, bytes]:
     return replace(manifest, spec=spec), hash_of(data)
 
 
+def flaws_in(bundle: Path) -> list[str]:
+    """None if it has no sound manifest, which whoever needs one will report."""
+    try:
+        return read_manifest(bundle)[0].spec.flaws
+    except (OSError, FormatError):
+        return []
+
+
 def _read(bundle: Path) -> tuple[Manifest, bytes]:
     data = (bundle / FILE_NAME).read_bytes()
     try:

@@ -4,7 +4,7 @@ Each call has a process of its own, and calls with plug-ins take their turns apa
 plug-in can neither change nor hold up a job that has none.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -29,7 +29,7 @@ from turncoat.queue.places import NOBODY, Asker, Places
 from turncoat.queue.submission import MAX_FILES, READ_FILE, file_settings, read_in, unpack
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
-from turncoat.spec.flaws import EDITION
+from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.load import check_path
 from turncoat.spec.shadowed import settings_in
 from turncoat.system.pins import Submitted
@@ -90,9 +90,19 @@ class BundleBuilder:
         options = whole, job.defaults_of_0_4, None, durable, job.edition, read_in(base)
         bundle, own_secret = scratch / BUNDLE, secret_of_job(secret, job.run)
         fetch_examples(spec.data)
-        sandbox = self._sandbox(scratch, job.edition)
+        sandbox, flaws = self._sandbox(scratch, job.edition), as_of(job.edition, spec).flaws
         self._call(
-            NOBODY, job.plugins, sandbox, build_bundle, spec, base, bundle, job.run, own_secret, *options
+            NOBODY,
+            job.plugins,
+            sandbox,
+            build_bundle,
+            spec,
+            base,
+            bundle,
+            job.run,
+            own_secret,
+            *options,
+            flaws=flaws,
         )
         # A manifest names its files by hash, and the nodes would hand over any job's.
         if job.plugins and (problem := next(bundle_problems(bundle, *read_manifest(bundle)), None)):
@@ -108,10 +118,11 @@ class BundleBuilder:
         sandbox: Sandbox | None,
         function: Callable[..., T],
         *arguments: object,
+        flaws: Collection[str] = (),
     ) -> T:
         with (
             self._places[plugins].take(asker) as is_in_the_way,
-            CleanProcess(sandbox, is_in_the_way) as process,
+            CleanProcess(sandbox, is_in_the_way, flaws) as process,
         ):
             return process.call(function, *arguments)
 

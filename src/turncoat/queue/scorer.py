@@ -113,14 +113,15 @@ class Scorer:
             self.knew_ending = True
         cluster, disk = self._cluster, self._job_files.folder.parent
         try:
-            relay = relay_for(read_manifest(self._folder / BUNDLE)[0].spec, cluster.path, disk)
+            spec = read_manifest(self._folder / BUNDLE)[0].spec
+            relay = relay_for(spec, cluster.path, disk)
         except FormatError as error:
             raise OSError(str(error)) from error
         permit = permit_for(cluster.reread(), job.run, show_cluster_file(cluster.path, disk), relay)
         self.is_ready = True
         blobs = map(self._job_files.blobs.path, files.values())
         sandbox = for_a_job(cluster.path, disk, self._folder, job.edition, blobs)
-        return Terms(sandbox, msgspec.msgpack.encode(permit))
+        return Terms(sandbox, msgspec.msgpack.encode(permit), spec.flaws)
 
     def _on_exit(self, code: int) -> bool:
         if code == 0:

@@ -35,7 +35,7 @@ def state_after(run: Path, step: int, cores: int | None = None) -> Floats:
     if version:
         stored: Floats = version.state
         return stored
-    state = run_apart(_replay_state, run, step, usable_cores(cores))
+    state = run_apart(_replay_state, run, step, usable_cores(cores), flaws=manifest.spec.flaws)
     return np.frombuffer(state, np.float32).reshape(-1, manifest.layout.padded).copy()
 
 

@@ -13,7 +13,7 @@ from turncoat.defenses import plugin_files_of
 from turncoat.lab.roster import Roster
 from turncoat.process.clean_process import watch_only_if, watched
 from turncoat.process.lasting import LastingProcess
-from turncoat.protocol.manifest import SIMULATION, read_manifest
+from turncoat.protocol.manifest import SIMULATION, flaws_in, read_manifest
 from turncoat.results.files import Evaluation
 from turncoat.results.summary import finite
 from turncoat.spec.layout import Floats
@@ -29,7 +29,7 @@ EVALUATION_PATIENCE = 5  # times the hang limit
 
 class Evaluator(LastingProcess):
     def __init__(self, bundle: Path) -> None:
-        super().__init__()
+        super().__init__(flaws_in(bundle))
         self._bundle = bundle
 
     def evaluate(self, model: Floats) -> Evaluation:

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from turncoat.bundle.bundle import (
     check_settings,
+    check_sources,
     check_sources_here,
     check_task_here,
     check_with_task_here,
@@ -29,7 +30,7 @@ from turncoat.bundle.planned import plan, write_planned
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.process.clean_process import CleanProcess, Crashed
 from turncoat.process.pool import usable_cores
-from turncoat.protocol.manifest import FormatError, read_manifest
+from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress
 from turncoat.simulate.command import final_summary, simulate
 from turncoat.spec import PluginError, SpecError
@@ -130,7 +131,11 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
         for cell in cells:
             with _naming(cell):
                 if cell.key in sizes:
-                    process.call(check_sources_here, cell.spec, base, _folder_of(cell, out) / BUNDLE)
+                    bundle = _folder_of(cell, out) / BUNDLE
+                    if "unpinned_numpy" in flaws_in(bundle):
+                        check_sources(cell.spec, base, bundle)
+                    else:
+                        process.call(check_sources_here, cell.spec, base, bundle)
                     continue
                 if (task := _task_of(cell)) not in tasks:
                     tasks[task] = process.call(check_task_here, cell.spec, base)

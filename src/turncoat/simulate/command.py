@@ -18,7 +18,7 @@ from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.process.pool import usable_cores
-from turncoat.protocol.manifest import Manifest
+from turncoat.protocol.manifest import Manifest, flaws_in
 from turncoat.replay.branching import Fork, with_origin
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
 from turncoat.results.score import Scorer
@@ -57,8 +57,9 @@ def _simulate_apart(
 ) -> Summary:
     if ended := _ended_already(spec, base, out):
         return ended
+    flaws = flaws_in(out / BUNDLE) or spec.flaws
     try:
-        return run_apart(_simulate, spec, base, out, cores, fork and fork.run, hear=hear)
+        return run_apart(_simulate, spec, base, out, cores, fork and fork.run, hear=hear, flaws=flaws)
     except Crashed as error:
         if not any(out.glob("machines/0/store/*/*")):
             raise

@@ -22,7 +22,9 @@ class Flaw(NamedTuple):
     name: str
     part: Part  # a branch that keeps this part of its origin keeps the flaw
     touches: Callable[[Spec], bool]  # true at least of every spec whose bits it changes, as a manifest has it
-    effect: str  # for the notes of a run that has it. Empty if the bundle shows all that it changes
+    effect: (
+        str  # for the notes of a run that has it. Empty if the bundle shows it, or if only last bits change
+    )
 
 
 def _has_rounded_portion(spec: Spec) -> bool:
@@ -291,6 +293,7 @@ FLAWS = (
     Flaw("untrained_parameters", "model", lambda spec: spec.has_own_gradient, ""),
     Flaw("no_ignored_label", "data", _has_own_data, ""),
     Flaw("pooled_channels", "data", _has_own_data, ""),
+    Flaw("unpinned_numpy", "model", _has_plugin, ""),
 )
 EDITION = len(FLAWS)
 

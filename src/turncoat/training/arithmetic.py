@@ -1,13 +1,16 @@
 """What keeps a gradient's bits the same in every process.
 
-PyTorch's results depend on its thread count and on the kernels that its libraries pick for the
-processor. They read these choices from the environment once, so it is set before torch is imported.
+The results of PyTorch and NumPy depend on the thread count and on the kernels that their libraries pick for
+the processor. They read these choices from the environment once, so it is set before they are imported.
 """
 
 import os
 import platform
 import re
+from collections.abc import Collection
 from pathlib import Path
+
+import numpy as np
 
 from turncoat.kernels import isa
 
@@ -24,6 +27,17 @@ NO_GPU = {"CUDA_VISIBLE_DEVICES": "", "HIP_VISIBLE_DEVICES": ""}
 # PyTorch obeys without asking whether the processor can.
 PINNED = {**ONE_THREAD, **NO_GPU, **(AVX2_KERNELS if "avx2" in isa.available() else {})}
 
+_SIMD = np.show_config("dicts")["SIMD Extensions"]  # the names differ between NumPy's releases
+_BEYOND_AVX2 = [
+    n for n in _SIMD.get("found", []) + _SIMD.get("not found", []) if re.match("AVX512|X86_V4", n)
+]
+NUMPY_KERNELS = {
+    "NPY_DISABLE_CPU_FEATURES": " ".join(sorted(_BEYOND_AVX2)),
+    "NPY_ENABLE_CPU_FEATURES": "",  # NumPy refuses to load if both have a value
+    **({"OPENBLAS_CORETYPE": "Haswell"} if "avx2" in isa.available() else {}),
+}
+UNPINNED = "TURNCOAT_UNPINNED_NUMPY"  # is set in every process of a run that has that flaw
+
 # glibc would hand each step's large blocks back to the kernel and fault them in again at the next.
 KEPT_HEAP = {
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
@@ -39,9 +53,10 @@ def pin() -> None:
     os.environ.update(PINNED)
 
 
-def worker_environment() -> dict[str, str]:
-    """This process's environment, with what a process that computes inputs needs."""
-    return {**os.environ, **PINNED, **KEPT_HEAP, "PYTHONHASHSEED": "0"}
+def worker_environment(flaws: Collection[str] = ()) -> dict[str, str]:
+    """This process's environment, with what a process that computes for a run with these flaws needs."""
+    kernels = {UNPINNED: "1"} if "unpinned_numpy" in flaws or UNPINNED in os.environ else NUMPY_KERNELS
+    return {**os.environ, **PINNED, **kernels, **KEPT_HEAP, "PYTHONHASHSEED": "0"}
 
 
 def made_with() -> str:

@@ -12,7 +12,7 @@ from turncoat.bundle.needs import GIB, engine_bytes
 from turncoat.bundle.read_files import as_a_replay, read_problems
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
 from turncoat.process.pool import usable_cores
-from turncoat.protocol.manifest import FormatError, Manifest
+from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
@@ -36,7 +36,9 @@ def verify(
         raise SpecError(str(run), "holds no run.")
     named = None if steps is None else sorted(set(steps))
     try:
-        problems = run_apart(_verify, run, named, usable_cores(cores), hear=report)
+        problems = run_apart(
+            _verify, run, named, usable_cores(cores), hear=report, flaws=flaws_in(run / BUNDLE)
+        )
     except Killed as error:
         raise CannotReproduce(
             f"The check was killed from outside, as for want of memory: {error}. That says nothing "
