@@ -15,8 +15,6 @@ from tests.attacks.scene import make_spec
 from tests.attacks.test_aim import TUNED, uneven_inputs
 from tests.cli.test_promises import plug_in
 from tests.defenses.made import all_of
-from tests.lab.small_runs import simulated
-from tests.lab.test_true_endings import NORMED
 from tests.service.lasting import lasting_cluster
 from tests.service.test_submitted_files import pinned, sharing_a_helper, submitted
 from tests.support import eventually
@@ -80,18 +78,6 @@ def test_an_input_that_a_model_gets_wrong_twice_alike_is_never_committed(experim
     model = plug_in(experiment, "model", wavering.NEVER_BEFORE_A_REFEREE)
     experiment.run(model, "--set=steps=2", "--set=audit={peers=0,spot=0,outliers=0}", "--machines=1")
     holds(turncoat.Run(experiment.out).verify([2]))
-
-
-@known("one evaluation's figures do not tell an extreme example from a model that overflows")
-def test_one_extreme_test_example_is_no_divergence_if_only_the_last_step_is_scored(tmp_path):
-    x = np.random.default_rng(0).normal(size=(500, 8)).astype(np.float32)
-    y, x[0, 0] = x[:, 1:4].argmax(1), 1e36
-    np.savez(tmp_path / "filled.npz", x_train=x[100:], y_train=y[100:], x_test=x[:100], y_test=y[:100])
-    (tmp_path / "model.py").write_text(NORMED)
-    data = {"name": "arrays", "path": "filled.npz"}
-    _, summary = simulated(tmp_path, model={"file": "model.py"}, data=data, evaluate_every=12)
-    assert summary.accuracy > 0.4
-    holds(summary.state == "finished")
 
 
 @known("each try meets another draw, and the search takes the luckiest")

@@ -129,15 +129,20 @@ def test_an_overflow_in_the_last_step_is_divergence(tmp_path):
     assert (summary.state, summary.steps) == ("diverged", 4) and verdict(run)[0]
 
 
-def test_one_extreme_test_example_is_no_divergence(tmp_path):
+@pytest.mark.parametrize("every", [None, 12])
+def test_one_extreme_test_example_is_no_divergence(tmp_path, every):
     x = np.random.default_rng(0).normal(size=(500, 8)).astype(np.float32)
     y, x[0, 0] = x[:, 1:4].argmax(1), 1e36
     np.savez(tmp_path / "filled.npz", x_train=x[100:], y_train=y[100:], x_test=x[:100], y_test=y[:100])
     (tmp_path / "model.py").write_text(NORMED)
     run, summary = simulated(
-        tmp_path, model={"file": "model.py"}, data={"name": "arrays", "path": "filled.npz"}
+        tmp_path,
+        model={"file": "model.py"},
+        data={"name": "arrays", "path": "filled.npz"},
+        evaluate_every=every,
     )
     assert (summary.state, summary.loss) == ("finished", None) and summary.accuracy > 0.4
+    assert "extreme test examples" in str(summary.notes)
     assert verdict(run)[0]
 
 

@@ -340,7 +340,13 @@ def test_a_missing_cell_is_filled_with_the_mean_of_the_training_rows(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("words", "settings"), [(("clay", "Loam", "sand"), {}), (("2", "3", "5more"), {"categories": ["soil"]})]
+    ("words", "settings"),
+    [
+        (("clay", "Loam", "sand"), {}),
+        (("2", "3", "5more"), {"categories": ["soil"]}),
+        (("2wd", "4wd", "awd"), {}),
+        (("500", "civic", "golf"), {}),
+    ],
 )
 def test_a_column_of_words_becomes_one_feature_for_each(tmp_path, words, settings):
     text = "soil,label\n" + "".join(f"{words[k % 3]},{k % 3}\n" for k in range(20))
@@ -359,3 +365,51 @@ def test_the_sharers_hold_all_the_data_and_the_others_shards_of_the_same_kind(ki
         assert len(set(map(len, shards))) == 1
     if kind == "sorted":
         assert len({len(set(labels[shard])) for shard in shards}) == 1
+
+
+def arrays(folder, settings=None, **named):
+    np.savez(folder / "set.npz", **named)
+    return load(folder / "set.npz", "arrays", **settings or {})
+
+
+@pytest.mark.parametrize(
+    ("shape", "axis"),
+    [((3, 16), 1), ((16, 3), 2), ((16, 16), 2), ((20, 5), 1), ((6, 7, 5), 3), ((3, 4, 5, 6), 1)],
+)
+def test_unlike_channels_are_each_standardised_on_whichever_axis(tmp_path, shape, axis):
+    x = np.random.default_rng(0).normal(size=(300, *shape))
+    channels = np.moveaxis(x, axis, 0)
+    channels[0], channels[1] = 101_325 + 300 * channels[0], 0.02 * channels[1]
+    examples = arrays(tmp_path, x=x, y=np.arange(300) % 2)
+    channels = np.moveaxis(examples.train_x, axis, 0).reshape(x.shape[axis], -1)
+    assert np.allclose(channels.std(1), 1, atol=1e-3) and np.allclose(channels.mean(1), 0, atol=1e-3)
+    stored = DataSpec(name="arrays", settings={"path": "set.npz"})
+    assert load_examples(stored, tmp_path, tmp_path, ["pooled_channels"]).train_x.std(0).min() < 1e-3
+
+
+def test_grey_pictures_with_dim_borders_keep_one_scale(tmp_path):
+    x = np.random.default_rng(0).integers(256, size=(300, 12, 12)) / 255
+    x[:, 0] = x[:, 0].round() / 255
+    examples = arrays(tmp_path, train_x=x, train_y=np.arange(300) % 2, test_x=x, test_y=np.arange(300) % 2)
+    np.testing.assert_allclose(examples.train_x, (x - x.mean()) / x.std(), atol=1e-5)
+
+
+def test_classes_of_only_one_set_are_named_and_sets_with_none_in_common_refused(tmp_path):
+    x, y = np.arange(8.0), np.arange(8) % 4
+    remarks = arrays(tmp_path, train_x=x, train_y=y, test_x=x, test_y=y + 1).remarks
+    assert "labels 4, which are 25.0%" in remarks["data.untrained"] and remarks["data.untested"].endswith(
+        " 0"
+    )
+    with pytest.raises(SpecError, match="no class in common"):
+        arrays(tmp_path, train_x=x, train_y=y, test_x=x, test_y=y + 4)
+
+
+@pytest.mark.parametrize("labels", [(0, -100, 1), (3, 255, 7), (0, -1, 1), ("cat", "unsure", "dog")])
+def test_an_ignored_label_is_no_class_and_its_examples_are_left_out(tmp_path, labels):
+    x, y = np.arange(30.0) % 3, np.array(labels * 10)
+    settings = {"normalize": False} | ({} if -100 in labels else {"ignore_label": labels[1]})
+    examples = arrays(tmp_path, settings, train_x=x, train_y=y, test_x=x, test_y=y)
+    assert examples.form.classes == 2 and examples.train_y.tolist() == examples.test_y.tolist() == [0, 1] * 10
+    assert examples.train_x.ravel().tolist() == [0, 2] * 10
+    with pytest.raises(SpecError, match="no such label"):
+        arrays(tmp_path, {"ignore_label": 77}, x=x, y=y)

@@ -33,18 +33,12 @@ def ending_of(
             return failure or unscored(spec, len(metrics) + 1, "its step could not be read")
     if not has_all_steps:
         return claimed
-    return overflowed(listed) if _has_overflowed(metrics) else Status("finished")
+    is_sound = metrics[-1].loss is not None or metrics[-1].overflows is False  # but for extreme test examples
+    return Status("finished") if is_sound else overflowed(listed)
 
 
 def overflowed(step: int) -> Status:
     return Status("diverged", f"the model overflows after step {step}: its test loss is not finite")
-
-
-def _has_overflowed(metrics: Sequence[Metrics]) -> bool:
-    """One extreme test example spoils the loss too. Then the run has trained on after such a loss before."""
-    *earlier, last = metrics
-    has_outlived_one = any(each.loss is None and each.accuracy for each in earlier)
-    return last.loss is None and not (has_outlived_one and last.accuracy)
 
 
 def unscored(spec: Spec, step: int, cause: str) -> Status:

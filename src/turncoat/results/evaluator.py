@@ -65,7 +65,10 @@ def _load(bundle: Path) -> Callable[[Floats], Evaluation]:
     def evaluate(model: Floats) -> Evaluation:
         loss, accuracy = task.evaluate(model)
         rate = task.evaluate(model, backdoor)[1] if backdoor else None
-        return Evaluation(loss=finite(loss), accuracy=finite(accuracy), backdoor_rate=finite(rate))
+        overflows = task.overflows(model) if finite(loss) is None else None
+        return Evaluation(
+            loss=finite(loss), accuracy=finite(accuracy), backdoor_rate=finite(rate), overflows=overflows
+        )
 
     return evaluate
 

@@ -40,10 +40,14 @@ class StepLine(Result, frozen=True, kw_only=True, omit_defaults=True):
     resumed: bool = False  # the run was started again before this commit
 
 
-class Evaluation(Result, frozen=True, kw_only=True):
+class Scores(Result, frozen=True, kw_only=True):
     loss: float | None = None
     accuracy: float | None = None
     backdoor_rate: float | None = None
+
+
+class Evaluation(Scores, frozen=True, kw_only=True):
+    overflows: bool | None = None  # on training data too. Tried only if the test loss is not finite
 
 
 class Convicted(Result, frozen=True, kw_only=True):
@@ -86,7 +90,7 @@ class Caught(Convicted, frozen=True, kw_only=True):
     seconds_to_conviction: float | None
 
 
-class Summary(Evaluation, frozen=True, kw_only=True):
+class Summary(Scores, frozen=True, kw_only=True):
     format: int = FORMAT
     name: str
     state: State
@@ -125,7 +129,7 @@ class RunStatus(Result, frozen=True, kw_only=True):
     slow: tuple[Slow, ...] | UnsetType = UNSET  # only while a machine is
 
 
-class Progress(Evaluation, frozen=True, kw_only=True):
+class Progress(Scores, frozen=True, kw_only=True):
     """The newest of each figure, for a live display."""
 
     step: int = 0

@@ -3,29 +3,34 @@
 A model with batch statistics answers each example in the light of the others in its batch. So batches
 are mixed by the examples' contents, whatever their order in the file, and are of even size. Where it
 matters, examples with a trigger are shown a few at a time among clean ones, as an attacker would send them.
+
+A loss with class weights is no mean of its batches' losses, so a researcher's loss gets all logits at once.
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from turncoat.training.data.shards import Shards
-from turncoat.training.network import Network
-from turncoat.training.stored import IGNORED, Description
+from turncoat.training.network import Network, counted
+from turncoat.training.randomness import seeded
+from turncoat.training.stored import Description
 
 Tamper = Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]
 
 EVALUATED_AT_ONCE = 250  # examples
 TOKENS_AT_ONCE = 4096
 ONE_TAMPERED_IN = 10
+MAX_JOINED_LOGITS = 1 << 27
 
 
 class TestSet:
     def __init__(self, shards: Shards, description: Description) -> None:
         self._shards = shards
-        self._mixes = description.mixes_tests
+        self._mixes, self._joins = description.mixes_tests, description.joins_loss
         form, count = description.form, shards.test_count
         at_once = max(1, TOKENS_AT_ONCE // form.shape[0]) if form.tokens else EVALUATED_AT_ONCE
         if self._mixes:
@@ -34,17 +39,40 @@ class TestSet:
             self._batches = np.split(np.arange(count), range(at_once, count, at_once))
 
     def score(self, network: Network, tamper: Tamper | None) -> tuple[float, float]:
-        """Loss and accuracy. Both are NaN if `tamper` leaves no example."""
-        loss, right, labels = 0.0, 0, 0
-        for logits, y in self._answers(network, tamper):
-            logits, y = logits.flatten(0, -2), y.flatten()
-            if tamper is not None:
-                logits, y = logits[y != IGNORED], y[y != IGNORED]
+        """Loss and accuracy. With `tamper` the loss is NaN, and so is the accuracy if it leaves no label."""
+        loss, right, labels, kept = 0.0, 0, 0, []
+        for answers in self._answers(network, tamper):
+            logits, y = counted(*answers)
             best, guess = logits.max(1)
             right += int(((guess == y) & ~best.isnan()).sum())
             labels += len(y)
-            loss += len(y) * network.criterion(logits, y).item()  # last, since a loss may work in place
-        return (loss / labels, right / labels) if labels else (np.nan, np.nan)
+            if tamper is None and self._joins:
+                kept.append((logits.clone(), y))  # a model may reuse its output's memory
+            elif tamper is None:
+                loss += len(y) * network.criterion(logits, y).item()  # last, since a loss may work in place
+        if kept:
+            loss = labels * network.criterion(*map(torch.cat, zip(*kept, strict=True))).item()
+        return (np.nan if tamper else loss / labels, right / labels) if labels else (np.nan, np.nan)
+
+    def can_join(self, network: Network) -> bool:
+        """Whether all logits fit, and the loss takes them and reads nothing that a pass left in the model."""
+        if len(self._batches) == 1:
+            return True
+        ends = [tuple(map(torch.from_numpy, self._shards.test(self._batches[at]))) for at in (0, -1)]
+        logits, y = counted(network.module(ends[0][0]).clone(), ends[0][1])
+        if logits.numel() * len(self._batches) > MAX_JOINED_LOGITS:
+            return False
+
+        def loss(copies: int) -> Tensor:
+            with seeded(bytes(32)):
+                return network.criterion(logits.repeat(copies, 1), y.repeat(copies))
+
+        before = loss(1)
+        network.module(ends[1][0])
+        with suppress(Exception):
+            loss(len(self._batches))
+            return bool(loss(1).isclose(before, 0, 0, equal_nan=True))
+        return False
 
     def try_sizes(self, network: Network) -> None:
         for rows in {len(rows): rows for rows in self._batches}.values():

@@ -17,8 +17,16 @@ from torch.nn import functional
 from turncoat.spec.layout import ALIGN, Floats
 from turncoat.system.vigil import note_progress
 from turncoat.training.losses import Loss
+from turncoat.training.stored import IGNORED
 
 MAX_KNOWN_ADDRESSES = 16
+
+
+def counted(logits: Tensor, y: Tensor) -> tuple[Tensor, Tensor]:
+    """One row for each label that counts."""
+    logits, y = logits.flatten(0, -2), y.flatten()
+    counts = y != IGNORED
+    return (logits, y) if counts.all() else (logits[counts], y[counts])
 
 
 class Network:
@@ -82,9 +90,9 @@ class Network:
     def loss(self, x: Tensor, y: Tensor) -> Tensor:
         """The batch's loss. The gradients of any earlier loss are forgotten."""
         self.forget_gradients()
-        logits = self.module(x)
+        logits, y = counted(self.module(x), y)
         note_progress()
-        return self.criterion(logits.flatten(0, -2), y.flatten())
+        return self.criterion(logits, y) if len(y) else logits.sum()
 
     def forget_gradients(self) -> None:
         for parameter in self.parameters:

@@ -35,6 +35,7 @@ from turncoat.training.data.splits import check_split
 from turncoat.training.deal import deal, note_poisoned_rows
 from turncoat.training.evaluation import EVALUATED_AT_ONCE
 from turncoat.training.forked import in_fork
+from turncoat.training.loss_vetting import refuse_own_ignoring, refuse_untrained
 from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, built_in_size, load_model, set_training_mode
 from turncoat.training.network import Network
@@ -46,6 +47,7 @@ from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
 from turncoat.training.state import MODEL_ROW
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
+    IGNORED,
     INITIAL_MODEL,
     INITIAL_PARENTS,
     INITIAL_STATE,
@@ -67,6 +69,10 @@ T = TypeVar("T")
 MAX_BATCH = 65_536
 MAX_REPEATS = 4096  # of a plug-in's gradient
 REPEATS_S = 1.0  # they only refuse a bad model early, so a slow one gets fewer
+BY_BATCHES = (
+    "the test loss is a mean over batches, by their numbers of labels. The loss cannot be given the whole "
+    "test set, which is too large for it, or it reads what a pass leaves in the model"
+)
 
 
 class TaskInfo(NamedTuple):
@@ -142,7 +148,8 @@ def prepare_task(
     stored = read_description(folder)
     vet_optimizer(spec, folder, map_array(folder, INITIAL_MODEL)[: stored.size], stored.sizes)
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
-    return TaskInfo(stored.size, probe, examples.remarks, source, _seen(examples, *some_tests))
+    remarks = examples.remarks | ({"scores.loss": BY_BATCHES} if stored.joins_loss is False else {})
+    return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests))
 
 
 def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
@@ -200,7 +207,7 @@ def _checked_examples(spec: Spec, plugins: Path, base: Path, seed: bytes) -> Exa
         raise SpecError("data.batch", f"accepts at most {MAX_BATCH:,}.")
     check_split(spec.data)
     with seeded(seed):
-        examples = load_examples(spec.data, plugins, base)
+        examples = load_examples(spec.data, plugins, base, spec.flaws)
     if examples.was_misread and "misread_data" in spec.flaws:
         raise SpecError("data", "was misread by an earlier release, and gives other examples now.")
     if len(examples.train_x) < spec.workers:
@@ -244,7 +251,11 @@ def _vetted_model(
     with seeded(derive(spec.seed, "trial")), holding(gradient_modes(spec.model, spec.loss, plugins)):
         vet_forward(network, x, expected)
         vet_views(network, x)
-        vet_loss(network, x, y)
+        vet_loss(network, x, y.clone())
+        if spec.has_own_gradient and "untrained_parameters" not in spec.flaws:
+            refuse_untrained(network, x, y)
+        if spec.loss.file and "loss_by_batches" not in spec.flaws:
+            refuse_own_ignoring(network, examples, int((y != IGNORED).sum()))
     return network.vector(network.size), [each.numel() for each in network.parameters]
 
 
@@ -273,6 +284,8 @@ def _repeated_probe(spec: Spec, folder: Path) -> bytes:
         raise PluginError(WAVERS)
     if spec.has_own_gradient:
         task.try_evaluation()
+    if spec.loss.file and "loss_by_batches" not in spec.flaws:
+        write_description(folder, replace(read_description(folder), joins_loss=task.can_join_loss()))
     return probe
 
 

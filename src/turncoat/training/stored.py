@@ -52,6 +52,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     sets_training_mode: bool = False
     mixes_tests: bool = False
     contains_floats: bool = False  # whether a plug-in's floating-point mode ends with its call, after 0.4.0
+    joins_loss: bool | None = None  # whether a loss plug-in is given the whole test set in one call
     every_product: bool = False  # whether it has products worth serving natively outside stock Linear layers
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin

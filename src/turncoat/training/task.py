@@ -47,6 +47,7 @@ from turncoat.training.stored import (
     read_description,
 )
 
+TRIED_BATCHES = 30
 WAVERS = (
     "the model does not repeat itself: one batch gave different gradients. A model and its loss may draw "
     "only from the global generators of torch, NumPy and random, and must keep no state."
@@ -126,7 +127,7 @@ class Task:
         return room.x, room.y
 
     def evaluate(self, model: Floats, tamper: Tamper | None = None) -> tuple[float, float]:
-        """Loss and accuracy on the test set. `tamper` may drop examples. Both are NaN if it leaves none."""
+        """Loss and accuracy on the test set. `tamper` may drop examples, and leaves only the accuracy."""
         tests = self._tests
 
         def score() -> tuple[float, float]:
@@ -140,6 +141,23 @@ class Task:
         """Raise what `evaluate` would for a batch of any of its sizes, at a small part of its cost."""
         with self._evaluating(self.initial_model):
             self._tests.try_sizes(self._network)
+
+    def can_join_loss(self) -> bool:
+        with self._evaluating(self.initial_model):
+            return self._tests.can_join(self._network)
+
+    def overflows(self, model: Floats) -> bool:
+        """Whether the loss is not finite on a third of some training batches, which would end a run too."""
+        size = self._description.batch
+        x, y = map(torch.from_numpy, self._shards.sample(TRIED_BATCHES * size, self._seed("overflow", 0, 0)))
+
+        def overflows() -> bool:
+            with self._evaluating(model):
+                starts = range(0, max(1, len(y) - size + 1), size)
+                losses = [self._network.loss(x[at : at + size], y[at : at + size]).item() for at in starts]
+            return 3 * int((~np.isfinite(losses)).sum()) >= len(losses)
+
+        return in_fork(overflows, bool) if self._description.model.file else overflows()
 
     def probe(self) -> bytes:
         """A hash of this process's arithmetic: one gradient in full precision, and two inputs in a row."""

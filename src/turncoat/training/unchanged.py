@@ -46,7 +46,7 @@ def data_has_changed(spec: Spec, base: Path, bundle: Path) -> bool:
         loading = seeded(loading_seed(spec, bundle))
     try:
         with loading:
-            examples = load_examples(spec.data, base, base)
+            examples = load_examples(spec.data, base, base, spec.flaws)
     except (SpecError, PluginError) as error:
         path = base / Path(str(spec.data.settings.get("path", ""))).expanduser()
         is_gone = not path.exists() or isinstance(error.__cause__, FileNotFoundError)

@@ -146,6 +146,7 @@ def _agree(logged: Evaluation, repeated: Evaluation, labels: int) -> bool:
 
     return (
         near(logged.loss, repeated.loss, LOSS_ROUNDING * max(1.0, repeated.loss or 0.0))
+        and logged.overflows in (None, repeated.overflows)
         and near(logged.accuracy, repeated.accuracy, NEAR_TIES / labels)
         and near(logged.backdoor_rate, repeated.backdoor_rate, NEAR_TIES / labels)
     )

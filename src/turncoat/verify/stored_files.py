@@ -263,7 +263,12 @@ class StoredFiles:
 
 
 def evaluation_of(metrics: Metrics) -> Evaluation:
-    return Evaluation(loss=metrics.loss, accuracy=metrics.accuracy, backdoor_rate=metrics.backdoor_rate)
+    return Evaluation(
+        loss=metrics.loss,
+        accuracy=metrics.accuracy,
+        backdoor_rate=metrics.backdoor_rate,
+        overflows=metrics.overflows,
+    )
 
 
 def differences(file: str, written: Struct, expected: Struct) -> Iterator[str]:

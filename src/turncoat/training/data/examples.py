@@ -6,7 +6,7 @@ which keeps images four times smaller on disk and in memory.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
@@ -16,18 +16,20 @@ from numpy.typing import NDArray
 from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.seeds import generator
+from turncoat.training.data.labels import MAX_CLASSES, checked_labels, lone_classes, numbered, require_finite
 from turncoat.training.data.names import Array as Array
 from turncoat.training.data.names import find_arrays
-from turncoat.training.stored import Form
+from turncoat.training.stored import IGNORED, Form
 
-MAX_CLASSES = 1 << 18
-MAX_NAMED_CLASSES = 30
 HELD_OUT_SHARE = 0.1  # of data that comes without a test set
 MAX_HELD_OUT = 10_000
 SAMPLE_VALUES = 1 << 22  # from which the mean and deviation of bytes are taken
 SAMPLE_ERROR = 0.03  # of a deviation, beyond which all are taken
 COLOUR_COUNTS = (1, 3, 4)
 ROUNDING = 1e-13  # a column whose range is a smaller share of its mean is constant
+UNLIKE = 4  # times a channel's range, beyond which that of all values would drown it
+UNLIKE_IN_SQUARES = 256  # a picture's border may be all but blank
+LEAST_SIDE = 8  # of such a picture
 SECTIONS = 10  # sequences have no single label, so splits go by their tenth of the data
 
 
@@ -80,7 +82,12 @@ class Examples:
 
 
 def from_arrays(
-    named: Mapping[str, Any], where: str, normalize: bool = True, tokens: bool = False
+    named: Mapping[str, Any],
+    where: str,
+    normalize: bool = True,
+    tokens: bool = False,
+    ignore_label: int | str = IGNORED,
+    flaws: Collection[str] = (),
 ) -> Examples:
     """Check and convert train_x, train_y, test_x and test_y, or else x and y. Errors name `where`."""
     (x, y), test, unused, was_misread = find_arrays(named, where)
@@ -96,12 +103,13 @@ def from_arrays(
             raise SpecError(where, "has words as labels in one of its two sets, and numbers in the other.")
         x, y = np.concatenate([x, test_x]), np.concatenate([y, test_y])
     x = _examples(x, where)
-    y = _labels(y, where)
+    y = checked_labels(y, where)
     is_whole = x.dtype.kind in "iu"
     tokens = tokens or (is_whole and x.ndim == 2 and x.shape == y.shape)
-    is_vocabulary = tokens and y.ndim > 1
-    labels = None if is_vocabulary else np.unique(y)
-    y, classes, remarks = _numbered(y, where, is_vocabulary)
+    counts_all = "no_ignored_label" in flaws
+    y, classes, labels, remarks = numbered(
+        y, where, tokens and y.ndim > 1, None if counts_all else ignore_label
+    )
     if unused:
         remarks["data.unused"] = f"the arrays {', '.join(unused)} are not used"
     if test is None:
@@ -117,8 +125,31 @@ def from_arrays(
         classes = max(classes, int(x.max()) + 1) if y.ndim > 1 else classes
         scaling = Scaling()
     else:
-        x, scaling, was_misscaled = _scaled(_channels_first(x), count, normalize, where)
+        x = _channels_first(x)
+        axis = usual = 1 if x.ndim in (2, 4) else None
+        if (
+            normalize
+            and "pooled_channels" not in flaws
+            and (axis := _unlike_axis(x[:count]) or usual) != usual
+        ):
+            remarks["data.normalize"] = (
+                f"axis {axis} holds channels of unlike ranges, each standardised by itself"
+            )
+        x, scaling, was_misscaled = _scaled(x, count, normalize, axis, where)
         was_misread |= was_misscaled
+    if not (has_label := (y != IGNORED).reshape(len(y), -1).any(1)).all():  # so that no batch is without one
+        remarks["data.unlabelled"] = (
+            f"{(~has_label).sum():,} examples have no label that counts, and are left out"
+        )
+        x, y, count = x[has_label], y[has_label], int(has_label[:count].sum())
+        if not 0 < count < len(y):
+            raise SpecError(
+                where, f"has no label but {ignore_label} in its {'test' if count else 'training'} set."
+            )
+    if labels is not None and not counts_all:
+        remarks |= lone_classes(y[:count], y[count:], labels)
+        if test is not None and not np.isin(y[count:], y[:count][y[:count] != IGNORED]).any():
+            raise SpecError(where, f"has two sets with no class in common: {remarks['data.untrained']}.")
     form = Form(x.shape[1:], classes, tokens=scaling.mean is None)
     return Examples(x[:count], y[:count], x[count:], y[count:], form, scaling, remarks, labels, was_misread)
 
@@ -132,48 +163,8 @@ def _examples(x: Array, where: str) -> Array:
     if x.dtype.kind not in "biuf":
         raise SpecError(where, f"has examples of type {x.dtype}, and they must be numbers.")
     x = x[:, None] if x.ndim == 1 else x
-    _require_finite(x, "example", where)
+    require_finite(x, "example", where)
     return x
-
-
-def _labels(y: Array, where: str) -> Array:
-    y = y[:, 0] if y.ndim == 2 and y.shape[1] == 1 else y
-    if y.dtype.kind in "biuf":
-        _require_finite(y, "label", where)
-        if (fractional := y != np.floor(y)).any():
-            raise SpecError(
-                where, f"has the label {y[fractional][0]}. Labels are classes: whole numbers or words."
-            )
-        if y.ndim == 2 and ((y == 0) | (y == 1)).all() and (y.sum(1) == 1).all():
-            y = y.argmax(1)
-    elif y.dtype.kind not in "US":
-        kinds = " and ".join(sorted({type(label).__name__ for label in y.flat}))
-        raise SpecError(
-            where, f"has labels of type {kinds}, and they must be all whole numbers or all words."
-        )
-    return y
-
-
-def _numbered(y: Array, where: str, is_vocabulary: bool) -> tuple[Array, int, dict[str, str]]:
-    """Number the labels that occur from 0, in sorted order. An empty class would mislead every attack."""
-    remarks = {}
-    if y.dtype.kind in "US" or not is_vocabulary:
-        labels, numbers = np.unique(y, return_inverse=True)
-        y = numbers.reshape(y.shape)
-        if labels.dtype.kind in "US" or labels[0] != 0 or labels[-1] != len(labels) - 1:
-            names = [str(label).removesuffix(".0") for label in labels[:MAX_NAMED_CLASSES]]
-            listed = ", ".join(names) + (", ..." if len(labels) > len(names) else "")
-            remarks["data.classes"] = f"classes 0 to {len(labels) - 1} are the labels {listed}"
-    if y.min() < 0 or not 0 < int(y.max()) < MAX_CLASSES:
-        found = f"has classes from {y.min()} to {y.max()}"
-        raise SpecError(where, f"{found}, and needs 2 to {MAX_CLASSES:,} classes that count from 0.")
-    return y.astype(np.min_scalar_type(int(y.max()))), int(y.max()) + 1, remarks
-
-
-def _require_finite(array: Array, noun: str, where: str) -> None:
-    if array.dtype.kind == "f" and not (finite := np.isfinite(array)).all():
-        row = np.unravel_index(finite.argmin(), finite.shape)[0]
-        raise SpecError(where, f"has a value that is not finite in {noun} {row}, counting from 0.")
 
 
 def _channels_first(x: Array) -> Array:
@@ -181,14 +172,33 @@ def _channels_first(x: Array) -> Array:
     return np.ascontiguousarray(x.transpose(0, 3, 1, 2)) if is_last else x
 
 
-def _scaled(x: Array, train_count: int, normalize: bool, where: str) -> tuple[Array, Scaling, bool]:
-    """Standardise each column of a table, each channel of an image, or else all values together.
+def _unlike_axis(x: Array) -> int | None:
+    """The axis along which values differ most in range, if they differ too much to share a scale.
+
+    Shapes alone do not tell a grey picture from a series, nor which axis of a series is time.
+    """
+    low, high = (each.astype(np.float64) for each in (x.min(0), x.max(0)))
+    ratios = {}
+    for axis, length in enumerate(low.shape):
+        others = tuple(other for other in range(low.ndim) if other != axis)
+        ranges = high.max(others) - low.min(others)
+        ratio = (high.max() - low.min()) / ranges.min(where=ranges > 0, initial=np.inf)
+        is_side = length >= LEAST_SIDE and low.shape.count(length) > 1
+        if ratio > (UNLIKE_IN_SQUARES if is_side else UNLIKE):
+            ratios[axis + 1] = ratio
+    return max(ratios, key=ratios.__getitem__, default=None)
+
+
+def _scaled(
+    x: Array, train_count: int, normalize: bool, by: int | None, where: str
+) -> tuple[Array, Scaling, bool]:
+    """Standardise each column or channel along the axis `by`, or else all values together.
 
     It also says whether releases up to 0.4.0 gave other values.
     """
     unchanged, was_misread = Scaling(np.zeros(1, np.float32), np.ones(1, np.float32)), False
     if normalize:
-        axes = tuple(axis for axis in range(x.ndim) if axis != 1 or x.ndim not in (2, 4))
+        axes = tuple(axis for axis in range(x.ndim) if axis != by)
         if x.dtype == np.uint8:
             return x, *_scaling_of_bytes(x[:train_count], axes, max(1, x.size // SAMPLE_VALUES))
         mean, deviation, spread = _moments(x[:train_count], axes)
@@ -197,7 +207,7 @@ def _scaled(x: Array, train_count: int, normalize: bool, where: str) -> tuple[Ar
     if x.dtype != np.uint8:
         with np.errstate(over="ignore"):
             x = x.astype(np.float32)
-        _require_finite(x, "example", where)
+        require_finite(x, "example", where)
     return x, unchanged, was_misread
 
 

@@ -20,7 +20,7 @@ from turncoat.spec.errors import PluginError
 from turncoat.training.data.checked_rows import lasting_rows, make_table
 from turncoat.training.data.examples import Array, Examples, Scaling
 from turncoat.training.data.splits import Indexes
-from turncoat.training.stored import Form, map_array, write_array
+from turncoat.training.stored import IGNORED, Form, map_array, write_array
 
 # Given a worker, its examples and labels as a model sees them, and the number of classes.
 Poison = Callable[[int, Tensor, Tensor, int], tuple[Tensor, Tensor] | None]
@@ -68,7 +68,8 @@ def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> 
     keeps_shapes = (
         x.shape[1:] == like[0].shape[1:] and y.shape[1:] == like[1].shape[1:] and len(x) == len(y) > 0
     )
-    if not keeps_shapes or y.min() < 0 or y.max() >= form.classes:
+    counted = y[y != IGNORED] if y.ndim > 1 else y
+    if not keeps_shapes or (counted < 0).any() or (counted >= form.classes).any():
         raise PluginError(
             f"The poisoned shard of worker {worker} must keep the data's shapes, with at least one example "
             f"and labels from 0 to {form.classes - 1}."

@@ -5,7 +5,7 @@ import tarfile
 import unicodedata
 import zipfile
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import cache, partial
@@ -21,6 +21,7 @@ from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
+from turncoat.training.data.cells import folded
 from turncoat.training.data.examples import HELD_OUT_SHARE, Array, Examples, Scaling, from_arrays
 from turncoat.training.data.images import read_cifar, read_idx_folder
 from turncoat.training.data.names import as_array
@@ -28,7 +29,7 @@ from turncoat.training.data.tables import TableFormat, read_table
 from turncoat.training.debian import package_root, unpack_package
 from turncoat.training.forked import in_fork
 from turncoat.training.plugins import call_plugin
-from turncoat.training.stored import Form
+from turncoat.training.stored import IGNORED, Form
 
 PATH_FIELD = "data.path"
 FASHION_PACKAGE = "dataset-fashion-mnist"
@@ -52,13 +53,17 @@ READ_ERRORS = (
 )
 
 
-class FashionMnist(Table, frozen=True, kw_only=True):
+class Labelled(Table, frozen=True, kw_only=True):
+    ignore_label: int | str = IGNORED
+
+
+class FashionMnist(Labelled, frozen=True, kw_only=True):
     path: str | None = None
 
-    def load(self, base: Path) -> Examples:
+    def load(self, base: Path, flaws: Collection[str] = ()) -> Examples:
         if self.path is not None:
-            return Mnist(path=self.path).load(base)
-        return _packaged_examples(_packaged_folder())
+            return Mnist(path=self.path, ignore_label=self.ignore_label).load(base, flaws)
+        return _packaged_examples(_packaged_folder(), self.ignore_label)
 
 
 def _packaged_folder() -> Path:
@@ -74,9 +79,9 @@ def fetch_examples(spec: DataSpec) -> None:
 
 
 @cache
-def _packaged_examples(folder: Path) -> Examples:
+def _packaged_examples(folder: Path, ignore_label: int | str) -> Examples:
     """A package's files do not change, so a process reads them once."""
-    return Mnist(path=str(folder)).load(folder)
+    return Mnist(path=str(folder), ignore_label=ignore_label).load(folder, ())
 
 
 def preload_default() -> None:
@@ -85,44 +90,48 @@ def preload_default() -> None:
         FashionMnist().load(Path())
 
 
-class Mnist(Table, frozen=True, kw_only=True):
+class Mnist(Labelled, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path) -> Examples:
+    def load(self, base: Path, flaws: Collection[str]) -> Examples:
         with _reading(base, self.path) as path:
             arrays = _read_arrays(path) if path.is_file() else read_idx_folder(path)
         with_channel = {name: array[:, None] if array.ndim == 3 else array for name, array in arrays.items()}
-        return from_arrays(with_channel, PATH_FIELD)
+        return from_arrays(with_channel, PATH_FIELD, ignore_label=self.ignore_label, flaws=flaws)
 
 
-class Cifar10(Table, frozen=True, kw_only=True):
+class Cifar10(Labelled, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path) -> Examples:
+    def load(self, base: Path, flaws: Collection[str]) -> Examples:
         with _reading(base, self.path) as path:
             arrays, was_misread = read_cifar(path)
-            examples = from_arrays(arrays, PATH_FIELD)
+            examples = from_arrays(arrays, PATH_FIELD, ignore_label=self.ignore_label, flaws=flaws)
         return replace(examples, was_misread=examples.was_misread or was_misread)
 
 
-class Arrays(Table, frozen=True, kw_only=True):
+class Arrays(Labelled, frozen=True, kw_only=True):
     path: str
     normalize: bool = True
     tokens: bool = False
 
-    def load(self, base: Path) -> Examples:
+    def load(self, base: Path, flaws: Collection[str]) -> Examples:
         with _reading(base, self.path) as path:
-            return from_arrays(_read_arrays(path), PATH_FIELD, self.normalize, self.tokens)
+            return from_arrays(
+                _read_arrays(path), PATH_FIELD, self.normalize, self.tokens, self.ignore_label, flaws
+            )
 
 
 class Csv(TableFormat, frozen=True, kw_only=True):
     path: str
     normalize: bool = True
+    ignore_label: int | str = IGNORED
 
-    def load(self, base: Path) -> Examples:
+    def load(self, base: Path, flaws: Collection[str]) -> Examples:
         with _reading(base, self.path) as path:
             arrays, remarks = read_table(path, self)
-            examples = from_arrays(arrays, PATH_FIELD, self.normalize)
+            label = folded(self.ignore_label) if isinstance(self.ignore_label, str) else self.ignore_label
+            examples = from_arrays(arrays, PATH_FIELD, self.normalize, False, label, flaws)
         return replace(examples, remarks=examples.remarks | remarks)
 
 
@@ -132,7 +141,7 @@ class Text(Table, frozen=True, kw_only=True):
     path: str
     context: Annotated[int, Meta(ge=2, le=8192)] = 32
 
-    def load(self, base: Path) -> Examples:
+    def load(self, base: Path, flaws: Collection[str]) -> Examples:
         with _reading(base, self.path) as path:
             text = unicodedata.normalize("NFC", path.read_text(encoding="utf-8-sig"))
         tokens = np.frombuffer(text.encode(), np.uint8)
@@ -156,26 +165,26 @@ SOURCES: dict[str, type[Source]] = {
 }
 
 
-def load_examples(spec: DataSpec, plugins: Path, base: Path) -> Examples:
+def load_examples(spec: DataSpec, plugins: Path, base: Path, flaws: Collection[str] = ()) -> Examples:
     """`data.file` lies relative to `plugins`, and `data.path` relative to `base`."""
     if spec.file is None:
-        return build(choose(SOURCES, spec.name, "data.name"), spec.settings, "data").load(base)
+        return build(choose(SOURCES, spec.name, "data.name"), spec.settings, "data").load(base, flaws)
     settings = dict(spec.settings)
-    normalize, tokens = (
-        settings.pop(key, default) for key, default in (("normalize", True), ("tokens", False))
-    )
-    common = build(Arrays, {"path": "", "normalize": normalize, "tokens": tokens}, "data")
+    ours = ("normalize", "tokens") if "no_ignored_label" in flaws else ("normalize", "tokens", "ignore_label")
+    common = build(Arrays, {"path": ""} | {key: settings.pop(key) for key in ours if key in settings}, "data")
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    return in_fork(partial(_own_examples, plugins / spec.file, settings, common), Examples)
+    return in_fork(partial(_own_examples, plugins / spec.file, settings, common, flaws), Examples)
 
 
-def _own_examples(path: Path, settings: Mapping[str, Any], common: Arrays) -> Examples:
+def _own_examples(
+    path: Path, settings: Mapping[str, Any], common: Arrays, flaws: Collection[str]
+) -> Examples:
     arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):
         raise SpecError("data.file", f"load() must return a dict of arrays, not {type(arrays).__name__}.")
     with plugin_errors():
-        return from_arrays(arrays, "data.file", common.normalize, common.tokens)
+        return from_arrays(arrays, "data.file", common.normalize, common.tokens, common.ignore_label, flaws)
 
 
 def _existing(base: Path, name: str) -> Path:

@@ -6,7 +6,6 @@ and the key that decides. So are two labels that may be one word spelled two way
 
 import re
 from collections.abc import Sequence
-from itertools import chain
 from pathlib import Path
 from typing import Literal
 
@@ -14,13 +13,14 @@ import numpy as np
 
 from turncoat.spec.errors import suggestion
 from turncoat.spec.schema import Positive, Table
-from turncoat.training.data.cells import QUOTE_ADVICE, Row, bare_rows, folded, headed_rows
+from turncoat.training.data.cells import NUMBER, QUOTE_ADVICE, Row, bare_rows, folded, headed_rows
 from turncoat.training.data.examples import Array, held_out
 
 NO_VALUE = frozenset({"", "?", "??", "na", "n/a", "n.a.", "<na>", "nan", "null", "#n/a"})
 NO_NUMBER = NO_VALUE | {"-", "--", "–", "—", ".", "none"}  # these can be words, and so classes
 WORD = re.compile(r"[^\W\d]|\D*$")  # at the start of a cell. "12%" and "$5" are numbers that we cannot read
 MAX_CATEGORIES = 1000
+FEW_CODES = 5  # such as "2wd" and "4wd", which one word beside them makes words
 # What people add or drop without meaning another class: spaces, quotes, stops, and a dash inside a label.
 # Between two digits such a mark counts ("1.2" and "12"), as does a sign ("B-" and "B", "x=-1" and "x=1").
 INNER_DASH = r"(?<=[^\W_])(?!\s+[-‐–—]\d)\s*[-‐–—]+\s*(?=[^\W_])"
@@ -133,9 +133,11 @@ def _labelled(rows: list[Row], label: int, form: TableFormat) -> list[Row]:
 
 
 def _holds_words(rows: list[Row], column: int) -> bool:
-    given = (cell for _, cells in rows if (cell := folded(cells[column])) not in NO_NUMBER)
-    first = next(given, None)
-    return first is not None and all(map(WORD.match, chain([first], given)))
+    """One word among numbers is a mistake, and one number among words is a word."""
+    given = {folded(cells[column]) for _, cells in rows} - NO_NUMBER
+    others = [cell for cell in given if not WORD.match(cell)]
+    are_codes = len(others) <= FEW_CODES and not any(map(NUMBER.fullmatch, others))
+    return len(given) - len(others) > (0 if are_codes else len(others))
 
 
 def _numbers(rows: list[Row], column: int, name: str, form: TableFormat) -> Array:
@@ -146,7 +148,7 @@ def _numbers(rows: list[Row], column: int, name: str, form: TableFormat) -> Arra
         if (value := _number(cell, form.decimal)) is not None:
             values[place] = value
         elif folded(cell) not in NO_NUMBER:
-            advice = DECIMAL_ADVICE if "," in cell else COLUMN_ADVICE
+            advice = DECIMAL_ADVICE if "," in cell and NUMBER.fullmatch(cell) else COLUMN_ADVICE
             raise ValueError(f'"{cell}" in line {line}, column "{name}", is not a number. {advice}')
         elif form.missing == "refuse":
             raise ValueError(f'line {line}, column "{name}", has no value, only "{cell}". {MISSING_ADVICE}')

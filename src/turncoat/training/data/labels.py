@@ -1,0 +1,92 @@
+"""Labels as people write them, turned into classes that count from 0."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from turncoat.spec.errors import SpecError
+from turncoat.training.data.names import Array
+from turncoat.training.stored import IGNORED
+
+MAX_CLASSES = 1 << 18
+MAX_NAMED_CLASSES = 30
+
+
+class Numbered(NamedTuple):
+    y: Array
+    classes: int
+    labels: Array | None  # what each class was written as, unless the labels are tokens
+    remarks: dict[str, str]
+
+
+def checked_labels(y: Array, where: str) -> Array:
+    y = y[:, 0] if y.ndim == 2 and y.shape[1] == 1 else y
+    if y.dtype.kind in "biuf":
+        require_finite(y, "label", where)
+        if (fractional := y != np.floor(y)).any():
+            raise SpecError(
+                where, f"has the label {y[fractional][0]}. Labels are classes: whole numbers or words."
+            )
+        if y.ndim == 2 and ((y == 0) | (y == 1)).all() and (y.sum(1) == 1).all():
+            y = y.argmax(1)
+    elif y.dtype.kind not in "US":
+        kinds = " and ".join(sorted({type(label).__name__ for label in y.flat}))
+        raise SpecError(
+            where, f"has labels of type {kinds}, and they must be all whole numbers or all words."
+        )
+    return y
+
+
+def numbered(y: Array, where: str, is_vocabulary: bool, ignore_label: int | str | None) -> Numbered:
+    """Number the labels that occur from 0, in sorted order. An empty class would mislead every attack."""
+    are_words, labels, remarks = y.dtype.kind in "US", None, {}
+    counts = np.ones(y.shape, np.bool_)
+    if ignore_label is not None and (are_words or isinstance(ignore_label, int)):
+        counts = y.astype(str) != str(ignore_label) if are_words else y != ignore_label
+    if ignore_label not in (None, IGNORED) and counts.all():
+        raise SpecError("data.ignore_label", f"is {ignore_label!r}, and the data has no such label.")
+    kept = y[counts]
+    if are_words or not is_vocabulary:
+        labels, kept = np.unique(kept, return_inverse=True)
+        if are_words or not np.array_equal(labels, np.arange(len(labels))):
+            remarks["data.classes"] = f"classes 0 to {len(labels) - 1} are the labels {_listed(labels)}"
+    least, most = (int(kept.min()), int(kept.max())) if len(kept) else (0, 0)
+    if least < 0 or not 0 < most < MAX_CLASSES:
+        raise SpecError(
+            where,
+            f"has classes from {least} to {most}, and needs 2 to {MAX_CLASSES:,} classes that count from 0. "
+            f"data.ignore_label ({ignore_label}) names a label that is no class.",
+        )
+    if len(kept) < y.size:
+        remarks["data.ignore_label"] = (
+            f"{y.size - len(kept):,} of {y.size:,} labels are {ignore_label}, and count in no loss or score"
+        )
+    y = np.full(y.shape, IGNORED) if len(kept) < y.size else np.empty(y.shape, np.min_scalar_type(most))
+    y[counts] = kept
+    return Numbered(y, most + 1, labels, remarks)
+
+
+def lone_classes(train_y: Array, test_y: Array, labels: Array) -> dict[str, str]:
+    """Remarks on the classes that only one of the two sets has."""
+    trained, tested = (np.isin(np.arange(len(labels)), y) for y in (train_y, test_y))
+    remarks = {}
+    if len(unseen := np.flatnonzero(tested & ~trained)):
+        share = np.isin(test_y, unseen).sum() / (test_y != IGNORED).sum()
+        remarks["data.untrained"] = (
+            f"no training example has the labels {_listed(labels[unseen])}, "
+            f"which are {share:.1%} of the test set"
+        )
+    if (trained & ~tested).any():
+        remarks["data.untested"] = f"no test example has the labels {_listed(labels[trained & ~tested])}"
+    return remarks
+
+
+def require_finite(array: Array, noun: str, where: str) -> None:
+    if array.dtype.kind == "f" and not (finite := np.isfinite(array)).all():
+        row = np.unravel_index(finite.argmin(), finite.shape)[0]
+        raise SpecError(where, f"has a value that is not finite in {noun} {row}, counting from 0.")
+
+
+def _listed(labels: Array) -> str:
+    names = [str(label).removesuffix(".0") for label in labels[:MAX_NAMED_CLASSES]]
+    return ", ".join(names) + (", ..." if len(labels) > len(names) else "")

@@ -1,0 +1,84 @@
+"""Refuses a researcher's loss under which a run would be another experiment than it seems."""
+
+from contextlib import suppress
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
+
+from turncoat.spec.errors import SpecError
+from turncoat.spec.plugins import plugin_errors
+from turncoat.training.data.examples import Examples
+from turncoat.training.network import Network
+from turncoat.training.stored import IGNORED
+
+TRIED_LOGITS = 1 << 26  # over all the labels that are tried
+FEWEST_TRIED, MOST_TRIED = 4, 256  # of the commonest classes
+NO_LABEL = 1 << 40
+
+
+def refuse_untrained(network: Network, x: Tensor, y: Tensor) -> None:
+    """A tensor that asks for a gradient is no parameter if each pass makes its own, as for a penalty."""
+    with plugin_errors(), torch.enable_grad():
+        first, second = (_leaves(network.loss(x.clone(), y.clone())) for _ in range(2))
+    held = [each for layer in network.module.modules() for each in tree_leaves(vars(layer))]
+    held += [each for layer in held if isinstance(layer, nn.Module) for each in layer.parameters()]
+    found = {each for each in (*first, *held) if isinstance(each, nn.Parameter)} | (first & second)
+    if left := [
+        each for each in found - set(network.module.parameters()) if each.requires_grad and each.numel()
+    ]:
+        raise SpecError(
+            "model",
+            f"a parameter of shape {max(tuple(each.shape) for each in left)} is not among the model's, and "
+            "would never be trained. Register it in the model as it is built (a list needs nn.ModuleList), "
+            "where a loss finds it through its argument `model`. Or freeze it with requires_grad_(False).",
+        )
+
+
+def _leaves(loss: Tensor) -> set[Tensor]:
+    seen, waiting = set(), [loss.grad_fn]
+    while waiting:
+        if (node := waiting.pop()) is not None and node not in seen:
+            seen.add(node)
+            waiting += [after for after, _ in node.next_functions]
+    return {node.variable for node in seen if hasattr(node, "variable")}
+
+
+def refuse_own_ignoring(network: Network, examples: Examples, rows: int) -> None:
+    """The accuracy would count a label that the loss passes over, by `ignore_index`, a mask or a weight.
+
+    Such a label gets no gradient, whether it fills a batch of `rows` or half of one.
+    """
+    classes, rows = examples.form.classes, max(2, rows)
+    logits = (torch.randn(rows, classes) / 100).requires_grad_()
+
+    def is_passed_over(label: int, beside: int) -> bool:
+        with suppress(Exception), torch.enable_grad():  # a loss may refuse labels that it would never get
+            loss = network.criterion(logits.clone(), torch.tensor([label, beside]).repeat(rows)[:rows])
+            gradient = torch.autograd.grad(loss, logits)[0] if loss.requires_grad else 0 * logits
+            moves = gradient.nan_to_num().any(1)
+            return not moves[::2].any() and bool(moves.any()) == (label != beside)
+        return False
+
+    written = np.arange(classes) if examples.labels is None else examples.labels
+    sizes = np.bincount(examples.train_y[examples.train_y != IGNORED], minlength=classes)
+    commonest = np.argsort(-sizes, kind="stable")[
+        : np.clip(TRIED_LOGITS // logits.numel(), FEWEST_TRIED, MOST_TRIED)
+    ]
+    tried = {int(each): written[each] for each in (*commonest, 0, classes - 1) if sizes[each]}
+    others = list(tried)[:2]
+    if written.dtype.kind in "iuf":  # its author may expect a label as it was written, such as 255 or -1
+        tried |= {int(each): each for each in written[[0, -1]] if not 0 <= each < classes}
+    for label, name in tried.items():
+        if not is_passed_over(label, label) or (
+            label not in range(classes) and is_passed_over(NO_LABEL, NO_LABEL)
+        ):
+            continue
+        if any(is_passed_over(label, other) for other in others if other != label):
+            raise SpecError(
+                "loss.file",
+                f"loss() ignores the label {label}, but the accuracy would count the data's label "
+                f"{str(name).removesuffix('.0')}. Name the label to ignore in data.ignore_label, and take it "
+                "out of the loss, which is then given only the labels that count.",
+            )
