@@ -10,11 +10,12 @@ import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
+from turncoat.ledger import health
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.messages import Report
 from turncoat.queue.blobs import Blobs
 from turncoat.queue.places import Asker
-from turncoat.server.http import checking, full_disks
+from turncoat.server.http import away_keepers, checking
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.server import answer_errors
 
@@ -68,8 +69,9 @@ def test_an_answer_of_503_says_when_disks_are_full(monkeypatch, error):
         raise error
 
     reports = {keeper: Report(role="waiting", is_full=True) for keeper in range(3)}
-    monkeypatch.setattr(full_disks, "survey", lambda _: reports)
-    monkeypatch.setattr(full_disks, "WAIT_S", None)
-    app = {CONTEXT: SimpleNamespace(index=0), full_disks.FULL_DISKS: full_disks.FullDisks(None)}
+    monkeypatch.setattr(health, "survey", lambda _: reports)
+    monkeypatch.setattr(away_keepers, "WAIT_S", None)
+    away = away_keepers.AwayKeepers(SimpleNamespace(keepers=[0, 1, 2]))
+    app = {CONTEXT: SimpleNamespace(index=0), away_keepers.AWAY_KEEPERS: away}
     answer = asyncio.run(answer_errors(make_mocked_request("GET", "/api/jobs", app=app), handler))
     assert answer.status == 503 and b"disk is full" in answer.body and b"/a/path" not in answer.body

@@ -15,6 +15,14 @@ class Unavailable(Exception):
         return str(self)
 
 
+class NoQuorum(Unavailable):
+    """A sound member does not answer without the others either, so `details` blame nobody."""
+
+    def __init__(self, details: str) -> None:
+        super().__init__(f"no majority of the keepers' etcd answers ({details})")
+        self.details = details
+
+
 class NoSuchRun(Unavailable):
     """The run has not been created yet, or has been deleted."""
 

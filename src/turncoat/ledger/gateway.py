@@ -28,7 +28,7 @@ from typing import NamedTuple
 import msgspec
 
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.errors import NoQuorum, Unavailable
 
 FEW_CLIENTS = 8  # each of a larger crowd has the next five figures stretched or shrunk in proportion
 HEDGE_S = 0.1
@@ -227,7 +227,7 @@ class Gateway:
                 self._suspect_until[answered] = 0.0
                 self._budget.add(BUDGET_PER_ANSWER)
         details = "; ".join(f"keeper {keeper}: {problem}" for keeper, problem in sorted(problems.items()))
-        raise Unavailable(f"no majority of the keepers' etcd answers ({details or 'backing off'})")
+        raise NoQuorum(details or "backing off")
 
     def close(self) -> None:
         for attempt in self._take_left_over():

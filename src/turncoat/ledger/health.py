@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from turncoat.ledger.calls import Keepers
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.errors import ClusterError, Unavailable
-from turncoat.ledger.etcd import UNUSED_KEY, Etcd
+from turncoat.ledger.errors import ClusterError, NoQuorum, Unavailable
+from turncoat.ledger.etcd import UNUSED_KEY, Etcd, get
 from turncoat.ledger.local_disks import why_down
 from turncoat.ledger.messages import SILENT_MEMBER, Report, Scrub
 from turncoat.ledger.scrubbing import Place
@@ -119,6 +119,25 @@ def diagnose(cluster: Cluster) -> str:
     reports = survey(cluster)
     problems = {keeper: problem_of(reports.get(keeper)) for keeper in cluster.keepers}
     return "; ".join(f"keeper {keeper}: {problem}" for keeper, problem in problems.items() if problem)
+
+
+def culprits(cluster: Cluster) -> str:
+    """Those that keep etcd from a quorum, and not those that only wait for them."""
+
+    def probe(keeper: int) -> str:
+        with contextlib.closing(Etcd(cluster, keeper, only=True)) as client:
+            try:
+                client.read_locally(get(UNUSED_KEY), timeout_s=RETRY_S)
+            except Unavailable as error:
+                return f"the etcd of {error.details}" if isinstance(error, NoQuorum) else ""
+        return ""
+
+    reports = survey(cluster)
+    found = [f"keeper {keeper} does not answer" for keeper in cluster.keepers if keeper not in reports]
+    found += [f"the disk is full on keeper {keeper}" for keeper in sorted(reports) if reports[keeper].is_full]
+    with ThreadPoolExecutor() as pool:
+        found += pool.map(probe, [keeper for keeper in sorted(reports) if reports[keeper].role == "voter"])
+    return "; ".join(filter(None, found))
 
 
 def require_starting(cluster: Cluster) -> None:

@@ -26,9 +26,9 @@ from turncoat.server.http import (
     submit,
     tokens,
 )
+from turncoat.server.http.away_keepers import AWAY_KEEPERS, AwayKeepers
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.door import IDLE_S, Door, connection_log
-from turncoat.server.http.full_disks import FULL_DISKS, FullDisks
 from turncoat.server.http.sessions import Sessions
 from turncoat.server.http.wire import MAX_BODY_BYTES, answer
 from turncoat.spec import PluginError, SpecError
@@ -67,8 +67,7 @@ async def answer_errors(request: web.Request, handler: Handler) -> web.StreamRes
     except (SpecError, PluginError) as error:
         return answer({"error": str(error)}, BadRequest.status)
     except Unavailable as error:
-        remark = await request.app[FULL_DISKS].remark()
-        return answer({"error": f"the keepers do not answer: {error}{remark}"}, NotNow.status)
+        return answer({"error": await request.app[AWAY_KEEPERS].explain(error)}, NotNow.status)
     except (OSError, FormatError) as error:
         problem = "its disk is full" if isinstance(error, OSError) and error.errno in FULL else error
         return answer({"error": f"machine {request.app[CONTEXT].index}: {problem}"}, NotNow.status)
@@ -110,7 +109,7 @@ def make_app(context: Context) -> web.Application:
     app.on_shutdown.append(end_requests)
     app[CONTEXT] = context
     app[DOOR] = Door()
-    app[FULL_DISKS] = FullDisks(context.cluster)
+    app[AWAY_KEEPERS] = AwayKeepers(context.cluster)
     app[machines.ROLL_CALL] = machines.RollCall(context)
     app[checking.TURNS] = checking.Turns()
     app[tokens.SESSIONS] = Sessions()
