@@ -74,6 +74,13 @@ def test_metrics_that_outlasted_their_steps_are_written_again(original, run):
     assert read_metrics(run) == []
 
 
+def test_the_live_speed_leaves_out_a_stall_which_the_summary_counts(run):
+    now, scorer = time.time() + 600, Scorer(run, half_right)
+    scorer.catch_up(Growing(run, [now + seconds for seconds in (0, 0.5, 1, 13, 13.5)]))
+    summary = scorer.finish("stopped", "interrupted")
+    assert (scorer.latest.steps_per_s, summary.steps_per_s) == pytest.approx((2, 4 / 13.5))
+
+
 def test_speed_leaves_out_the_time_between_resumes(run):
     now = time.time()
     for times in ([now - 100, now - 99.5, now - 99], [now - 100, now - 99.5, now - 99, now + 50, now + 50.5]):

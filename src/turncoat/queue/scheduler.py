@@ -62,7 +62,9 @@ class Turn:
         if self.heads and seen.step != self.heads[-1][1]:
             self.moved = now
         if seen.state == "starting":
-            self.heads, self.working = [], now
+            self.working = now
+        if seen.state != "running" or (self.heads and now - self.heads[-1][0] > SPEED_WINDOW_S / 3):
+            self.heads = []  # a stall, or one that the scheduler shared, says nothing of the steps to come
         self.heads = [*(head for head in self.heads if now - head[0] <= SPEED_WINDOW_S), (now, seen.step)]
         then, step = self.heads[0]
         speed = (seen.step - step) / (now - then) if seen.step > step else None

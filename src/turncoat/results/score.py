@@ -8,7 +8,9 @@ safe, so a scorer that is slow or dies loses none.
 import threading
 import time
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
+from statistics import median_low
 
 import msgspec
 
@@ -257,8 +259,10 @@ class Scorer:
     def _speed(self) -> float | None:
         recent = self._lines[-SPEED_WINDOW - 1 :]
         recent = recent[max((index for index, line in enumerate(recent) if line.resumed), default=0) :]
-        span_s = recent[-1].time - recent[0].time
-        return (len(recent) - 1) / span_s if span_s > 0 else None
+        step_s = median_low(
+            [now.time - then.time for then, now in pairwise(recent)] or [0.0]
+        )  # not a stall's
+        return 1 / step_s if step_s > 0 else None
 
     def _show(self, metrics: Metrics) -> None:
         self._innocent = self._innocent or first_innocent(self._roster, metrics.convicted)
