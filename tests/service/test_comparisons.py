@@ -97,7 +97,7 @@ def test_the_worst_case_is_over_the_attacks_and_only_a_limit_while_one_has_no_re
         r"{alie} & 10.0 & \textbf{80.0} \\",
         r"{ipm} & 30.0 & -- {\scriptsize(1 failed)} \\",
         r"\midrule",
-        r"{worst case} & 10.0 & $\le$ 80.0 {\scriptsize(1 failed)} \\",
+        r"{worst case, without the control} & 10.0 & $\le$ 80.0 {\scriptsize(1 failed)} \\",
     ]
 
 

@@ -21,7 +21,7 @@ from turncoat.queue.job_logs import LOGS
 from turncoat.queue.scorer import Scorer
 from turncoat.results import follow
 from turncoat.results.events import Event, log_event, read_events
-from turncoat.results.files import RunStatus, read_written_status
+from turncoat.results.files import RunStatus, StepLine, read_written_status
 from turncoat.results.stalls import find_stalls
 
 
@@ -237,11 +237,14 @@ def test_an_unseen_stall_rests_neither_on_the_scorers_date_nor_on_slow_steps(
     assert all(abs(time.time() - stall.time) < 3000 for stall in stalls)
 
 
-@pytest.mark.xfail(strict=True, reason="each scheduler dates events by its own clock")
 def test_a_stall_has_its_true_length_if_the_last_schedulers_date_was_wrong(tmp_path, no_scoring):
     ledger = Ledger()
     ledger.times = [0.0, 1000.0, 1020.0, 1027.0]
     log_event(tmp_path, Event(time=1023.0 - 600, kind="state", step=2, state="stalled"))
     with follow.Follower(tmp_path, ledger, is_job=True):
         eventually(lambda: find_stalls(read_events(tmp_path))[0].is_over)
-    assert find_stalls(read_events(tmp_path))[0].seconds <= 7
+    lines = [
+        StepLine(step=step, record_hash="", model_hash="", inputs=8, time=ledger.times[step])
+        for step in (1, 2, 3)
+    ]
+    assert find_stalls(read_events(tmp_path), lines)[0].seconds == 7

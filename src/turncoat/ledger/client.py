@@ -5,6 +5,7 @@ head, the epoch and the incarnations of the keepers that acknowledged are as the
 Each transaction here is safe to repeat, and recognises its own earlier success.
 """
 
+import itertools
 import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping
@@ -58,6 +59,7 @@ PUT_PATIENCE_S = 3.0
 FETCH_PATIENCE_S = 10.0  # a keeper may itself be waiting for one that has been paused
 SLOWEST_DISK_BYTES_PER_S = 5e6
 INPUT_BATCH_BYTES = 4 << 20  # small, so that a keeper sees them come even over a slow link
+CONVICTIONS_A_BEAT = 8  # in turns, so that a long stall writes little
 MAX_REASON_CHARACTERS = 8000
 
 
@@ -73,6 +75,7 @@ class Ledger:
         self._keepers = Keepers(cluster, machine)
         self._recent: dict[int, Commit] | None = None  # kept up with each read, once a history wants it
         self._clock: RunClock | None = None  # since this caller last took over
+        self._beats = itertools.count()
         self._stored_leads_s: dict[int, float] = {}  # of that clock
 
     def create(self, genesis_hash: bytes, storage: StorageSpec, is_scored: bool = False) -> None:
@@ -162,6 +165,9 @@ class Ledger:
         return True
 
     def beat(self, epoch: int, status: Status) -> bool:
+        if len(found := status.convictions) > CONVICTIONS_A_BEAT:
+            first = next(self._beats) * CONVICTIONS_A_BEAT % len(found)
+            status = replace(status, convictions=(found + found)[first : first + CONVICTIONS_A_BEAT])
         return self._txn(self._leading(epoch), [etcd.put(self._keys.beat, _pack_status(status))]).succeeded
 
     def commit(

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from turncoat.protocol.record import Conviction
+
 State = Literal["starting", "running", "stalled", "finished", "diverged", "failed", "stopped"]
 Part = Literal["processor", "link", "disk"]
 Taken = Literal["nothing", "stripes", "workers"]  # with its workers, a machine loses its stripes too
@@ -32,6 +34,7 @@ class Status(Struct, frozen=True):
     reason: str = ""
     lacking: tuple[int, ...] = ()  # the workers without a usable input, while a step cannot be sealed
     slow: tuple[Slow, ...] = ()
+    convictions: tuple[Conviction, ...] = ()  # of the step that is stalled, which no record has yet
 
     @property
     def ended(self) -> bool:

@@ -158,7 +158,8 @@ class Leader:
         elif self._begin and now - self._progress_at > self._patience_for_status_s():
             lacking = () if self._leader_seal else stalls.lacking(self._open_case(), self._input_deadline())
             state: State = "starting" if self._is_warming_up(now) else "stalled"
-            self._status = Status(state, f"step {self._head + 1}: {self._why()}", lacking)
+            reason, found = f"step {self._head + 1}: {self._why()}", stalls.convictions(self._open_case())
+            self._status = Status(state, reason, lacking, convictions=found)
         if now - self._progress_at > max(self._timing.probation_s, SLOW_STEPS * self._step_s):
             self._relief.forgive()
         self._ports.beat(self.epoch, replace(self._status, slow=() if self._ending else self._relief.slow))

@@ -6,7 +6,7 @@ from turncoat.protocol.audit import Case
 from turncoat.protocol.input_deadline import InputDeadline
 from turncoat.protocol.leader_seal import LeaderSeal
 from turncoat.protocol.messages import Begin
-from turncoat.protocol.record import quorum
+from turncoat.protocol.record import Conviction, quorum
 
 MAX_NAMED = 12
 CATCHING_UP, RECOVERING = "to catch up", "is being recovered"  # these waits end by themselves
@@ -36,6 +36,11 @@ def lacking(case: Case | None, input_deadline: InputDeadline | None) -> tuple[in
     return tuple(worker for worker in range(case.spec.workers) if worker not in usable)
 
 
+def convictions(case: Case | None) -> tuple[Conviction, ...]:
+    """Without their seals, which are large."""
+    return tuple(Conviction(c.reason, c.signed, c.truth) for c in case.convictions.values()) if case else ()
+
+
 def why_no_seal(begin: Begin, case: Case, input_deadline: InputDeadline | None) -> str:
     machines = {member.machine for member in begin.members}
     if input_deadline is None or not input_deadline.opened:
@@ -61,7 +66,7 @@ def why_no_seal(begin: Begin, case: Case, input_deadline: InputDeadline | None) 
     if input_deadline.malformed:
         causes.append(f"malformed input from {named('worker', input_deadline.malformed)}")
     if case.barred:
-        causes.append(f"{len(case.barred)} convicted and expelled")
+        causes.append(f"{len(case.barred)} convicted and expelled ({named('worker', case.barred)})")
     return "; ".join(causes)
 
 

@@ -104,6 +104,10 @@ class Estimate:
     spread: float | None  # None with one seed, or an endless mean
     seeds: int
 
+    @property
+    def basis(self) -> str:
+        return f"{self.seeds} seed{'s' * (self.seeds != 1)}"
+
     def text(self, measure: Measure, sign: str = "") -> str:
         spread = "" if self.spread is None else f" ± {measure.shown(self.spread)}"
         return (measure.shown(self.mean, sign) if sign else measure.level(self.mean)) + spread
@@ -123,6 +127,11 @@ class Outcome:
         if self.estimate is None:
             return "–"
         return f"{self.limit(measure)} {self.estimate.text(measure)}".lstrip()
+
+    def note(self, with_seeds: bool) -> str:
+        return ", ".join(
+            filter(None, [self.estimate.basis if self.estimate and with_seeds else "", self.caveat])
+        )
 
     def limit(self, measure: Measure) -> str:
         return ("≤" if measure.higher_is_better else "≥") if self.is_limit else ""
@@ -214,6 +223,14 @@ class Grid:
 
     def has_worst_case(self, measure: Measure) -> bool:
         return measure in (ACCURACY, BACKDOOR, LOSS) and len(self._attacks(measure)) > 1
+
+    def label(self, row: str) -> str:
+        return f"{row}, without the control" if row == WORST_CASE and NO_ATTACK in self.rows else row
+
+    def shared_basis(self, measure: Measure) -> str:
+        """Such as "2 seeds", or nothing if its cells differ in that, and so each must tell its own."""
+        bases = {found.basis for found in self.estimates(measure).values()}
+        return bases.pop() if len(bases) == 1 else ""
 
     def rows_for(self, measure: Measure) -> list[str]:
         return [*self.rows, WORST_CASE] if self.has_worst_case(measure) else self.rows

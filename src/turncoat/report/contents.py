@@ -12,9 +12,8 @@ from turncoat.report.figures import draw_chart, draw_panels
 from turncoat.report.labels import Place, label_order, place_runs, variant_order
 from turncoat.report.runs import StoredRun, find_runs
 from turncoat.report.timeline import draw_timeline
-from turncoat.results.events import read_events
 from turncoat.results.files import read_metrics
-from turncoat.results.stalls import find_stalls
+from turncoat.results.stalls import read_stalls
 from turncoat.spec import SpecError
 
 MAX_DETAILED_RUNS = 4  # beyond this, a run gets a row and no figures of its own
@@ -61,9 +60,12 @@ class Contents:
         if metrics := read_metrics(run.folder):
             struck = (worker for line in metrics for worker in line.struck)
             attackers = run.summary.attackers if run.summary else set(struck)
-            stalls = find_stalls(read_events(run.folder))
+            stalls = read_stalls(run.folder)
             void = bool(run.summary and run.summary.void_convictions)
-            yield f"{prefix}timeline", draw_timeline(run.spec, metrics, attackers, stalls, void)
+            yield (
+                f"{prefix}timeline",
+                draw_timeline(run.spec, metrics, attackers, stalls, void, run.uncommitted),
+            )
         curves = run.curves()
         for chart in CHARTS:
             if any(name in curves for name in chart.lines):

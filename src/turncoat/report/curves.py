@@ -156,7 +156,7 @@ def thin(values: NDArray[np.float64], points: int = MAX_POINTS) -> Curve:
     """The curve of one value for each step from 1, where NaN means not measured."""
     measured = np.flatnonzero(np.isfinite(values))
     values = values[measured]
-    starts = np.arange(0, len(values), -(-len(values) // points))
+    starts = np.arange(0, len(values), -(-len(values) // points) or 1)
     counts = np.diff(starts, append=len(values))
     return Curve(
         step=(np.add.reduceat(measured + 1, starts) / counts).tolist(),

@@ -116,20 +116,21 @@ def draw_panels(grid: Grid, name: str, title: str, scale: Scale) -> Figure | Non
 
 
 def draw_heat_map(grid: Grid, measure: Measure) -> Figure:
-    outcomes, rows = grid.outcomes(measure), grid.rows_for(measure)
+    outcomes, rows, basis = grid.outcomes(measure), grid.rows_for(measure), grid.shared_basis(measure)
     figure = Figure(figsize=(2.2 + 1.3 * len(grid.columns), 1.5 + 0.55 * len(rows)))
     axes = figure.subplots()
     for (row, column), (fill, ink) in heat_colours(outcomes, measure).items():
         x, y, outcome = grid.columns.index(column), rows.index(row), outcomes[row, column]
         axes.fill_between([x - 0.5, x + 0.5], y - 0.5, y + 0.5, facecolor=fill, edgecolor="white")
-        lines = (outcome.text(measure), wrapped(outcome.caveat, 20))
+        lines = (outcome.text(measure), wrapped(outcome.note(not basis), 20))
         axes.text(x, y, "\n".join(filter(None, lines)), ha="center", va="center", color=ink)
     if grid.has_worst_case(measure):
         axes.axhline(len(grid.rows) - 0.5, color="white", linewidth=6)
     axes.set_xticks(range(len(grid.columns)), [wrapped(label, 17) for label in grid.columns])
-    axes.set_yticks(range(len(rows)), [wrapped(label, 26) for label in rows])
+    axes.set_yticks(range(len(rows)), [wrapped(grid.label(label), 26) for label in rows])
     axes.set(xlim=(-0.5, len(grid.columns) - 0.5), ylim=(len(rows) - 0.5, -0.5))
-    axes.set_title(f"{measure.title}\n{wrapped(grid.title, 16 * len(grid.columns) + 10)}".strip())
+    title = f"{measure.title} ({basis})" if basis else measure.title
+    axes.set_title(f"{title}\n{wrapped(grid.title, 16 * len(grid.columns) + 10)}".strip())
     axes.grid(visible=False)
     axes.spines[:].set_visible(False)
     axes.tick_params(length=0)

@@ -105,8 +105,8 @@ def flatten(table: Mapping[str, Any], prefix: str = "") -> Settings:
 
 
 def _text(value: Any) -> str:
-    if isinstance(value, float) and value.is_integer():
-        value = int(value)
+    if isinstance(value, float):
+        return json.dumps(value or 0).removesuffix(".0").replace("e+", "e")
     return value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
 
 

@@ -25,15 +25,15 @@ ESCAPES = str.maketrans(
 
 def latex_table(grid: Grid, measure: Measure) -> bytes:
     """The best whole result of each row is bold. What a cell lacks or includes follows it in small type."""
-    outcomes = grid.outcomes(measure)
+    outcomes, basis = grid.outcomes(measure), grid.shared_basis(measure)
 
     def row(label: str) -> str:
         found = {column: outcomes[label, column] for column in grid.columns if (label, column) in outcomes}
-        return _line([_escaped(label), *_cells(grid.columns, found, measure)])
+        return _line([_escaped(grid.label(label)), *_cells(grid.columns, found, measure, not basis)])
 
     worst = [r"\midrule", row(WORST_CASE)] if grid.has_worst_case(measure) else []
     lines = [
-        f"% {_printable(' '.join(filter(None, [measure.title, grid.title])))}",
+        f"% {_printable(' '.join(filter(None, [measure.title, grid.title, basis and f'({basis})'])))}",
         rf"\begin{{tabular}}{{l{'r' * len(grid.columns)}}}",
         r"\toprule",
         _line(["", *map(_escaped, grid.columns)]),
@@ -46,7 +46,9 @@ def latex_table(grid: Grid, measure: Measure) -> bytes:
     return "".join(f"{line}\n" for line in lines).encode()
 
 
-def _cells(columns: Iterable[str], outcomes: Mapping[str, Outcome], measure: Measure) -> Iterable[str]:
+def _cells(
+    columns: Iterable[str], outcomes: Mapping[str, Outcome], measure: Measure, with_seeds: bool
+) -> Iterable[str]:
     means = [each.estimate.mean for each in outcomes.values() if each.estimate and each.whole]
     best = max(map(measure.rank, means)) if len(means) > 1 and any(map(math.isfinite, means)) else None
     for column in columns:
@@ -54,7 +56,8 @@ def _cells(columns: Iterable[str], outcomes: Mapping[str, Outcome], measure: Mea
         text = _escaped(outcome.text(measure)) if outcome and outcome.estimate else MISSING
         if outcome and outcome.estimate and outcome.whole and measure.rank(outcome.estimate.mean) == best:
             text = rf"\textbf{{{text}}}"
-        yield rf"{text} {{\scriptsize({_escaped(outcome.caveat)})}}" if outcome and outcome.caveat else text
+        note = outcome.note(with_seeds) if outcome else ""
+        yield rf"{text} {{\scriptsize({_escaped(note)})}}" if note else text
 
 
 def _line(cells: list[str]) -> str:

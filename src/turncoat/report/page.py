@@ -37,7 +37,7 @@ from turncoat.report.runs import StoredRun
 from turncoat.results.causes import cause_of
 from turncoat.results.events import read_events
 from turncoat.results.files import Caught, Metrics, Summary, read_metrics
-from turncoat.results.stalls import find_stalls
+from turncoat.results.stalls import read_stalls
 from turncoat.results.summary import summarize
 from turncoat.system.files import write_atomically
 
@@ -95,7 +95,7 @@ def render(contents: Contents) -> str:
         return environment.get_template("report.html").render(
             title=_title(contents.runs),
             runs=list(zip(contents.runs, contents.places, strict=True)),
-            doubts=[(run, doubt) for run in contents.runs for doubt in _doubts(run)],
+            doubts=[(run, doubt) for run in contents.runs for doubt in [*run.ending(), *run.doubts()]],
             details=[_run_section(contents, index) for index in range(len(contents.detailed))],
             grids=[_grid_section(contents, index) for index in range(len(contents.grids))],
             settings=shared_settings(contents.runs),
@@ -113,55 +113,36 @@ def _title(runs: list[StoredRun]) -> str:
     return names.pop() if len(names) == 1 else f"{len(runs)} runs compared"
 
 
-def _doubts(run: StoredRun) -> Iterator[str]:
-    """What a reader must know before trusting a run's figures."""
-    summary = run.summary
-    if run.planned:
-        yield f"has no result ({run.state})" + (f": {run.reason}" if run.reason else "")
-        return
-    if summary is None:
-        yield "has not ended, so only its steps so far are known"
-        return
-    if summary.state != "finished":
-        yield f"{run.state} after {summary.steps:,} steps: {run.reason or 'no reason was given'}"
-    if summary.void_convictions:
-        yield "has only void convictions, which prove nothing"
-    if summary.honest_convicted:
-        yield f"convicted honest workers: {', '.join(map(str, summary.honest_convicted))}"
-    if summary.steps_over_bound:
-        yield f"was over its defense's bound in {summary.steps_over_bound:,} steps"
-    if run.steps_not_delivered:
-        yield f"did not deliver its attack in {run.steps_not_delivered:,} steps"
-
-
 def _run_section(contents: Contents, index: int) -> dict[str, Any]:
     run = contents.runs[index]
     events = read_events(run.folder)
     metrics = [] if run.summary else read_metrics(run.folder)
-    faults = [event for event in events if event.kind != "state"]
+    faults = [event for event in events if event.kind not in ("state", "conviction")]
     return {
         "run": run,
-        "tiles": dict(_tiles(run.summary) if run.summary else _tiles_so_far(metrics)),
+        "tiles": dict(_tiles(run, run.summary) if run.summary else _tiles_so_far(metrics)),
         "convictions": _convictions(run, metrics),
         "pictures": _pictures(contents.run_figures(index)),
-        "stalls": find_stalls(events),
+        "stalls": read_stalls(run.folder),
         "events": faults[-MAX_LISTED_EVENTS:],
         "event_count": len(faults),
     }
 
 
-def _tiles(summary: Summary) -> Iterator[tuple[str, str]]:
-    yield "Test accuracy", _percent(summary.accuracy)
-    yield "Test loss", _number(LOSS.of(summary))
+def _tiles(run: StoredRun, summary: Summary) -> Iterator[tuple[str, str]]:
+    when = "" if summary.state == "finished" else f" at step {summary.steps:,}"
+    yield f"Test accuracy{when}", _percent(summary.accuracy)
+    yield f"Test loss{when}", _number(LOSS.of(summary))
     if summary.backdoor_rate is not None:
-        yield "Backdoor success", _percent(summary.backdoor_rate)
+        yield f"Backdoor success{when}", _percent(summary.backdoor_rate)
     yield "Steps a second", _number(summary.steps_per_s)
     yield "Honest inputs admitted", _percent(summary.honest_included)
     yield "Honest workers convicted", str(len(summary.honest_convicted))
     if summary.attackers:
         convicted = len(summary.convicted) - len(summary.honest_convicted)
-        yield "Attackers convicted", f"{convicted} of {len(summary.attackers)}"
-        yield "Struck, never caught", str(len(summary.never_caught))
+        more = f", and {len(run.uncommitted)} in step {summary.steps + 1:,}" if run.uncommitted else ""
+        yield "Attackers convicted", f"{convicted} of {len(summary.attackers)}{more}"
+        yield "Struck, never caught", str(len(run.never_caught))
         yield "Median steps to conviction", _number(steps_to_conviction(summary))
         yield "Attackers' inputs admitted", _percent(summary.attackers_included)
         yield "Attackers' share of the inputs", _percent(summary.attacker_share)
@@ -179,12 +160,15 @@ def _tiles_so_far(metrics: list[Metrics]) -> Iterator[tuple[str, str]]:
 def _convictions(run: StoredRun, metrics: list[Metrics]) -> list[Caught]:
     summary = run.summary or summarize(run.manifest, b"", (), 0, Status("running"), (), metrics)
     known = {conviction.worker for conviction in summary.convicted}
-    latest = [
-        Caught(**asdict(each), first_strike=None, steps_to_conviction=None, seconds_to_conviction=None)
-        for each in run.unmeasured or ([] if run.summary else run.stored_convictions(after=len(metrics)))
+    stored = run.unmeasured or ([] if run.summary else run.stored_convictions(after=len(metrics)))
+    latest = {
+        each.worker: Caught(
+            **asdict(each), first_strike=None, steps_to_conviction=None, seconds_to_conviction=None
+        )
+        for each in [*stored, *run.uncommitted]
         if each.worker not in known
-    ]
-    return (summary.convicted or summary.void_convictions) + latest
+    }
+    return [*(summary.convicted or summary.void_convictions), *latest.values()]
 
 
 def _grid_section(contents: Contents, index: int) -> dict[str, Any]:
@@ -217,15 +201,14 @@ def _heat_table(grid: Grid, measure: Measure, prominent: bool) -> Table:
     outcomes, entries = grid.outcomes(measure), {}
     for cell, (fill, ink) in heat_colours(outcomes, measure).items():
         found = outcomes[cell]
-        basis = found.attack or (_seeds(found.estimate.seeds) if found.estimate else "")
-        note = ", ".join(filter(None, (basis, found.caveat)))
+        note = ", ".join(filter(None, (found.attack, found.note(with_seeds=True))))
         entries[cell] = Entry(found.text(measure), note, f"background:{fill};color:{ink}")
     return Table(measure.title, grid.rows_for(measure), entries, prominent)
 
 
 def _difference_table(grid: Grid, baseline: Grid) -> Table:
     entries = {
-        cell: Entry(found.text(ACCURACY, "+"), _seeds(found.seeds))
+        cell: Entry(found.text(ACCURACY, "+"), found.basis)
         for cell, found in grid.differences(baseline, ACCURACY).items()
     }
     against = variant_label(tuple(set(baseline.variant) - set(grid.variant)))
@@ -243,10 +226,6 @@ def _pictures(drawings: Iterable[Drawing]) -> list[Picture]:
 
 def _data_url(data: bytes, kind: str) -> str:
     return f"data:{kind};base64,{base64.b64encode(data).decode()}"
-
-
-def _seeds(count: int) -> str:
-    return "1 seed" if count == 1 else f"{count} seeds"
 
 
 def _percent(share: float | None) -> str:

@@ -6,6 +6,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
 
 from turncoat.bundle.planned import PLANNED_FILE, Planned, read_planned
 from turncoat.lab.notes import absent_strikers
@@ -14,10 +17,12 @@ from turncoat.ledger.errors import Damaged
 from turncoat.ledger.history import FolderHistory
 from turncoat.protocol.manifest import FILE_NAME, Manifest, read_manifest
 from turncoat.protocol.record import decode_record
+from turncoat.protocol.stalls import named
 from turncoat.report.curves import MAX_POINTS, Curve, Trace
 from turncoat.report.standing_in import likely_manifest
 from turncoat.results.causes import cause_of
 from turncoat.results.ending import CANCELLED
+from turncoat.results.events import convictions_in, read_events
 from turncoat.results.files import (
     BUNDLE,
     SUMMARY_FILE,
@@ -27,6 +32,7 @@ from turncoat.results.files import (
     read_steps,
     read_summary,
 )
+from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import Spec, SpecError
 
 MAX_DEPTH = 3  # of folders searched below the one given
@@ -81,6 +87,68 @@ class StoredRun:
             for line in read_metrics(self.folder)
         )
         return max(anew, summary.steps_not_delivered)  # its lines may be gone
+
+    @cached_property
+    def uncommitted(self) -> list[Convicted]:
+        """The convictions of a step that has stalled and not committed. No summary counts them."""
+        if self.planned or (self.summary and failed_to_repeat(self.summary)):
+            return []
+        events = [event for event in read_events(self.folder) if event.proof]
+        if not events:
+            return []
+        step = 1 + (self.summary.steps if self.summary else len(read_steps(self.folder)))
+        found = convictions_in(events, step).values()
+        return [Convicted(worker=each.worker, step=step, reason=each.reason) for each in found]
+
+    @property
+    def never_caught(self) -> list[int]:
+        caught = {each.worker for each in self.uncommitted}
+        return (
+            [worker for worker in self.summary.never_caught if worker not in caught] if self.summary else []
+        )
+
+    def attackers_by_attack(self) -> list[tuple[str, list[int]]]:
+        """Once it has ended. No plug-in is run to tell, so there are none if one has placed its own."""
+        tables = [
+            replace(
+                table, name="sign_flip", file=None, settings=_only(table.settings, "same_as", "placement")
+            )
+            for table in self.spec.attack
+        ]
+        with suppress(SpecError):
+            roster = Roster(replace(self.spec, attack=tables), self.folder / BUNDLE)
+            if self.summary and roster.attackers == self.summary.attackers:
+                names = [table.name for table in self.spec.attack]
+                return [
+                    (name + f" as {each.name}" * (names.count(name) > 1), sorted(each.members))
+                    for name, each in zip(names, roster.coalitions, strict=True)
+                ]
+        return []
+
+    def ending(self) -> Iterator[str]:
+        """Unless it has finished."""
+        if self.planned:
+            yield f"has no result ({self.state})" + (f": {self.reason}" if self.reason else "")
+        elif self.summary is None:
+            yield "has not ended, so only its steps so far are known"
+        elif self.summary.state != "finished":
+            yield f"{self.state} after {self.summary.steps:,} steps: {self.reason or 'no reason was given'}"
+
+    def doubts(self) -> Iterator[str]:
+        """What else a reader must know before trusting its figures."""
+        if (summary := self.summary) is None:
+            return
+        if summary.void_convictions:
+            yield "has only void convictions, which prove nothing"
+        if summary.honest_convicted:
+            yield f"convicted honest workers: {', '.join(map(str, summary.honest_convicted))}"
+        if summary.steps_over_bound:
+            yield f"was over its defense's bound in {summary.steps_over_bound:,} steps"
+        if self.steps_not_delivered:
+            yield f"did not deliver its attack in {self.steps_not_delivered:,} steps"
+        if self.uncommitted:
+            workers = named("worker", [each.worker for each in self.uncommitted])
+            yield f"convicted {workers} in step {summary.steps + 1:,}, which never committed"
 
     def stored_convictions(self, after: int) -> list[Convicted]:
         """Of committed steps that are not measured yet, as far as the folder holds their records."""
@@ -147,6 +215,10 @@ def _find_sources(paths: Iterable[Path | str]) -> list[Path]:
 def stand_in(planned: Planned, runs: Sequence[StoredRun], folder: Path, source: str) -> StoredRun:
     """A run that never began."""
     return StoredRun(folder, likely_manifest(planned, [run.manifest for run in runs]), None, source, planned)
+
+
+def _only(settings: dict[str, Any], *keys: str) -> dict[str, Any]:
+    return {key: settings[key] for key in keys if key in settings}
 
 
 def _is_run(folder: Path) -> bool:

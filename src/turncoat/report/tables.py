@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from turncoat.report.compare import ACCURACY, MEASURES, WORST_CASE, Estimate, Grid, baseline_of
+from turncoat.report.compare import ACCURACY, LOSS, MEASURES, WORST_CASE, Estimate, Grid, baseline_of
 from turncoat.report.labels import Place
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Metrics, Summary
@@ -32,7 +32,9 @@ def run_rows(runs: Sequence[StoredRun], places: Sequence[Place]) -> Iterator[Row
         if run.summary:
             for column in ("convicted", "void_convictions"):
                 row[column] = [conviction.worker for conviction in getattr(run.summary, column)]
+            row["loss"] = LOSS.of(run.summary)
         row["reason"], row["steps_not_delivered"] = run.reason, run.steps_not_delivered
+        row["uncommitted_convictions"] = [conviction.worker for conviction in run.uncommitted]
         yield row | {f"spec.{key}": value for key, value in place.variant} | {"folder": run.source}
 
 

@@ -15,7 +15,7 @@ from matplotlib.patches import Patch
 from numpy.typing import NDArray
 
 from turncoat.report.figures import tick_steps
-from turncoat.results.files import Metrics
+from turncoat.results.files import Convicted, Metrics
 from turncoat.results.stalls import Stall
 from turncoat.spec import Spec
 
@@ -47,7 +47,12 @@ def worker_states(spec: Spec, metrics: Sequence[Metrics]) -> NDArray[np.uint8]:
 
 
 def draw_timeline(
-    spec: Spec, metrics: Sequence[Metrics], attackers: Collection[int], stalls: Sequence[Stall], void: bool
+    spec: Spec,
+    metrics: Sequence[Metrics],
+    attackers: Collection[int],
+    stalls: Sequence[Stall],
+    void: bool,
+    uncommitted: Sequence[Convicted] = (),
 ) -> Figure:
     guilty = set(attackers)
     order = sorted(range(spec.workers), key=lambda worker: (worker not in guilty, worker))
@@ -67,7 +72,8 @@ def draw_timeline(
         for state, (label, colour) in enumerate(STATES.items())
         if state in states
     ]
-    if convictions := [(c.step, row_of[c.worker]) for line in metrics for c in line.convicted]:
+    convicted = [*(c for line in metrics for c in line.convicted), *uncommitted]
+    if convictions := [(min(c.step, len(metrics) + 0.5), row_of[c.worker]) for c in convicted]:
         steps, rows = zip(*convictions, strict=True)
         marker, label = ("o", "void conviction") if void else ("x", "convicted")
         keys += axes.plot(

@@ -1,14 +1,16 @@
 """events.jsonl: what happened to a run besides its steps, as seen by whoever supervises it."""
 
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from turncoat.protocol.lead import State
+from turncoat.protocol.record import Conviction
 from turncoat.system.files import append_line, salvage_lines
 
 FILE_NAME = "events.jsonl"
@@ -16,16 +18,34 @@ FILE_NAME = "events.jsonl"
 
 class Event(Struct, frozen=True, kw_only=True):
     time: float = field(default_factory=time.time)
-    kind: Literal["state", "fault", "exit", "leader"]
-    step: int | None = None  # the last committed; for a fault, the step in which it struck
+    kind: Literal["state", "fault", "exit", "leader", "conviction"]
+    step: int | None = None  # the last committed; for a fault or a conviction, the step in which it came
     state: State | None = None  # lasts until the next event of the kind "state"
     machine: int | None = None
     text: str = ""
+    proof: bytes | UnsetType = UNSET  # a `Conviction` of a stalled step
 
 
 def log_event(folder: Path, event: Event) -> None:
     with suppress(OSError):  # a full disk must not stop the supervisor
         append_line(folder / FILE_NAME, msgspec.json.encode(event))
+
+
+def conviction_event(conviction: Conviction) -> Event:
+    text = f"worker {conviction.worker}: {conviction.reason}"
+    step, proof = conviction.signed.statement.step, msgspec.msgpack.encode(conviction)
+    return Event(kind="conviction", step=step, text=text, proof=proof)
+
+
+def convictions_in(events: Iterable[Event], step: int) -> dict[int, Conviction]:
+    """By worker. Once that step has committed, its record decides."""
+    found = {}
+    for event in events:
+        if event.step == step and event.proof:
+            with suppress(msgspec.DecodeError):
+                conviction = msgspec.msgpack.decode(event.proof, type=Conviction)
+                found[conviction.worker] = conviction
+    return dict(sorted(found.items()))
 
 
 def read_events(folder: Path) -> list[Event]:

@@ -22,9 +22,10 @@ from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.protocol.stalls import AWAITS_SCORER
 from turncoat.protocol.step_time import StepTime
 from turncoat.protocol.timing import Timing
-from turncoat.results.events import Event, log_event, read_events
+from turncoat.results.events import Event, conviction_event, log_event, read_events
 from turncoat.results.files import BUNDLE, Summary, write_status
 from turncoat.results.score import RETRY_S, Scorer
+from turncoat.results.stalls import UNSEEN_STEPS
 
 POLL_S = 0.05
 LISTEN_S = 0.1  # between reads of the ledger, each of which costs etcd a round among its members
@@ -35,7 +36,6 @@ NOTE_S = 1.0  # between telling the keepers how far the scoring has got
 LAST_TRIES = 120  # in a row, to read the last steps of a run that is over
 LEADS = "leads in epoch "
 BLIND = "the ledger cannot be reached"
-UNSEEN_STEPS = 8  # that may commit between the last read of the ledger and a fault
 STALL_STEPS = 3  # usual ones, for which a job whose steps are slow must have stood still unseen
 
 
@@ -129,6 +129,7 @@ class Follower:
         unstalled = [(event.state, event.text) for event in states if event.state != "stalled"]
         self._has_started = unstalled[-1:] == [("starting", self._turn)]
         self._logged_epoch = max(epochs, default=0)
+        self._logged_convictions = {(event.step, event.text) for event in events if event.proof}
         self._scoring_error = ""
         self._noted, self._noted_at = -1, 0.0
         self.scorer = Scorer(folder)
@@ -195,6 +196,7 @@ class Follower:
                     self._under_way = not self._ledger.resumes().starting
                 lead = self._ledger.read()
                 self._log_leaders(lead)
+                self._log_convictions(lead)
                 was_blind = time.monotonic() - self._heard.read_at > SILENCE_S
                 if self._is_job and (was_blind or self.lead is None):
                     self._log_unseen_recovery(lead)
@@ -224,6 +226,12 @@ class Follower:
                     Event(time=won.time, kind="leader", step=won.step, machine=won.leader, text=text),
                 )
                 self._logged_epoch = won.epoch
+
+    def _log_convictions(self, lead: Lead) -> None:
+        for event in map(conviction_event, lead.status.convictions):
+            if (event.step, event.text) not in self._logged_convictions:
+                log_event(self._folder, event)
+                self._logged_convictions.add((event.step, event.text))
 
     def _log_unseen_recovery(self, lead: Lead) -> None:
         """A stall that ended while nobody looked would otherwise last until the end of the next one."""

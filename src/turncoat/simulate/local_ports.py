@@ -88,6 +88,7 @@ class LocalPorts:
             f"step {self._host.step + 1} has {workers - lacking} usable inputs and needs {quorum(workers)} "
             f"of {workers}: {lacking - inputs.unusable} workers are convicted, and {inputs.unusable} "
             f"sent nothing that can be used",
+            convictions=self._status.convictions,
         )
 
     def _post(self, handler: Callable[..., None], *args: Any) -> None:

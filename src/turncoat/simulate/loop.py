@@ -28,6 +28,7 @@ from turncoat.replay.branching import build_any_bundle
 from turncoat.replay.engine import Engine
 from turncoat.replay.plan import Goals
 from turncoat.replay.replayer import Replayer
+from turncoat.results.events import conviction_event, log_event
 from turncoat.results.files import BUNDLE, Summary, write_status
 from turncoat.results.score import Scorer
 from turncoat.simulate.local_ports import LocalPorts
@@ -75,6 +76,8 @@ class Simulation:
             status = self._attempt(engine, voices, scorer)
         self._store.close()
         scorer.catch_up(self._history)
+        for conviction in status.convictions:
+            log_event(self._out, conviction_event(conviction))
         summary = conclude(self._out, scorer, status.state, status.reason)
         self._store.thin(self._store.logged, scorer.measured)
         self._store.close()

@@ -99,10 +99,10 @@ async def _view(request: web.Request) -> web.Response:
 async def _proof(request: web.Request) -> web.Response:
     watch, worker = await _watch(request), int(request.match_info["worker"])
     step = await asyncio.to_thread(watch.conviction_step, worker)
-    if step is None:
-        return web.json_response({"error": f"worker {worker} has not been convicted"}, status=404)
     history = request.app[CONTEXT].history(request.match_info["id"])
-    proof = watch.proof(worker, await asyncio.to_thread(history.record, step))
+    proof = watch.proof(worker, await asyncio.to_thread(history.record, step) if step else None)
+    if proof is None:
+        return web.json_response({"error": f"worker {worker} has not been convicted"}, status=404)
     return web.Response(body=msgspec.json.encode(proof), content_type="application/json")
 
 

@@ -4,6 +4,7 @@ A `Watch` reads only the lines of metrics that are new since it was last asked, 
 again only when something changed, so any number of open pages cost about as much as one.
 """
 
+import math
 import threading
 from pathlib import Path
 
@@ -17,12 +18,15 @@ from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
+from turncoat.report.compare import LOSS
 from turncoat.report.curves import CHARTS, Curve, Scale, Trace, thin
+from turncoat.report.labels import shared_settings
+from turncoat.report.runs import StoredRun
 from turncoat.results.causes import cause_of
-from turncoat.results.events import read_events
+from turncoat.results.events import Event, convictions_in, read_events
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Convicted, Evaluation, Metrics, Summary, read_summary
-from turncoat.results.stalls import Stall, find_stalls
-from turncoat.results.summary import finite
+from turncoat.results.stalls import Stall, read_stalls
+from turncoat.results.summary import failed_to_repeat, finite
 
 MAX_STALLS = 100  # the latest
 MAX_UNMEASURED = 32  # steps that are read from the keepers
@@ -46,7 +50,10 @@ class ChartView(Struct):
 class Result(Struct):
     """Figures of the whole run, from its summary."""
 
+    state: str
+    steps: int
     accuracy: float | None
+    loss: float | None
     backdoor_rate: float | None
     honest_included: float | None
     worst_attacker_share: float | None
@@ -55,6 +62,9 @@ class Result(Struct):
     strikes: int
     uncaught_strikes: int
     notes: list[str]
+    loss_is_infinite: bool = False
+    doubts: list[str] = []  # as its report has them
+    attackers_by_attack: list[tuple[str, list[int]]] = []
 
 
 class RunView(Struct):
@@ -63,12 +73,14 @@ class RunView(Struct):
     expel: bool
     defense: str
     attacks: list[str]
+    seed: str  # which may be too large for a browser's numbers
+    settings: dict[str, str]
     charts: list[ChartView]
     left_out: list[int]  # at that step
     holding_up: list[int]  # those without a usable input for the next step, while that is stalled
     struck: list[int]
     struck_at: int  # the last step that has been measured
-    convicted: list[Convicted]
+    convicted: list[Convicted]  # those after `step` are of a step that has stalled, and not committed
     void: bool  # the run has failed in a way that makes those convictions prove nothing
     stalls: list[Stall]
     result: Result | None  # once the job has ended
@@ -89,7 +101,7 @@ class Proof(Struct):
     signature: str
     public_key: str
     authentic: bool  # the signature was checked just now
-    record_hash: str
+    record_hash: str  # empty if its step has not committed
 
 
 class Watch:
@@ -107,11 +119,11 @@ class Watch:
         with self._lock:
             lead = self._catch_up(at_rest)
             holding_up = list(lead.status.lacking) if lead else []
-            stalls = find_stalls(read_events(self.run))[-MAX_STALLS:]
+            events = read_events(self.run)
             ended = (self.run / SUMMARY_FILE).exists()
-            seen = (self._trace.last_line, list(self._unmeasured), holding_up, stalls, ended)
+            seen = (self._trace.last_line, list(self._unmeasured), holding_up, events, ended)
             if self._seen != seen:
-                self._view, self._seen = msgspec.json.encode(self._build(stalls, holding_up)), seen
+                self._view, self._seen = msgspec.json.encode(self._build(events, holding_up)), seen
             return self._view
 
     def unmeasured_convictions(self, at_rest: Ledger | None) -> list[Convicted]:
@@ -124,13 +136,21 @@ class Watch:
             self._trace.catch_up()
             return next((found.step for found in self._convicted() if found.worker == worker), None)
 
-    def proof(self, worker: int, stored_record: bytes) -> Proof:
-        record = decode_record(stored_record)
-        [conviction] = [found for found in record.convictions if found.worker == worker]
+    def proof(self, worker: int, stored_record: bytes | None) -> Proof | None:
+        """Without a record, that of the step which has not committed."""
+        if stored_record:
+            found = decode_record(stored_record).convictions
+        else:
+            events = read_events(self.run)
+            found = list(
+                convictions_in(events, max((e.step or 0 for e in events if e.proof), default=0)).values()
+            )
+        if (conviction := next((each for each in found if each.worker == worker), None)) is None:
+            return None
         statement = conviction.signed.statement
         return Proof(
             worker=worker,
-            step=record.step,
+            step=statement.step,
             reason=conviction.reason,
             kind=statement.kind,
             subject=statement.subject,
@@ -141,7 +161,7 @@ class Watch:
             signature=conviction.signed.signature.hex(),
             public_key=self._manifest.public_keys[worker].hex(),
             authentic=is_authentic(conviction.signed, self._manifest.public_keys),
-            record_hash=hash_of(stored_record).hex(),
+            record_hash=hash_of(stored_record).hex() if stored_record else "",
         )
 
     def _catch_up(self, at_rest: Ledger | None) -> Lead | None:
@@ -171,6 +191,8 @@ class Watch:
         scored = max((int(np.flatnonzero(np.isfinite(each))[-1]) + 1 for each in scores), default=0)
         if summary and summary.state == "diverged":
             scored = last
+        if scored:  # and a test loss that was never finite has overflowed
+            columns.setdefault("loss", np.full(last, np.nan))
 
         def latest(name: str) -> Latest:
             step = scored if name in Evaluation.__struct_fields__ else last
@@ -184,24 +206,42 @@ class Watch:
                 charts.append(ChartView(chart.title, chart.scale, lines, list(map(latest, names))))
         return charts
 
-    def _build(self, stalls: list[Stall], holding_up: list[int]) -> RunView:
+    def _build(self, events: list[Event], holding_up: list[int]) -> RunView:
         spec, trace = self._manifest.spec, self._trace
         measured = msgspec.json.decode(trace.last_line, type=Metrics) if trace.steps else None
         last = next(reversed(self._unmeasured.values()), measured)
         summary = read_summary(self.run) if (self.run / SUMMARY_FILE).exists() else None
+        run, stalls = StoredRun(self.run, self._manifest, summary, ""), read_stalls(self.run)[-MAX_STALLS:]
+        step = last.step if last else 0
+        uncommitted = [
+            Convicted(worker=worker, step=step + 1, reason=each.reason)
+            for worker, each in convictions_in(events, step + 1).items()
+        ]
         return RunView(
-            step=last.step if last else 0,
+            step=step,
             workers=spec.workers,
             expel=spec.audit.expel,
             defense=spec.defense.name,
             attacks=[attack.name for attack in spec.attack],
+            seed=str(spec.seed),
+            settings=shared_settings([run]),
             charts=self._charts(summary),
             left_out=last.left_out if last else [],
             holding_up=holding_up,
             struck=measured.struck if measured else [],
             struck_at=trace.steps,
-            convicted=self._convicted(),
-            void=bool(summary and summary.void_convictions),
+            convicted=self._convicted() + uncommitted,
+            void=bool(summary and (summary.void_convictions or (uncommitted and failed_to_repeat(summary)))),
             stalls=[replace(stall, causes=list(map(cause_of, stall.causes))) for stall in stalls],
-            result=msgspec.convert(summary, Result, from_attributes=True) if summary else None,
+            result=_result(run, summary) if summary else None,
         )
+
+
+def _result(run: StoredRun, summary: Summary) -> Result:
+    return replace(
+        msgspec.convert(summary, Result, from_attributes=True),
+        loss_is_infinite=LOSS.of(summary) == math.inf,
+        never_caught=run.never_caught,
+        doubts=list(run.doubts()),
+        attackers_by_attack=run.attackers_by_attack(),
+    )

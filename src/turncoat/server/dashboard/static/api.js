@@ -5,6 +5,7 @@ const TIMEOUT_MS = 15000;
 const RETRY_MS = 2000;
 const SESSION = "turncoat-session";
 export const UNAUTHORIZED = 401;
+export const NOT_FOUND = 404;
 export const NOT_STARTED = 409;
 
 export class Refusal extends Error {

@@ -25,7 +25,7 @@ function logAxis(low, high) {
 }
 
 function valueAxis(scale, curves) {
-  const high = Math.max(...curves.flatMap((curve) => curve.high));
+  const high = Math.max(0, ...curves.flatMap((curve) => curve.high));
   const low = Math.min(...curves.flatMap((curve) => curve.mean).filter((value) => value > 0));
   if (scale === "log" && high > LOG_ABOVE * low) return logAxis(low, high);
   return linearAxis(scale === "share" ? Math.min(1, 1.1 * high) : 1.1 * high, BOTTOM, TOP);
@@ -53,6 +53,7 @@ export function chart({ title, scale, lines, latest }) {
   function read(step) {
     where.textContent = `near step ${count(Math.round(step))}`;
     curves.forEach((curve, index) => {
+      if (!curve.step.length) return;
       const at = nearest(curve.step, step);
       const place = curve.low[at] < curve.high[at] ? "on average around step" : "at step";
       values[index].textContent = `${worded(curve.mean[at])} ${place} ${count(Math.round(curve.step[at]))}`;
@@ -73,7 +74,7 @@ export function chart({ title, scale, lines, latest }) {
     ]),
     x.ticks.map((tick) => svg("text", { x: x.place(tick), y: HEIGHT - 5, "text-anchor": "middle" }, count(tick))),
     curves.map(({ step, mean, low, high }, index) =>
-      svg(
+      !step.length ? null : svg(
         "g",
         { class: `line${index}` },
         svg("polygon", { points: [...points(step, high), ...points(step, low).reverse()].join(" ") }),

@@ -17,13 +17,26 @@ export const el = (tag, attributes = {}, ...children) => fill(document.createEle
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS(SVG, tag), attributes, children);
 
-/** A part of the page that is drawn again only when its data change, so selection and focus survive. */
+const alike = (node, within) => [...within.querySelectorAll(node.tagName)].filter((each) => each.isEqualNode(node));
+
+/** Draws `node` anew, and gives the focus to the like of what had it, also if that moves to another part. */
+function redraw(node, children) {
+  const [focused, scrolled] = [document.activeElement, node.querySelector(".scroll")];
+  const place = node.contains(focused) ? alike(focused, node).indexOf(focused) : -1;
+  const [left, top] = [scrolled?.scrollLeft, scrolled?.scrollTop];
+  node.replaceChildren(...children);
+  if (scrolled) node.querySelector(".scroll")?.scrollTo(left, top);
+  const refocus = () => (alike(focused, node)[place] ?? alike(focused, node.parentNode ?? node)[0])?.focus({ preventScroll: true });
+  if (place >= 0) queueMicrotask(refocus);
+}
+
+/** A part of the page that is drawn again only when its data change, so a selection survives. */
 export function part(id, draw) {
   const node = el("section", { id });
   let shown;
   function show(data) {
     const text = JSON.stringify(data);
-    if (text !== shown) node.replaceChildren(...draw(data).filter((child) => child !== null));
+    if (text !== shown) redraw(node, draw(data).filter((child) => child !== null));
     shown = text;
   }
   return { node, show };

@@ -1,6 +1,6 @@
 // The first page: machines and jobs. It can be narrowed to one researcher or one submission.
 
-import { request } from "./api.js";
+import { NOT_FOUND, Refusal, request } from "./api.js";
 import { MISSING, badge, bar, count, duration, el, link, moment, note, number, part, percent, table } from "./dom.js";
 
 const ENDED_STATES = ["finished", "diverged", "failed", "cancelled"];
@@ -55,6 +55,8 @@ const identity = (job) => [
   badge(job.state),
   progress(job),
 ];
+const accuracy = (job) =>
+  percent(job.accuracy) + (job.accuracy != null && job.state !== "finished" ? ` at step ${count(job.step)}` : "");
 const reason = (job) => el("span", { class: "reason", title: job.cause }, job.cause);
 
 const LISTS = {
@@ -71,7 +73,7 @@ const LISTS = {
   ended: {
     title: "Ended",
     heads: ["Accuracy", "Ended", "Reason"],
-    cells: (job) => [percent(job.accuracy), moment(job.ended), reason(job)],
+    cells: (job) => [accuracy(job), moment(job.ended), reason(job)],
   },
 };
 
@@ -106,9 +108,13 @@ export function queuePage(kind, name) {
     el("div", { class: "cards" }, all.map((machine) => machineCard(machine, quorum))),
   ]);
   const [running, waiting, ended] = Object.keys(LISTS).map((list) => jobList(list, showJobs));
+  const top = filter ? heading(kind, name) : machines.node;
 
   async function showJobs() {
     const { jobs, total } = await request(`jobs?${new URLSearchParams(filter ?? { ended: ended.rows })}`);
+    const isUnknown = kind === "submission" && !jobs.length;
+    [top, running.node, waiting.node, ended.node].forEach((node) => (node.hidden = isUnknown));
+    if (isUnknown) throw new Refusal(NOT_FOUND, `There is no submission ${name}.`);
     const live = jobs.filter((job) => !hasEnded(job));
     const waits = (job) => WAITING_STATES.includes(job.state);
     const soonest = (a, b) => (a.wait_s ?? Number.MAX_VALUE) - (b.wait_s ?? Number.MAX_VALUE);
@@ -120,7 +126,7 @@ export function queuePage(kind, name) {
   const showMachines = async () => machines.show(await request("machines"));
 
   return {
-    nodes: [filter ? heading(kind, name) : machines.node, running.node, waiting.node, ended.node],
+    nodes: [top, running.node, waiting.node, ended.node],
     refresh: () => Promise.all([showJobs(), filter ? null : showMachines()]),
     title: () => "",
   };

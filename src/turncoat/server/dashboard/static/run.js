@@ -22,7 +22,7 @@ function proofBody(proof, isVoid) {
     [proof.kind === "slice" ? "Sealed inputs" : "Parent input"]: proof.given,
     "Ed25519 signature": proof.signature,
     "Public key": proof.public_key,
-    "Record that holds it": proof.record_hash,
+    "Record that holds it": proof.record_hash || "none, since its step has not committed",
   };
   return [
     el("h2", {}, isVoid ? `The conviction of worker ${proof.worker} is void` : `Worker ${proof.worker} ${REASONS[proof.reason]}`),
@@ -31,7 +31,7 @@ function proofBody(proof, isVoid) {
       "Two recomputations agreed on another."),
     el("dl", {}, Object.entries(rows).flatMap(([label, hex]) => [el("dt", {}, label), el("dd", {}, hex)])),
     proof.authentic
-      ? note("The signature is valid. To repeat the recomputation, fetch the run and use turncoat verify.")
+      ? note(`The signature is valid. ${proof.record_hash && "To repeat the recomputation, fetch the run and use turncoat verify."}`)
       : el("p", { class: "problem" }, "The signature is not valid."),
   ];
 }
@@ -47,10 +47,11 @@ async function showProof(path, worker, isVoid) {
   dialog.showModal();
 }
 
-function drawJob(path, { job, defense, attacks }) {
+function drawJob(path, { job, defense, attacks, seed }) {
   const facts = [
     `${count(job.workers)} workers${job.machines.length ? ` on machines ${job.machines.join(", ")}` : ""}`,
     defense && `${defense} against ${attacks.join(" + ") || "no attack"}`,
+    seed && `seed ${seed}`,
     job.state === "running" && job.steps_per_s && `${number(job.steps_per_s)} steps/s`,
     timeLeft(job),
     `submitted ${moment(job.submitted)}`,
@@ -80,20 +81,29 @@ function ranges(workers) {
 function drawResult({ result, convicted }) {
   if (!result) return [];
   const attacked = result.attackers.length > 0;
+  const last = (name) =>
+    result.state === "finished" ? `Final ${name.toLowerCase()}` : `${name} at step ${count(result.steps)}`;
   const figures = [
-    ["Final test accuracy", percent(result.accuracy)],
-    result.backdoor_rate != null && ["Final backdoor success", percent(result.backdoor_rate)],
+    [last("Test accuracy"), percent(result.accuracy)],
+    [last("Test loss"), result.loss_is_infinite ? "∞" : number(result.loss)],
+    result.backdoor_rate != null && [last("Backdoor success"), percent(result.backdoor_rate)],
     ["Honest inputs admitted", percent(result.honest_included)],
     attacked && ["Strikes not caught", `${count(result.uncaught_strikes)} of ${count(result.strikes)}`],
     attacked && ["Attackers' largest share of a step", percent(result.worst_attacker_share)],
   ];
-  const groups = { Attackers: result.attackers, Convicted: convicted, "Struck and never caught": result.never_caught };
+  const groups = [
+    ["Attackers", result.attackers],
+    ...result.attackers_by_attack.map(([attack, workers]) => [`Ran ${attack}`, workers]),
+    ["Convicted", convicted],
+    ["Struck and never caught", result.never_caught],
+  ];
   const tile = ([label, value]) => el("div", { class: "card" }, el("dt", {}, label), el("dd", {}, value));
   const line = ([label, workers]) => el("p", {}, el("b", {}, `${label} (${count(workers.length)}): `), ranges(workers));
   return [
     el("h2", {}, "The whole run"),
+    ...result.doubts.map((doubt) => el("p", { class: "problem" }, `This run ${doubt}.`)),
     el("dl", { class: "tiles" }, figures.filter(Boolean).map(tile)),
-    ...(attacked ? Object.entries(groups).map(line) : [note("Nobody attacked.")]),
+    ...(attacked ? groups.map(line) : [note("Nobody attacked.")]),
     ...result.notes.map(note),
   ];
 }
@@ -162,9 +172,9 @@ function drawStalls({ stalls, isStalled }) {
 }
 
 function drawConvictions(path, { convicted, isVoid }) {
-  const row = ({ worker, step, reason }) => [
+  const row = ({ worker, step, reason, isCommitted }) => [
     String(worker),
-    count(step),
+    count(step) + (isCommitted ? "" : ", not committed"),
     isVoid ? `void (${REASONS[reason]})` : REASONS[reason],
     el("button", { class: "link", click: () => showProof(path, worker, isVoid) }, "Proof"),
   ];
@@ -183,6 +193,9 @@ export function runPage(id) {
   const charts = part("charts", (all) => all.map(chart));
   const stalls = part("stalls", drawStalls);
   const convictions = part("convictions", (data) => drawConvictions(path, data));
+  const settings = part("settings", (all) => [
+    el("details", {}, el("summary", {}, "Settings"), table(["Key", "Value"], Object.entries(all))),
+  ]);
   let job = null;
   let view = null;
   let complete = false;
@@ -197,15 +210,17 @@ export function runPage(id) {
       workers.show(view, job);
       charts.show(view.charts);
       stalls.show({ stalls: view.stalls, isStalled: job.state === "stalled" });
-      convictions.show({ convicted: view.convicted, isVoid: view.void });
+      const marked = view.convicted.map((each) => ({ ...each, isCommitted: each.step <= view.step }));
+      convictions.show({ convicted: marked, isVoid: view.void });
+      settings.show(view.settings);
       complete = hasEnded(job) && view.step === job.step && view.result != null;
     } catch (error) {
       if (error.status !== NOT_STARTED) throw error;
     } finally {
-      head.show({ job, defense: view?.defense, attacks: view?.attacks });
+      head.show({ job, defense: view?.defense, attacks: view?.attacks, seed: view?.seed });
     }
   }
 
   const lists = el("div", { class: "pair" }, stalls.node, convictions.node);
-  return { nodes: [head.node, result.node, workers.node, charts.node, lists], refresh, title: () => job?.name };
+  return { nodes: [head.node, result.node, workers.node, charts.node, lists, settings.node], refresh, title: () => job?.name };
 }
