@@ -146,9 +146,8 @@ def test_a_job_goes_on_without_a_machine_that_is_down_and_not_in_the_file(tmp_pa
 def test_a_scorer_is_given_up_only_for_failures_of_its_own(cluster, tmp_path, monkeypatch):
     def fails_for_good(last_words, answering):
         monkeypatch.setattr(scorer, "survey", lambda _: dict.fromkeys(range(answering), ready))
-        (tmp_path / "scorer.log").write_text(last_words)
         one = scorer.Scorer(cluster, 0, table_of(), SimpleNamespace(live_folder=lambda _: tmp_path), RUNNING)
-        one.is_told = True
+        one.is_told, one.child.last_logged = True, lambda: last_words
         assert not any(one._on_exit(1) for _ in range(scorer.TRIES))
         return one.is_hopeless
 
