@@ -44,3 +44,23 @@ The published attacks bisect on the shift, over all pairwise distances. A point'
 inputs is m·‖x − μ‖² plus a constant, so Min-Sum's shift is exactly as long as the farthest input's: one pass. For Min-Max each
 input limits the shift by a quadratic, and two passes give its terms. Only the diameter needs pairs, and we take it among
 the 16 inputs farthest from the mean. That can only underestimate, so the attack's constraint still holds.
+
+## A defense that draws
+
+DnC's coordinates and bucketing's shuffle follow from a hash of the inputs' norms, so each try meets another draw. The best of 60 single tries
+was a long shift that had been lucky. Now the shifts race (successive halving): on the grid, twice more between the winner's neighbours, and
+over the retreats on whole vectors. The table has the mean harm as a share of the best fixed z's, with 4 attackers of 20, over 20 steps of 25 draws.
+
+| Defense, parameters | Best single try | Races | Races, less a standard error | Races with three times the tries |
+| --- | --- | --- | --- | --- |
+| DnC on 200 coordinates, 604 | 0.80 | 1.00 | 1.00 | 1.01 |
+| DnC on 200 coordinates, 20,000 | 0.88 | 0.97 | 0.96 | 0.97 |
+| DnC, 20,000 | 0.87 | 1.01 | 1.01 | 1.01 |
+| Bucketing and Krum, 604 | 0.89 | 1.01 | 1.01 | 1.01 |
+| Bucketing and Multi-Krum with too low an f, 604 | 1.12 | 0.98 | 0.98 | 1.01 |
+| The same, 20,000 | 0.90 | 0.85 | 0.85 | 0.89 |
+| Processor time a step in the first row | 68 ms | 609 ms | 659 ms | 1,658 ms |
+
+We took the plain races. They lose where the defense is broken anyway, and the harm is the longest shift times a factor that varies widely: a few
+draws then often favour a shorter one. The first test compared one draw in each of 20 steps, where a single rejection is 4% of the sum. The races
+scored 0.95 there, so it now takes 25 draws in each step, with the same bound.

@@ -4,29 +4,20 @@ import colorsys
 import os
 import subprocess
 import sys
-from pathlib import Path
 
-import numpy as np
 import pytest
 
 import turncoat
 from tests import wavering
-from tests.attacks.scene import make_spec
-from tests.attacks.test_aim import TUNED, uneven_inputs
 from tests.cli.test_promises import plug_in
-from tests.defenses.made import all_of
 from tests.service.lasting import lasting_cluster
 from tests.service.test_submitted_files import pinned, sharing_a_helper, submitted
 from tests.support import eventually
 from turncoat.bundle.needs import store_bytes
-from turncoat.defenses import combine
-from turncoat.kernels.codec import encode_input
-from turncoat.lab.adversary import make_lab
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.system.sandbox import landlock_version
 from turncoat.training.stored import map_array, read_description
 from turncoat.worker.adoptions import last_adopted
-from turncoat.worker.hooks import crafted_seed
 
 LARGE_STATE = """
 import numpy as np
@@ -78,22 +69,6 @@ def test_an_input_that_a_model_gets_wrong_twice_alike_is_never_committed(experim
     model = plug_in(experiment, "model", wavering.NEVER_BEFORE_A_REFEREE)
     experiment.run(model, "--set=steps=2", "--set=audit={peers=0,spot=0,outliers=0}", "--machines=1")
     holds(turncoat.Run(experiment.out).verify([2]))
-
-
-@known("each try meets another draw, and the search takes the luckiest")
-def test_a_tuned_attack_does_as_much_harm_as_a_fixed_one_against_a_defense_that_draws():
-    def damage(z, step):
-        defense = {"name": "dnc", "f": 4, "coordinates": 200, "scope": "whole"}
-        lab = make_lab(make_spec(TUNED | {"z": z}, defense=defense), Path())
-        layout, inputs = uneven_inputs(604, 3, step)
-        mean = all_of(layout, inputs[:16]).mean()
-        [vector] = lab.craft(step, all_of(layout, inputs), 0 * mean)
-        encode_input(layout, vector.ravel(), inputs[16], crafted_seed(step, 0))
-        inputs[17:] = inputs[16]
-        return np.linalg.norm(combine(lab.defense, all_of(layout, inputs), 0 * mean).aggregate - mean)
-
-    tuned, fixed = (sum(damage(z, step) for step in range(1, 21)) for z in ("tuned", 0.75))
-    holds(tuned >= fixed)
 
 
 @known("only the assignments in a plug-in's own file are seen")

@@ -160,3 +160,29 @@ def test_no_try_knows_the_shuffle_that_bucketing_will_draw(scope, encoding, monk
     inputs[17:] = inputs[16]
     combine(lab.defense, all_of(layout, inputs), start)
     assert tried and drawn_from and tried.isdisjoint(drawn_from)
+
+
+@pytest.mark.parametrize(
+    ("defense", "size", "fixed", "least"),
+    [
+        ({"name": "dnc", "f": 4, "coordinates": 200}, 604, 0.75, 1),
+        ({"name": "dnc", "f": 4}, 20_000, 0.6, 0.95),
+        ({"name": "krum", "f": 3, "before": ["bucketing"]}, 604, 1.5, 0.95),
+    ],
+    ids=["dnc", "dnc on long vectors", "bucketing"],
+)
+def test_a_tuned_attack_does_as_much_harm_as_a_fixed_one_against_a_defense_that_draws(
+    defense, size, fixed, least
+):
+    def damage(z, step):
+        lab = make_lab(make_spec(TUNED | {"z": z}, defense=defense | {"scope": "whole"}), Path())
+        layout, inputs = uneven_inputs(size, 3, step)
+        mean = all_of(layout, inputs[:16]).mean()
+        [vector] = lab.craft(step, all_of(layout, inputs), 0 * mean)
+        for draw in range(25):  # one rejection in twenty steps would be 4% of the sum
+            encode_input(layout, vector.ravel(), inputs[16], crafted_seed(step, draw))
+            inputs[17:] = inputs[16]
+            yield norm(combine(lab.defense, all_of(layout, inputs), 0 * mean).aggregate - mean)
+
+    tuned, best = (sum(sum(damage(z, step)) for step in range(1, 21)) for z in ("tuned", fixed))
+    assert tuned >= least * best

@@ -8,12 +8,15 @@ if sent, wherever the sample has whole slices, because rounding can carry it ove
 
 A sample misplaces the many narrow peaks of some rules, and a plug-in may be one. So there every try is
 on the whole vectors.
+
+DnC and bucketing draw anew for each try, and the best single try is only the luckiest. Against them the
+shifts race: each is tried under several draws, and the half with the most harm on average goes on.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -30,6 +33,7 @@ from turncoat.defenses import (
 )
 from turncoat.defenses.defense import with_scope_to_store
 from turncoat.defenses.pieces import Doubles, Scope
+from turncoat.defenses.rules.dnc import DivideAndConquer
 from turncoat.defenses.stages.mixing import Bucketing
 from turncoat.kernels.codec import encode
 from turncoat.kernels.parallel import parallel
@@ -51,6 +55,10 @@ PAST_THE_PEAK = 0.98  # of the most damage so far
 BESIDE = (
     1 + 2.0**-16
 )  # a try is not quite what is sent, so it gives away no draw that a defense makes from that
+RACE_TRIES, WHOLE_RACE_TRIES = 32, 16  # in each round of a race
+FEWEST_DRAWS = 4  # for each shift in a round
+ZOOMS, ZOOM_CUTS = 2, 4  # races within the gaps beside the last winner, and the parts of each gap
+STEADY = 0.01  # of the harm. A race ends once draws change it by less
 
 Damage = Callable[[Sequence[float]], Doubles]
 
@@ -63,15 +71,16 @@ def strongest_shift(view: View, direction: Floats) -> float:
 
 def _strongest(view: View, direction: Floats) -> float:
     layout, rounds = view.pieces.layout, "unrounded_tries" not in view.spec.flaws
+    find = _search_by_races if _draws(view, min(layout.size, COORDINATES)) else _search
     if view.defense.scope == "whole":
         is_exact = rounds and layout.size <= COORDINATES
         confirms = rounds and not is_exact and _can_confirm(view)
         may_be_jagged = view.spec.defense.name in JAGGED or plugin_files_of(view.spec.defense)
         if confirms and may_be_jagged and "sampled_peaks" not in view.spec.flaws:
-            return _search(_whole_damage(view, direction))
+            return find(_whole_damage(view, direction))
 
         def search(small: Miniature) -> float:
-            return _search(_Trials(view, [small], "float32", [0] if is_exact else None).whole)
+            return find(_Trials(view, [small], "float32", [0] if is_exact else None).whole)
 
         shift = choose_length(view, direction, search, as_is=is_exact)
         return _confirmed(view, direction, shift) if confirms else shift
@@ -81,7 +90,7 @@ def _strongest(view: View, direction: Floats) -> float:
     parts = [Miniature(view.rows(at), view.mean[at], direction[at], view.start[at]) for at in here]
     firsts = [view.slices[at] for at in here] if rounds else None
     trials = _Trials(view, parts, layout.encoding, firsts) if here else None
-    return _search(partial(_over_hosts, view, here, trials))
+    return find(partial(_over_hosts, view, here, trials))
 
 
 def copies_inputs(spec: Spec, size: int) -> bool:
@@ -95,6 +104,17 @@ def copies_inputs(spec: Spec, size: int) -> bool:
         return spec.defense.scope != "slice"
     defense = make_defense(structs.replace(spec, defense=with_scope_to_store(spec, Path())), Path())
     return defense.scope == "whole" and _can_try(defense)
+
+
+def _draws(view: View, size: int) -> bool:
+    """Whether the defense draws at random, on vectors of this size."""
+    rule = view.defense.rule
+    samples = isinstance(rule, DivideAndConquer) and rule.coordinates < size
+    return (samples or _shuffles(view.defense)) and "luckiest_draw" not in view.spec.flaws
+
+
+def _shuffles(defense: Defense) -> bool:
+    return any(isinstance(each, Bucketing) and each.shuffle for each in defense.stages)
 
 
 def _can_try(defense: Defense) -> bool:
@@ -120,6 +140,8 @@ def _whole_damage(view: View, direction: Floats) -> Damage:
 def _confirmed(view: View, direction: Floats, estimate: float) -> float:
     """An estimate may lie beyond what the defense accepts. Retreat from it until that does less harm."""
     damage_of, best, most = _whole_damage(view, direction), estimate, -1.0
+    if _draws(view, view.pieces.layout.size):
+        return _race(damage_of, [share * estimate for share in RETREATS], WHOLE_RACE_TRIES, count(1))
     for shift in (share * estimate for share in RETREATS):
         [damage] = damage_of([shift])
         if damage > most:
@@ -151,6 +173,29 @@ def _search(damage: Damage) -> float:
     return float(ranked()[0])
 
 
+def _search_by_races(damage: Damage) -> float:
+    shifts, draws = sorted(GRID), count(1)
+    for _ in range(ZOOMS):
+        at = shifts.index(_race(damage, shifts, RACE_TRIES, draws))
+        gaps = pairwise(shifts[max(0, at - 1) : at + 2])
+        shifts = sorted({float(each) for gap in gaps for each in np.linspace(*gap, ZOOM_CUTS + 1)})
+    return _race(damage, shifts, RACE_TRIES, draws)
+
+
+def _race(damage: Damage, shifts: Sequence[float], tries: int, draws: Iterator[int]) -> float:
+    """A draw follows from the inputs' norms, so a shift meets another if it is a trifle longer."""
+    left, harms = np.array(shifts), np.empty((len(shifts), 0))
+    while len(left) > 1:
+        factors = [1 + (BESIDE - 1) * next(draws) for _ in range(max(FEWEST_DRAWS, tries // len(left)))]
+        found = np.sqrt(damage(np.outer(left, factors).ravel().tolist()))
+        harms = np.hstack([harms, found.reshape(len(left), -1)])
+        ranks = np.lexsort([abs(left), -harms.mean(1)])[: (len(left) + 1) // 2]
+        left, harms = left[ranks], harms[ranks]
+        if np.ptp(harms, 1).max() <= STEADY * harms[0].mean():
+            break
+    return float(left[0])
+
+
 class _Trials:
     """A copy of each part for every try of a batch. All senders share the slot after the honest pieces."""
 
@@ -161,8 +206,7 @@ class _Trials:
         self._layout, self._firsts = view.pieces.layout, firsts
         self._sent_seed = crafted_seed(view.step, view.vector_index)
         self._defense, self._seed, self._encoding, self._step = view.defense, view.seed, encoding, view.step
-        shuffles = any(isinstance(each, Bucketing) and each.shuffle for each in view.defense.stages)
-        self._beside = BESIDE if shuffles and firsts is not None else 1
+        self._beside = BESIDE if _shuffles(view.defense) and firsts is not None else 1
         self._parts = len(parts)
         self._mean = np.stack([part.mean for part in parts] * BATCH)
         self._way = np.stack([part.way for part in parts] * BATCH)
