@@ -5,9 +5,9 @@ import torch
 
 from tests.lab.small_runs import simulated, stored_file, verdict
 from turncoat.lab.adversary import make_lab
-from turncoat.lab.attacks.plugin import load_attack
 from turncoat.protocol.manifest import read_manifest
 from turncoat.results.files import read_metrics
+from turncoat.spec import load_plugin
 from turncoat.training.traces import traces
 
 HEAD = """
@@ -138,7 +138,7 @@ def test_state_in_a_librarys_object_is_noticed(tmp_path, kept, use):
         "import functools, itertools, random, numpy as np, torch\nfrom turncoat.lab.attacks import Attack\n"
         f"KEPT = {kept}\nclass attack(Attack):\n    def use(self): {use}"
     )
-    attack, held = load_attack(tmp_path / "mine.py")(), []
+    attack, held = load_plugin(tmp_path / "mine.py", "attack")(), []
     for _ in range(2):
         before = traces(attack)
         held += [torch.zeros(1) for _ in range(100)]  # so that no new object lies where an earlier one did

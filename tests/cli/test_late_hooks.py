@@ -98,7 +98,9 @@ def test_a_hook_for_slices_that_crashes_fails_the_run_at_its_first_step(experime
     add_hooks(experiment, "Crashes", "ids = [2]\nfrom_step = 8")
     experiment.run("--machines=1", code=1)
     summary = experiment.read("summary")
-    assert summary["steps"] == 7 and "worker 2 crashes" in summary["reason"]
+    assert summary["steps"] == 7 and all(
+        each in summary["reason"] for each in ("worker 2", "Crashes.py crashes")
+    )
 
 
 def test_every_kind_of_slow_hook_strikes_and_what_is_scripted_to_be_late_is_late(experiment):

@@ -6,8 +6,8 @@ import pytest
 from tests.attacks.scene import WORKERS, Scene, make_spec
 from tests.plugins.test_machines import attack_file, crafting
 from turncoat.defenses import combine
-from turncoat.lab import whole_view
 from turncoat.lab.adversary import make_lab
+from turncoat.lab.plugin import whole as whole_view
 from turncoat.protocol.record import Entry
 from turncoat.protocol.statements import NOTHING
 from turncoat.worker.hooks import AT_FIRST
@@ -109,8 +109,9 @@ def test_tries_beside_other_attackers_give_the_bits_of_one_host(kind, tmp_path):
 
 
 def test_a_hook_that_differs_between_hosts_fails_in_that_call(tmp_path):
-    _, parts = crafted(crafting(tmp_path, "import os", "return view.mean * os.getpid()"), tmp_path)
-    assert all("does not repeat itself" in part for part in parts)
+    scene = Scene({"file": crafting(tmp_path, "return view.mean * os.getpid()")}, "int8", tmp_path)
+    parts = scene.on_forked_hosts(BORDERS, lambda lab, *given: lab.craft(15, *given)[0])
+    assert all("does not repeat itself: machines got different results" in part for part in parts)
 
 
 def test_a_built_in_hook_that_a_plug_in_inherits_brings_no_pieces(tmp_path, monkeypatch):

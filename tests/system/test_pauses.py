@@ -13,8 +13,7 @@ LIMIT_S = 2
 CALLED = """
 import ctypes, time
 from pathlib import Path
-from turncoat.lab.attacks import Attack
-from turncoat.lab.attacks.plugin import Guard
+import turncoat
 from turncoat.process.clean_process import watched
 from turncoat.process.pool import Pool
 
@@ -34,7 +33,10 @@ def pooled(folder: str) -> int:
         return pool.map(hook, [folder])[0]
 
 def guarded(folder: str) -> int:
-    return Guard("slow", Attack(), Path(__file__), {}).once(lambda: hook(folder))
+    return int(turncoat.aggregate([[0.0]], __file__, folder=folder)[0])
+
+def defend(rows, folder):
+    return [hook(folder)]
 
 def deadlocked(folder: str) -> int:
     with watched():

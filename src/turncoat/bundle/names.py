@@ -10,7 +10,7 @@ from msgspec.structs import fields
 
 from turncoat.defenses import RULES, plugin_files_of
 from turncoat.lab.attacks import ATTACKS
-from turncoat.lab.attacks.plugin import load_attack
+from turncoat.lab.plugin.guard import Guard
 from turncoat.spec import Spec, SpecError, load_plugin, plugin_errors
 from turncoat.spec.schema import LossSpec
 from turncoat.spec.shadowed import shadowed
@@ -19,6 +19,7 @@ from turncoat.training.forked import in_fork
 from turncoat.training.models import MODELS
 from turncoat.training.optimizers import OPTIMIZERS
 from turncoat.training.own_optimizer import keys_of_schedule
+from turncoat.training.repeating import Function
 
 
 def check_names(spec: Spec, base: Path) -> None:
@@ -41,7 +42,9 @@ def check_names(spec: Spec, base: Path) -> None:
     for index, attack in enumerate(spec.attack):
         if attack.file:
             _check_name(f"attack.{index}", attack, ATTACKS)
-            _check_settings(f"attack.{index}", attack, load_attack(base / attack.file).__struct_fields__, ())
+            _check_settings(
+                f"attack.{index}", attack, Guard(attack, base, f"attack.{index}").traits.settings, ()
+            )
     for where, file in plugin_files_of(spec.defense).items():
         f = _parameters(base / file, "defend" if where == "defense" else "stage", 1).get("f")
         if f and f.default not in (f.empty, None) and spec.defense.f is None:
@@ -74,5 +77,9 @@ def _names(path: Path, function: str, arguments: int) -> list[str]:
 def _parameters(path: Path, function: str, arguments: int) -> Mapping[str, inspect.Parameter]:
     """Those that may be settings, which follow so many `arguments`."""
     with plugin_errors():
-        parameters = list(inspect.signature(load_plugin(path, function)).parameters.values())[arguments:]
+        is_apart = function in ("update", "defend", "stage")
+        signature = (
+            Function(path, function).signature if is_apart else inspect.signature(load_plugin(path, function))
+        )
+    parameters = list(signature.parameters.values())[arguments:]
     return {each.name: each for each in parameters if each.kind != each.VAR_KEYWORD}

@@ -6,7 +6,6 @@ new `state`. Owners cannot repeat that call, so the second is what shows a funct
 between machines.
 """
 
-import copy
 import inspect
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -21,13 +20,12 @@ from turncoat.defenses import whole
 from turncoat.defenses.context import Context, split_section, with_section
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Array, Scope
-from turncoat.spec import PluginError, SpecError, load_plugin
+from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import suggestion
 from turncoat.spec.layout import Floats
-from turncoat.spec.memory import Memory, pack_state, unpack_state
+from turncoat.spec.memory import Buffer, Memory, Take, pack_state, unpack_state
 from turncoat.spec.seeds import derive
-from turncoat.system.modes import usual_floats
-from turncoat.training.repeating import Function
+from turncoat.training.repeating import Call, Function
 
 ROWS, DISTANCES = "rows", "distances"
 OF_ROOT = frozenset({"root", "root_products", "root_norm"})
@@ -44,6 +42,7 @@ class Hook:
     where: str  # its table in the spec, which also names its section of the memory
     path: Path
     own: Function
+    columns: Function | None  # if it takes a `sample`
     settings: dict[str, Any]
     first: str  # what its first parameter gets
     named: frozenset[str]  # what it gets by name
@@ -53,8 +52,8 @@ class Hook:
     @classmethod
     def load(cls, path: Path, settings: dict[str, Any], where: str, is_stage: bool = False) -> "Hook":
         name = "stage" if is_stage else "defend"
-        function = load_plugin(path, name)
-        if not callable(function) or not (parameters := inspect.signature(function).parameters):
+        own = _function(path, name)
+        if not (parameters := own.signature.parameters):
             raise PluginError(f'"{name}" in {path} must be a function of `{ROWS}` or of `{DISTANCES}`.')
         head, *others = parameters.values()
         first = head.name if head.name in MEASURED else ROWS
@@ -69,12 +68,11 @@ class Hook:
             or (one.name in OFFERED and one.name not in settings and one.default is one.empty)
         )
         _check_settings([one for one in others if one.name not in named], settings, path, where)
-        per_coordinate = bool(load_plugin(path, "PER_COORDINATE", False))
-        hook = cls(where, path, _function(path, name), settings, first, named, per_coordinate, is_stage)
+        per_coordinate = own.is_set("PER_COORDINATE")
+        columns = _function(path, "columns") if "sample" in {first, *named} and not per_coordinate else None
+        hook = cls(where, path, own, columns, settings, first, named, per_coordinate, is_stage)
         if per_coordinate and (first != ROWS or hook.whole_only):
             raise PluginError(f"{path} sets PER_COORDINATE, but asks for more than its own coordinates.")
-        if "sample" in hook.wanted:
-            load_plugin(path, "columns")
         return hook
 
     @property
@@ -97,7 +95,7 @@ class Hook:
 
     def vet(self, workers: int, size: int, f: int, scope: Scope) -> None:
         """Refuse for a new run what would not be run as its author means it."""
-        for one in inspect.signature(self.own.function).parameters.values():
+        for one in self.own.signature.parameters.values():
             if one.name in OFFERED - self.wanted and one.name not in self.settings:
                 raise SpecError(
                     f"{self.where}.{one.name}",
@@ -117,8 +115,8 @@ class Hook:
         values = np.random.default_rng(0).normal(size=(workers + 1, TRIAL_COLUMNS)).astype(np.float32)
         offered = {"f": f, "step": 1, "workers": np.arange(workers)}
 
-        def tried(part: Floats, function: Callable[..., Any]) -> Array:
-            return self._call(function, {**offered, ROWS: part[1:].copy(), "start": part[0]}, workers)
+        def tried(part: Floats, call: Call) -> Array:
+            return self._call(call, {**offered, ROWS: part[1:], "start": part[0]}, workers)[0]
 
         together, *parts = (
             self.own.call(partial(tried, part), 1, 0)
@@ -149,27 +147,22 @@ class Hook:
         def on_pairs(pairs: Array) -> Array:
             given = {**known, DISTANCES: pairs}
             return self.own.call(
-                lambda function: self._call(function, given, len(pairs)), context.step, context.seed
+                lambda call: self._call(call, given, len(pairs))[0], context.step, context.seed
             )
 
         return pieces.decide_on_pairs(scope, on_pairs, context.fine_pairs), {}
 
     def _on_slice(
-        self,
-        pieces: LocalPieces,
-        start: Floats,
-        known: dict[str, Any],
-        index: int,
-        function: Callable[..., Any],
+        self, pieces: LocalPieces, start: Floats, known: dict[str, Any], index: int, call: Call
     ) -> Array:
         """The function never sees the zeros that pad the vector."""
         width = pieces.layout.width
         size = min(width, pieces.layout.size - pieces.slices[index] * width)
         result = np.zeros(self._shape(len(pieces), width), np.float32)
         if size > 0:
-            rows = np.ascontiguousarray(pieces.decode(index)[:, :size])
+            rows = pieces.block.decode(index, call.lend) if size == width else pieces.decode(index)[:, :size]
             given = {**known, ROWS: rows, "start": start[index, :size]}
-            result[..., :size] = self._call(function, given, len(rows))
+            result[..., :size] = self._call(call, given, len(rows))[0]
         return result
 
     def _on_whole(
@@ -178,24 +171,22 @@ class Hook:
         layout, wanted, step = pieces.layout, self.wanted, context.step
         known = known | self._measure(pieces, start, context)
 
-        def decide(values: Callable[[], Floats], function: Callable[..., Any]) -> Array:
-            with usual_floats():  # which the threads that help have
-                given = {**known, ROWS if ROWS in wanted else "sample": values()}
+        def decide(values: Callable[[Take], Floats], call: Call) -> Array:
+            given = {**known, ROWS if ROWS in wanted else "sample": values(call.lend)}
             if ROWS in wanted and "sample" in wanted:
                 given["sample"] = given[ROWS][:, self._columns(layout.size, context)]
             if "root" in wanted:
                 given["root"] = context.root()[: layout.size]
-            state = given["state"] = unpack_state(context.memory.get(self.where, b""))
-            return with_section(self._call(function, given, len(pieces)), pack_state(state))
+            return with_section(*self._call(call, given, len(pieces), context.memory.get(self.where, b"")))
 
-        def choose(values: Callable[[], Floats]) -> Array:
+        def choose(values: Callable[[Take], Floats]) -> Array:
             return self.own.call(partial(decide, values), step, context.seed)
 
         if ROWS in wanted:
             decision, again = whole.decide_on_rows(pieces, choose, CALLS)
         else:
             columns = partial(self._columns, layout.size, context)
-            decision, again = whole.decide_on_columns(pieces, columns, lambda v: choose(lambda: v), CALLS)
+            decision, again = whole.decide_on_columns(pieces, columns, lambda v: choose(lambda *_: v), CALLS)
         if again is not decision and not np.array_equal(decision, again):
             raise self.own.wavers(step)
         shape = self._shape(len(pieces), layout.size)
@@ -222,15 +213,11 @@ class Hook:
         return measured
 
     def _columns(self, size: int, context: Context) -> NDArray[np.int64]:
-        if "sample" not in self.wanted:
+        if self.columns is None:
             return np.zeros(0, np.int64)
         offered = {**self.settings, "size": size, "step": context.step}
-
-        def ask(function: Callable[..., Any]) -> Array:
-            asked = inspect.signature(function).parameters.keys() & offered.keys()
-            return np.array(function(**{name: copy.deepcopy(offered[name]) for name in asked}))
-
-        columns = _function(self.path, "columns").call(ask, context.step, context.seed)
+        given = {name: offered[name] for name in offered.keys() & self.columns.signature.parameters}
+        columns = self.columns.call(lambda call: call(_ask_columns, given), context.step, context.seed)
         if columns.ndim != 1 or columns.dtype.kind not in "iu" or not np.isin(columns // size, 0).all():
             raise PluginError(f'"columns" in {self.path.name} must return integers from 0 to {size - 1}.')
         return columns.astype(np.int64)
@@ -244,18 +231,20 @@ class Hook:
             return (inputs,)
         return (inputs, size) if self.is_stage else (size,)
 
-    def _call(self, function: Callable[..., Any], offered: dict[str, Any], inputs: int) -> Array:
-        """Every array is the function's to change."""
-        given = {name: _own(name, offered[name]) for name in self.wanted}
+    def _call(
+        self, call: Call, offered: dict[str, Any], inputs: int, section: Buffer = b""
+    ) -> tuple[Array, bytes]:
+        """Its result, and its new section."""
+        given = {name: offered[name] for name in self.wanted - {"state"}}
         shape = self._shape(inputs, given[self.first].shape[-1])
-        answer = function(given.pop(self.first), **given, **copy.deepcopy(self.settings))
-        result = np.array(answer, self._dtype, order="C", ndmin=1)  # the function may keep its own
-        what = f'"{getattr(function, "__name__", "the function")}" in {self.path.name}'
+        first, dtype = given.pop(self.first), np.dtype(self._dtype).str
+        result, kept = call(_ask, first, given | self.settings, section, "state" in self.wanted, dtype)
+        what = f'"{self.own.name}" in {self.path.name}'
         if result.shape != shape:
             raise PluginError(f"{what} must return an array of shape {shape}, not {result.shape}.")
         if not np.isfinite(result).all():
             raise PluginError(f"{what} returned a value that is not finite, from finite inputs.")
-        return result
+        return result, kept
 
 
 def _function(path: Path, name: str) -> Function:
@@ -263,8 +252,23 @@ def _function(path: Path, name: str) -> Function:
     return Function(path, name, "the defense", advice)
 
 
-def _own(name: str, value: Any) -> Any:
-    return value.copy() if isinstance(value, np.ndarray) and name != ROWS else value
+def _ask(
+    function: Callable[..., Any],
+    first: Array,
+    given: dict[str, Any],
+    section: bytes,
+    has_state: bool,
+    dtype: str,
+) -> tuple[Array, bytes]:
+    """This and the next run in the plug-in's process."""
+    state = unpack_state(section)
+    answer = function(first, **given, **({"state": state} if has_state else {}))
+    return np.atleast_1d(np.asarray(answer, dtype)), pack_state(state)
+
+
+def _ask_columns(function: Callable[..., Any], given: dict[str, Any]) -> Array:
+    columns = np.asarray(function(**given))
+    return columns if columns.dtype.kind in "iu" else np.zeros(1)
 
 
 def _check_settings(

@@ -11,6 +11,7 @@ from turncoat.defenses.pieces import Array, Doubles, over
 from turncoat.kernels import measures
 from turncoat.kernels.combine import Block
 from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.memory import Take
 
 
 def decide_on_columns(
@@ -31,9 +32,9 @@ def decide_on_columns(
 
 
 def decide_on_rows(
-    pieces: LocalPieces, choose: Callable[[Callable[[], Floats]], Array], copies: int = 1
+    pieces: LocalPieces, choose: Callable[[Callable[[Take], Floats]], Array], copies: int = 1
 ) -> list[Array]:
-    """`Pieces.collect`, with `choose` of what copies the (m, d) inputs. They travel as they are encoded."""
+    """`Pieces.collect`, with `choose` of what decodes the (m, d) inputs. They travel as they are encoded."""
     block, layout = pieces.block, pieces.layout
     if pieces.link is None:
         return [choose(partial(_side_by_side, [block], layout.size)) for _ in range(copies)]
@@ -82,10 +83,10 @@ def products_with(pieces: LocalPieces, vector: Callable[[], Floats]) -> tuple[Do
     return totals[:-1], float(np.sqrt(totals[-1]))
 
 
-def _side_by_side(blocks: Sequence[Block], size: int) -> Floats:
+def _side_by_side(blocks: Sequence[Block], size: int, take: Take) -> Floats:
     """(m, size): the values of consecutive blocks."""
     slices = [(block, index) for block in blocks for index in range(block.slices)]
-    rows, width = np.empty((blocks[0].rows, size), np.float32), blocks[0].width
+    rows, width = take((blocks[0].rows, size), np.float32), blocks[0].width
 
     def fill(at: int) -> None:
         part, (block, index) = rows[:, at * width : (at + 1) * width], slices[at]

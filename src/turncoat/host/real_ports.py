@@ -43,6 +43,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.link_priority import precedence
 from turncoat.ledger.wire import Channel
+from turncoat.plugins.process import is_in_plugin
 from turncoat.protocol.agent import PAUSE_S, Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.draw import without_secrets
@@ -68,7 +69,6 @@ from turncoat.protocol.record import Conviction, Standing
 from turncoat.protocol.statements import Statement
 from turncoat.protocol.timing import Timing
 from turncoat.spec.errors import as_reason
-from turncoat.system.plugin_calls import is_in_plugin
 from turncoat.system.scheduling import confine_threads
 from turncoat.worker.adoptions import ADOPTED_FOLDER, Rejoin, log_rejoin
 from turncoat.worker.arena import Arena, free_outbox
@@ -117,7 +117,13 @@ class RealPorts:
         self._outboxes, self._workers = outboxes.descriptor, set[int]()
         descriptors = self._arena.read_only_descriptor, outboxes.descriptor
         plan = Plan(
-            public, manifest.size, str(config.bundle), manifest.arithmetic, manifest.probe, *descriptors
+            public,
+            manifest.size,
+            str(config.bundle),
+            manifest.arithmetic,
+            manifest.probe,
+            *descriptors,
+            self._lab.plugins(),
         )
         checks = Checks(layout, asyncio.get_running_loop())
         self.fork_server = fork_server = ForkServer(config.fork_server_command, plan, leave)
@@ -218,7 +224,6 @@ class RealPorts:
         self._as_leader(self.agent.on_tick)
         self.referees.on_tick(gap_s)
         self.host_workers.on_tick(gap_s)
-        self._jobs.on_tick(gap_s)
 
     def _peers(self, setting: Setting) -> list[int]:
         return [machine for machine in working_machines(setting) if machine != self._machine]

@@ -5,10 +5,10 @@ that it has been sent stays whole after it is withdrawn, until the worker answer
 does once it is through with all that came before. It is sent nothing else meanwhile.
 """
 
+from turncoat.plugins.process import never_answered
 from turncoat.process.clean_process import hang_limit_s
 from turncoat.system.family import is_paused
 from turncoat.worker.frames import Answer, Request, SliceRequest
-from turncoat.worker.hooks import HUNG
 
 LOOK_S = 0.5
 PATIENCE = 10  # times the hang limit, for a hook that holds the GIL and so cannot be reported by its worker
@@ -47,7 +47,7 @@ class RollCall:
     def on_late(self, answer: Answer) -> str:
         """This and the next two return why the run must end, if it must."""
         request, _ = self._overdue.get(answer.number, (None, None))
-        if request is None or (isinstance(request, SliceRequest) and HUNG not in answer.error):
+        if request is None or (isinstance(request, SliceRequest) and not never_answered(answer.error)):
             return ""
         return answer.error and script_error(request, answer)
 

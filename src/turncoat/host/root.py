@@ -10,11 +10,11 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from turncoat.plugins.process import plugin_call
 from turncoat.process.clean_process import Crashed, Killed, watched
 from turncoat.process.lasting import LastingProcess
 from turncoat.spec import PluginError, Spec
 from turncoat.spec.layout import Floats
-from turncoat.system.plugin_calls import plugin_call
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task

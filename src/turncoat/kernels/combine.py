@@ -130,9 +130,9 @@ class Block:
         if self.is_float != is_float:
             raise ValueError(f"this kernel does not take {self.values.dtype} pieces")
 
-    def decode(self, index: int) -> Floats:
+    def decode(self, index: int, take: Callable[..., Floats] = np.empty) -> Floats:
         """(rows, width): the values of one slice."""
-        out = np.empty((self.rows, self.width), np.float32)
+        out = take((self.rows, self.width), np.float32)
         lib.decode(self._struct, range(self.slices)[index], _pointer(out))
         return out
 

@@ -37,6 +37,10 @@ def set_threads(threads: int) -> None:
         threading.Thread(target=_help, name="kernel", daemon=True).start()
 
 
+def thread_count() -> int:
+    return _threads
+
+
 def lend_threads(ffi: Any, lib: Any) -> None:
     """Fill another native module's pointers to the functions of c/threads.h."""
     for name in {"spread", "post"}.intersection(dir(lib)):

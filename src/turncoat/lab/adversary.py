@@ -7,7 +7,7 @@ measures the seal, reusing the honest mean if crafting saw the same inputs. It n
 import math
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
-from functools import lru_cache, partial
+from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -21,9 +21,10 @@ from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.attacks.view import SealedView, View, may_ask, may_read_pieces
 from turncoat.lab.company import Made, with_company
 from turncoat.lab.conduct import TOLD_TRUTH, Attacker
-from turncoat.lab.crafting import crafted, learnt
+from turncoat.lab.crafting import crafted, learnt, remember
 from turncoat.lab.innocence import is_innocent, suspects
 from turncoat.lab.notes import FORMAT, Note, Observed, Sight, pack
+from turncoat.lab.plugin.hooks import Traits
 from turncoat.lab.roster import Coalition, Roster
 from turncoat.protocol.draw import make_draw, without_secrets
 from turncoat.protocol.record import Admitted, Conviction, Entry
@@ -42,6 +43,7 @@ class _Briefing(Struct, frozen=True, array_like=True):
 
     spec: Spec  # without its secrets
     seed: bytes
+    traits: dict[str, Traits]  # of the plug-ins, by their tables
 
 
 def make_lab(spec: Spec, folder: Path) -> "Adversary":
@@ -58,7 +60,7 @@ def make_conduct(script: bytes, task: "Task | None", folder: Path) -> Conduct:
 @lru_cache(maxsize=1)
 def _briefed_roster(briefing: bytes, folder: Path) -> Roster:
     told = msgspec.msgpack.decode(briefing, type=_Briefing)
-    return Roster(told.spec, folder, told.seed)
+    return Roster(told.spec, folder, told.seed, told.traits)
 
 
 class Adversary(Lab):
@@ -66,7 +68,9 @@ class Adversary(Lab):
         self.roster = Roster(spec, folder)
         self._spec = without_secrets(spec)
         self.defense = make_defense(spec, folder)
-        self._briefing = msgspec.msgpack.encode(_Briefing(self._spec, self.roster.seed))
+        self._guards = {each.name: each.guard for each in self.roster.coalitions if each.guard}
+        traits = {name: guard.traits for name, guard in self._guards.items()}
+        self._briefing = msgspec.msgpack.encode(_Briefing(self._spec, self.roster.seed, traits))
         self._means: dict[int, tuple[object, Floats]] = {}  # by the step's parity: of which inputs, and what
         self._crafters = [
             (coalition, coalition.attack)
@@ -89,6 +93,9 @@ class Adversary(Lab):
 
     def script(self, worker: int) -> bytes:
         return b"" if worker in self.roster.honest else msgspec.msgpack.encode((worker, self._briefing))
+
+    def plugins(self) -> list[str]:
+        return [str(guard.plugin.path) for guard in self._guards.values() if guard.runs_in_workers]
 
     def has_plugin(self, worker: int) -> bool:
         return any(worker in each.members and each.guard for each in self.roster.coalitions)
@@ -182,8 +189,7 @@ class Adversary(Lab):
         for coalition, attack in self._crafters:
             if not attack.is_replayed():
                 view = replace(self.view(coalition, step, selected, start, AT_FIRST, ()), known_mean=mean)
-                remember = partial(attack.remember, view)
-                coalition.guard.once(remember) if coalition.guard else remember()
+                remember(attack, coalition.guard, view)
         deviation = from_honest_mean(self.defense, pieces, honest, start, combined, mean)
         weight = None
         if combined.weights is not None:

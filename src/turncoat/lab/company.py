@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +13,6 @@ from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.attacks.encoded import clear_padding
 from turncoat.lab.attacks.view import View
-from turncoat.lab.crafting import BUILT_IN
 from turncoat.lab.roster import Crafting
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Spec
@@ -47,15 +45,15 @@ def copies_company(spec: Spec) -> bool:
     tables = [each for each in spec.attack if not each.file]
     if len(tables) < 2:
         return False
-    attacks = [make_attack(table, Path(), f"attack.{spec.attack.index(table)}") for table in tables]
+    attacks = [make_attack(table, f"attack.{spec.attack.index(table)}") for table in tables]
     crafters = [each for each in attacks if isinstance(each, CraftedAttack)]
     return len(crafters) > 1 and any(each.tries_defense() and each.sees == "all" for each in crafters)
 
 
 def _is_foreseeable(crafting: Crafting) -> bool:
     """A plug-in's own way to write an input runs only in its workers."""
-    kind = type(crafting.attack)
-    return all(str(getattr(getattr(kind, name), "__module__", "")).startswith(BUILT_IN) for name in WRITING)
+    guard = crafting.coalition.guard
+    return guard is None or guard.traits.own.isdisjoint(WRITING)
 
 
 def _with_made(pieces: LocalPieces, step: int, made: Sequence[Made]) -> tuple[LocalPieces, set[int]]:

@@ -1,7 +1,6 @@
 """The room that `delayed` takes. Its past means lie in the run's memory, which every step logs whole."""
 
 from collections.abc import Iterator
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -55,5 +54,5 @@ def _mean_bytes(spec: Spec, size: int) -> int:
 def _delayed(spec: Spec) -> Iterator[tuple[int, Delayed]]:
     """A roster would load the plug-ins."""
     for index, table in enumerate(spec.attack):
-        if not table.file and isinstance(attack := make_attack(table, Path(), f"attack.{index}"), Delayed):
+        if not table.file and isinstance(attack := make_attack(table, f"attack.{index}"), Delayed):
             yield index, attack

@@ -155,7 +155,7 @@ def absent_strikers(roster: Roster, step: int, left_out: Iterable[int], caught: 
 
 
 def _means_absence(coalition: Coalition) -> bool:
-    return isinstance(coalition.attack, NotFinite) or (coalition.guard or coalition.attack).withholds()
+    return isinstance(coalition.attack, NotFinite) or coalition.attack.withholds()
 
 
 def _final_observations(notes: Notes, record: Record, slices: int) -> list[Observed]:
@@ -215,7 +215,7 @@ def _struck(
         for worker in strikers & active - missed:
             target = targets.get(worker)
             if lies is not None and _decides_for_itself(coalition):
-                lied = lies.get(worker, (coalition.guard or coalition.attack).withholds())
+                lied = lies.get(worker, coalition.attack.withholds())
                 # A false accusation or slice is always caught. A false input passes a peer only by its lie.
                 covered_up = target in false_inputs and target not in record.caught
                 if (lied and plan.deciding(worker, "input") is coalition) or (

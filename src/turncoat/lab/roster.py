@@ -5,10 +5,9 @@ would. Every worker in no table is honest, and only those count as honest in any
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import lru_cache, partial
-from inspect import getmembers, isfunction
 from pathlib import Path
 from typing import Any, get_args
 
@@ -16,15 +15,15 @@ from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
 from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
-from turncoat.lab.attacks.plugin import Guard
 from turncoat.lab.attacks.poison import Backdoor, triggered
 from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import may_ask
+from turncoat.lab.plugin.guard import Guard
+from turncoat.lab.plugin.hooks import Traits
 from turncoat.protocol.draw import shuffled, without_secrets
 from turncoat.protocol.statements import Kind
 from turncoat.spec import SpecError
 from turncoat.spec.memory import Buffer
-from turncoat.spec.plugins import running
 from turncoat.spec.schema import AttackSpec, Spec
 from turncoat.spec.seeds import derive
 from turncoat.training.stored import Form
@@ -38,7 +37,7 @@ class Coalition:
     attack: Attack
     members: frozenset[int]
     seed: bytes
-    guard: Guard[Any] | None  # for a plug-in
+    guard: Guard | None  # for a plug-in
     name: str  # of its table in the spec, and of its section in the run's memory
     flaws: list[str]
 
@@ -146,22 +145,21 @@ class Plan:
 
 
 class Roster:
-    """Raises SpecError for a table that cannot run. A worker passes `seed`, since it lacks the run's."""
+    """Raises SpecError for a table that cannot run. A worker passes what its host has found out."""
 
-    def __init__(self, spec: Spec, folder: Path, seed: bytes | None = None) -> None:
+    def __init__(
+        self, spec: Spec, folder: Path, seed: bytes | None = None, traits: Mapping[str, Traits] | None = None
+    ) -> None:
         self.spec = spec
         self.seed = seed or derive(spec.seed, "attacks")
         self.coalitions: list[Coalition] = []
         free = set(range(spec.workers)).difference(*(table.ids or () for table in spec.attack))
         for index, table in enumerate(spec.attack):
             where, table_seed = f"attack.{index}", derive(self.seed, "table", index)
-            own: dict[str, Any] = {}
-            attack = make_attack(table, folder, where, own)
+            guard = Guard(table, folder, where, (traits or {}).get(where)) if table.file else None
+            attack = guard.attack if guard else make_attack(table, where)
             members = self._members(table, attack, sorted(free), table_seed, where)
             free -= members
-            guard = (
-                Guard(table.name, attack, folder / table.file, table.settings, own) if table.file else None
-            )
             self.coalitions.append(Coalition(table, attack, members, table_seed, guard, where, spec.flaws))
         self.attackers = sorted(set(range(spec.workers)) - free)
         self.honest = frozenset(free)
@@ -237,11 +235,7 @@ class Roster:
     def _trigger(self) -> Tamper | None:
         if (first := self._first_backdoor) is None or self._hides_trigger(first):
             return None
-        return (
-            running(first.guard.modes)(first.attack.with_trigger)
-            if first.guard
-            else first.attack.with_trigger
-        )
+        return first.attack.with_trigger
 
     def check_backdoors(self, form: Form) -> None:
         """Refuse a target or a trigger that the data does not have."""
@@ -265,7 +259,7 @@ class Roster:
                     f"{coalition.name}.file",
                     "defines remember, whose memory a crash would lose. Define learn(self, view, state).",
                 )
-            if coalition.guard and (uncalled := _uncalled(coalition)):
+            if coalition.guard and (uncalled := _uncalled(coalition, coalition.guard)):
                 raise SpecError(f"{coalition.name}.file", uncalled)
             if (
                 isinstance(attack, Rush)
@@ -286,14 +280,13 @@ class Roster:
         """A backdoor's portion is of all its table's shards, so it counts the examples that it has passed."""
         poisoners = [c for c in self.coalitions if worker in c.members and c.poisons]
         for coalition in poisoners:
-            with running(coalition.guard.modes if coalition.guard else {}):
-                if isinstance(coalition.attack, Backdoor):
-                    x, y = coalition.attack.poison_from(
-                        passed[coalition.name], self.spec.flaws, x, y, classes
-                    )
-                    passed[coalition.name] += len(y)
-                else:
-                    x, y = coalition.attack.poison(x, y, classes)
+            if isinstance(coalition.attack, Backdoor):
+                guard = coalition.guard  # whose `poison` may need to know the place
+                poison_from = partial(guard.method, "poison_from") if guard else coalition.attack.poison_from
+                x, y = poison_from(passed[coalition.name], self.spec.flaws, x, y, classes)
+                passed[coalition.name] += len(y)
+            else:
+                x, y = coalition.attack.poison(x, y, classes)
         return (x, y) if poisoners else None
 
     def _members(
@@ -339,12 +332,12 @@ class Roster:
             )
 
 
-def _uncalled(coalition: Coalition) -> str:
+def _uncalled(coalition: Coalition, guard: Guard) -> str:
     """What is wrong with a plug-in whose code would never run."""
     attack = coalition.attack
-    if hasattr(attack, "craft") and not attack.touches("input"):
+    if "craft" in guard.traits.own and not attack.touches("input"):
         return "defines craft, which is called only on a subclass of CraftedAttack."
-    own = [name for name, _ in getmembers(type(attack), isfunction) if not hasattr(Attack, name)]
+    own = sorted(guard.traits.own.difference(dir(Attack)))
     if own and coalition.is_idle and not attack.learns():
         return f"defines {', '.join(own)}, but none of write_input, audit, own, speak and poison."
     return ""

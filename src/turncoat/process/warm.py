@@ -51,6 +51,7 @@ _ARGUMENTS = slice(
 )  # their first and last address, among the fields after the name in proc_pid_stat(5)
 
 _starter: socket.socket | None = None
+_unawaited: "list[subprocess.Popen[bytes]]" = []
 
 
 class _Request(msgspec.Struct, array_like=True):
@@ -106,21 +107,30 @@ def keep_warm(module: str) -> None:
     """From now on this process has a starter, which has imported this module."""
     global _starter
     _starter, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    program = f"from {__name__} import serve; serve({requests.fileno()}, {module!r})"
-    command = [sys.executable, "-P", "-c", program, " " * TITLE_BYTES]
-    options = {
-        "pass_fds": [requests.fileno()],
-        "env": worker_environment() | PRINTS_ANYTHING,
-        "process_group": 0,
-    }
 
-    def supervise(requests: socket.socket) -> None:
+    def supervise() -> None:
         while True:
             with contextlib.suppress(OSError):
-                processes.spawn(command, stdin=subprocess.DEVNULL, **options).wait()
+                _start(requests, module, worker_environment() | PRINTS_ANYTHING).wait()
             time.sleep(RESTART_S)
 
-    threading.Thread(target=supervise, args=[requests], name="starter", daemon=True).start()
+    threading.Thread(target=supervise, name="starter", daemon=True).start()
+
+
+def new_starter(modules: str, env: Mapping[str, str]) -> socket.socket:
+    """For `ask_starter`. It imports these modules, which commas separate, and is not started again."""
+    ours, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with requests:
+        _unawaited.append(_start(requests, modules, env))
+    return ours
+
+
+def _start(requests: socket.socket, modules: str, env: Mapping[str, str]) -> "subprocess.Popen[bytes]":
+    program = f"from {__name__} import serve; serve({requests.fileno()}, {modules!r})"
+    command = [sys.executable, "-P", "-c", program, " " * TITLE_BYTES]
+    return processes.spawn(
+        command, stdin=subprocess.DEVNULL, pass_fds=[requests.fileno()], env=env, process_group=0
+    )
 
 
 def spawn(
@@ -197,11 +207,12 @@ def ask_starter(
     return Process(int(pid), answers)
 
 
-def serve(descriptor: int, module: str) -> None:
+def serve(descriptor: int, modules: str) -> None:
     """The starter's program."""
     gc.disable()  # imports leave little garbage, and looking for it takes a sixth of their time
     with contextlib.suppress(Exception):  # the program that needs what failed will fail, in its own log
-        importlib.import_module(module)
+        for module in modules.split(","):
+            importlib.import_module(module)
     gc.collect()
     gc.freeze()  # or the forks' collections would copy every page of objects that they share
     gc.enable()
@@ -287,7 +298,9 @@ def _become(request: _Request, descriptors: list[int], starter: int) -> NoReturn
         for number, each in zip(request.numbers, moved, strict=True):
             os.dup2(each, number)
             os.close(each)
-        os.environb.update(request.environment)
+        if request.environment:
+            os.environb.clear()
+            os.environb.update(request.environment)
         sys.dont_write_bytecode = bool(os.environ.get("PYTHONDONTWRITEBYTECODE"))
         if request.leads:
             os.setpgid(0, 0)

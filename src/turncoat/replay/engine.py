@@ -195,17 +195,14 @@ class Engine:
 
     def craft(self, seen: Sequence[int], drafts: Collection[int]) -> int:
         """Show the lab these inputs, and return how many vectors it crafted."""
-        with watched():
-            return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
+        return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
 
     def combine(self, workers: Sequence[int]) -> Combined:
-        with watched():
-            return self.next_step(workers).combine()
+        return self.next_step(workers).combine()
 
     def next_state(self, step: Step, entries: Sequence[Entry | Admitted], combined: Combined) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""
-        with watched():
-            state = step.next_state(entries, combined, self._room_for_state)
+        state = step.next_state(entries, combined, self._room_for_state)
         self._rules.start_of(state)[:] = combined.aggregate
         return state
 
@@ -214,8 +211,7 @@ class Engine:
 
     def apply(self, state: Floats) -> None:
         """Finish the next state, and go on from it."""
-        with watched():
-            advance_state(self.spec, self.step + 1, self.state, state, self._bundle)
+        advance_state(self.spec, self.step + 1, self.state, state, self._bundle)
         self.adopt(state)
 
     def adopt(self, state: Floats) -> None:

@@ -25,7 +25,6 @@ from turncoat.system.forks import plain_forks
 from turncoat.system.modes import FILES, SURROUNDINGS, Modes, as_at_first, holding
 from turncoat.system.patches import compile_noting
 from turncoat.system.pins import FOLDER, Pins
-from turncoat.system.plugin_calls import plugin_call
 from turncoat.system.read_files import Call, ChangedFile, ReadFiles, calling, import_pinning
 
 _FIRST_FOLDERS = list(sys.path)
@@ -148,7 +147,7 @@ def has_own_imports() -> bool:
 @contextmanager
 def running(modes: Modes, noted: dict[str, Any] | None = None, kind: str = "call") -> Iterator[None]:
     """For a researcher's code: it has its own `modes`, and leaves the process as it was."""
-    with holding(modes, noted), plugin_call(), plain_forks(), plugin_errors(), calling(kind):
+    with holding(modes, noted), plain_forks(), plugin_errors(), calling(kind):
         yield
 
 

@@ -3,7 +3,6 @@
 The spec says how many rows, so that a run's size is known without running anybody's code.
 """
 
-import copy
 import inspect
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -14,13 +13,12 @@ from msgspec import Meta
 
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.layout import Floats
-from turncoat.spec.plugins import load_plugin, plugin_errors
 from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import data_seed, generator
 from turncoat.spec.settings import build
 from turncoat.training.optimizers import SGD_RATE, Optimizer
-from turncoat.training.plugins import bind_plugin
-from turncoat.training.repeating import Function
+from turncoat.training.plugins import keywords_for
+from turncoat.training.repeating import Call, Function
 from turncoat.training.schedules import Schedule
 
 MAX_SLOTS = 16
@@ -60,34 +58,39 @@ class OwnOptimizer(Optimizer[OwnSettings]):
     ) -> None:
         """Fill `after` from `before`. Each has the model's row, then the slots."""
         path, size = base / str(self._spec.optimizer.file), sum(sizes)
-        keywords = bind_plugin(
-            path, "update", "optimizer", self._given(path), 4, step=step, sizes=list(sizes)
-        ).keywords
-
-        def updated(function: Callable[..., Any]) -> Floats:
-            rows, own = before.copy(), copy.deepcopy(keywords)
-            with np.errstate(all="ignore"):  # divergence shows in the state
-                model = function(
-                    rows[0, :size], gradient[:size].copy(), rows[1:, :size], self.rate(step), **own
-                )
-                if model is not None:
-                    if np.shape(model) != (size,):
-                        raise PluginError(f"update() in {path.name} must return {size:,} values, or None.")
-                    rows[0, :size] = model
-            return rows
-
         advice = "Keep all that it remembers in `slots`, and make any random generator inside the call."
-        seed = 0 if "unseeded_optimizer" in self._spec.flaws else data_seed(self._spec.seed)
-        after[:] = Function(path, "update", "The optimizer", advice).call(updated, step, seed, twice=True)
+        own = Function(path, "update", "The optimizer", advice)
+        given = self._given(own.signature.parameters)
+        keywords = keywords_for(own.signature, path, "update", "optimizer", given, 4, step=step, sizes=sizes)
 
-    def _given(self, path: Path) -> dict[str, Any]:
+        def updated(call: Call) -> Floats:
+            rows, its = call.lend(before.shape, np.float32), call.lend((size,), np.float32)
+            rows[:], its[:] = before, gradient[:size]
+            if not call(_update, rows, its, self.rate(step), keywords):
+                raise PluginError(f"update() in {path.name} must return {size:,} values, or None.")
+            return rows.copy()
+
+        seed = 0 if "unseeded_optimizer" in self._spec.flaws else data_seed(self._spec.seed)
+        after[:] = own.call(updated, step, seed, twice=True)
+
+    def _given(self, parameters: Mapping[str, inspect.Parameter]) -> dict[str, Any]:
         """Its settings, less those that it lacks and that are true of it all the same."""
-        with plugin_errors():
-            parameters = inspect.signature(load_plugin(path, "update")).parameters
         if any(each.kind == each.VAR_KEYWORD for each in parameters.values()):
             return self._own
         idle = {"floor", "decay_steps"} | (set() if self._spec.optimizer.momentum else {"momentum"})
         return {key: value for key, value in self._own.items() if key in parameters or key not in idle}
+
+
+def _update(
+    function: Callable[..., Any], rows: Floats, gradient: Floats, rate: float, own: dict[str, Any]
+) -> bool:
+    """In the plug-in's process. Returns whether its result has the right shape."""
+    size = len(gradient)
+    with np.errstate(all="ignore"):  # divergence shows in the state
+        model = function(rows[0, :size], gradient, rows[1:, :size], rate, **own)
+        if is_whole := np.shape(model) == (size,):
+            rows[0, :size] = model
+    return is_whole or model is None
 
 
 def vet_optimizer(spec: Spec, base: Path, model: Floats, sizes: Sequence[int]) -> None:

@@ -40,6 +40,18 @@ def bind_plugin(
     function = load_plugin(path, name)
     with plugin_errors():
         signature = inspect.signature(function)
+    return partial(function, **keywords_for(signature, path, name, where, settings, arguments, **offered))
+
+
+def keywords_for(
+    signature: inspect.Signature,
+    path: Path,
+    name: str,
+    where: str,
+    settings: Mapping[str, Any],
+    arguments: int,
+    **offered: Any,
+) -> dict[str, Any]:
     parameters = list(signature.parameters.values())[arguments:]
     known = [parameter.name for parameter in parameters]
     if all(parameter.kind != parameter.VAR_KEYWORD for parameter in parameters):
@@ -52,4 +64,4 @@ def bind_plugin(
         signature.bind(*[None] * arguments, **keywords)
     except TypeError as error:
         raise SpecError(where, f"{name}() in {path.name} cannot be called: {error}.") from error
-    return partial(function, **keywords)
+    return keywords

@@ -33,6 +33,19 @@ def set_states(states: tuple[Any, Any, Any]) -> None:
     random.setstate(states[2])
 
 
+def carried_states() -> list[Any]:
+    """As plain values, for another process."""
+    of_torch, *others = get_states()
+    return [None if of_torch is None else of_torch.numpy(), *others]
+
+
+def take_carried(states: list[Any]) -> None:
+    """PyTorch's counts only if both processes have loaded that."""
+    (of_torch, of_numpy, (version, words, gauss)), torch = states, loaded_torch()
+    of_torch = torch.from_numpy(of_torch) if torch and of_torch is not None else None
+    set_states((of_torch, tuple(of_numpy), (version, tuple(words), gauss)))
+
+
 def positions() -> object:
     """It compares equal for as long as nobody draws or seeds."""
     of_torch, (_, words, *of_numpy), of_python = get_states()

@@ -1,30 +1,27 @@
-"""Holds a plug-in to one result for the same arguments, whatever its process did before or does meanwhile.
+"""Calls a plug-in's function in its own process, and holds it to one result for the same arguments.
 
 Some calls are made again to check that. Once a call has left anything behind, every call is compared with
 that of a copy that has just been loaded, which tells a cache from a memory.
 """
 
-from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+import importlib
+import inspect
+import sys
+from collections.abc import Callable, Sequence
 from functools import cache, partial
-from itertools import chain
 from pathlib import Path
-from types import ModuleType
-from typing import Any, TypeVar
+from typing import Any
 
 from numpy.typing import NDArray
 
 from turncoat.kernels.parallel import parallel
+from turncoat.plugins import server
+from turncoat.plugins.process import Server, plugin_at
 from turncoat.spec.errors import PluginError
-from turncoat.spec.plugins import modes_of, module_of, running
 from turncoat.spec.seeds import derive
-from turncoat.system.modes import current_modes, holding, loaded_torch, sharing, turn
-from turncoat.system.plugin_calls import plugin_call
-from turncoat.training.randomness import positions, seeded, undrawn
+from turncoat.training.randomness import seed_globals
 from turncoat.training.traces import changed, module_traces
 
-T = TypeVar("T")
 Array = NDArray[Any]
 Seed = bytes | int  # of the global generators, with the step
 
@@ -33,127 +30,122 @@ THEN_EVERY = 32
 SHOWN_NAMES = 4
 
 
-class Watch:
-    """Says which of a plug-in's calls must be made again."""
-
-    def __init__(self, traces: Callable[[], dict[str, object]]) -> None:
-        self._traces, self._as_loaded = traces, traces()
-        self.kept: list[str] = []  # the names of what has changed since
-        self.calls: Counter[Hashable] = Counter()
-
-    def is_due(self, sort: Hashable) -> bool:
-        """Count a call that has just been made."""
-        self.calls[sort] += 1
-        self.kept = self.kept or changed(self._as_loaded, self._traces())
-        return bool(self.kept) or self.calls[sort] in FIRST_REPEATED or not self.calls[sort] % THEN_EVERY
+def is_repeated(number: int) -> bool:
+    """Whether a process's call of this number is made again, even if it has left nothing behind."""
+    return number in FIRST_REPEATED or not number % THEN_EVERY
 
 
-def loaded_anew(path: Path) -> ModuleType:
-    """A copy of the plug-in, or the plug-in itself if its top level can run only once in a process."""
-    with undrawn(), suppress(PluginError):
-        return module_of(path, anew=True)
-    return module_of(path)
+class Call:
+    """Runs `handler(function, *arguments)` in the plug-in's process, where every array is its own."""
+
+    def __init__(self, own: Server, name: str, seed: bytes, is_watched: bool) -> None:
+        self.lend, self._server, self._how = own.lend, own, (name, seed, is_watched)
+        self.kept: list[str] = []  # the names of what has changed since the file was loaded
+        self.was_unseeded = False
+
+    def __call__(self, handler: Callable[..., Any], *arguments: object) -> Any:
+        named = handler.__module__, handler.__name__
+        result, self.kept, self.was_unseeded = self._server.call(_call, *self._how, *named, *arguments)
+        return result
 
 
 class Function:
     """A plug-in's function, whose only memory is what it is given."""
 
-    def __init__(self, path: Path, name: str, what: str, advice: str) -> None:
+    def __init__(self, path: Path, name: str, what: str = "", advice: str = "") -> None:
         """`what` it is, and the `advice`, are for the error if it does not repeat itself."""
-        self._path, self._name, self._what, self._advice = path, name, what, advice
-        self._module, self._modes = module_of(path), modes_of(path)
-        self._watch = _watch_of(self._module)
-        self.function = getattr(self._module, name)
+        self._plugin, self.name, self._what, self._advice = plugin_at(path), name, what, advice
+        self._kept: list[str] = []
+        self.signature = inspect.Signature(
+            [
+                inspect.Parameter(name, kind, default=(inspect.Parameter.empty, None, ...)[default])
+                for name, kind, default in self._plugin.fact(_parameters, name)
+            ]
+        )
 
-    @contextmanager
-    def _running(self, step: int, seed: Seed) -> Iterator[None]:
-        with seeded(derive(seed, self._name, step)), running(self._modes):
-            yield
+    def is_set(self, flag: str) -> bool:
+        """Whether its file sets this name to something true."""
+        return bool(self._plugin.fact(_is_set, flag))
 
-    def call(self, make: Callable[[Any], Array], step: int, seed: Seed, twice: bool = False) -> Array:
-        """The result of `make`, which calls the function that it is given.
+    def call(self, make: Callable[[Call], Array], step: int, seed: Seed, twice: bool = False) -> Array:
+        """The result of `make`. `twice` is for one that nobody else may compute before it commits."""
+        return self._checked(make, step, seed, self._is_due(), twice)
 
-        `twice` is for a result that nobody else may compute before it commits.
-        """
-        had_torch = loaded_torch()
-        with self._running(step, seed):
-            result = make(self.function)
-        if loaded_torch() and not had_torch:  # the call imported it, and so found its generator unseeded
-            return self.call(make, step, seed, twice)
-        self._insist(make, result, step, seed, twice)
-        return result
+    def call_each(self, make: Callable[[int, Call], Array], step: int, seeds: Sequence[Seed]) -> list[Array]:
+        """As `call` with each of the seeds and its index, in a process for each core."""
+        is_due = self._is_due()
 
-    def call_each(
-        self, make: Callable[[int, Any], Array], step: int, seeds: Sequence[Seed]
-    ) -> Sequence[Array]:
-        """As `call` with each of the seeds and its index, on all cores."""
-        with running(self._modes):
-            results = side_by_side(
-                lambda index: make(index, self.function),
-                len(seeds),
-                lambda index: self._running(step, seeds[index]),
-            )
-        self._insist(partial(make, 0), results[0], step, seeds[0])
-        return results
+        def run(first: int, end: int) -> list[Array]:
+            results = [self._once(partial(make, at), step, seeds[at]) for at in range(first + 1, end)]
+            return [self._checked(partial(make, first), step, seeds[first], is_due and not first), *results]
 
-    def _insist(
-        self, make: Callable[[Any], Array], result: Array, step: int, seed: Seed, twice: bool = False
-    ) -> None:
-        with turn():
-            if not ((is_due := self._watch.is_due(self._name)) or twice):
-                return
-            for module in (self._module, loaded_anew(self._path)) if is_due else (self._module,):
-                with self._running(step, seed):
-                    again = make(getattr(module, self._name))
-                if again.tobytes() != result.tobytes():
-                    raise self.wavers(step)
+        return [result for results in parallel(run, len(seeds)) for result in results]
 
     def wavers(self, step: int) -> PluginError:
-        kept = ", ".join(self._watch.kept[:SHOWN_NAMES])
+        kept = ", ".join(self._kept[:SHOWN_NAMES])
         return PluginError(
-            f"{self._what} does not repeat itself: {self._path.name} has two results for step {step}. "
+            f"{self._what} does not repeat itself: {self._plugin.path.name} has two results for step {step}. "
             f"{f'It keeps state in {kept}. ' * bool(kept)}{self._advice}"
         )
 
+    def _is_due(self) -> bool:
+        self._plugin.calls[self.name] += 1
+        return is_repeated(self._plugin.calls[self.name])
+
+    def _checked(
+        self, make: Callable[[Call], Array], step: int, seed: Seed, is_due: bool, twice: bool = False
+    ) -> Array:
+        result = self._once(make, step, seed, is_watched=True)
+        for anew in (False, True) if is_due or self._kept else (False,) * twice:
+            if self._once(make, step, seed, anew=anew).tobytes() != result.tobytes():
+                raise self.wavers(step)
+        return result
+
+    def _once(
+        self,
+        make: Callable[[Call], Array],
+        step: int,
+        seed: Seed,
+        is_watched: bool = False,
+        anew: bool = False,
+    ) -> Array:
+        def work(own: Server) -> Array:
+            result = make(call := Call(own, self.name, derive(seed, self.name, step), is_watched))
+            self._kept = self._kept or call.kept
+            return work(own) if call.was_unseeded else result
+
+        return self._plugin.run(work, anew)
+
+
+# The rest runs in the plug-in's process.
+
+
+def _parameters(name: str) -> list[tuple[str, int, int]]:
+    """Each has no default, or None, or another."""
+    if not callable(function := server.defined(name)):
+        raise PluginError(f'"{name}" in {server.path()} must be a function.')
+    return [
+        (each.name, each.kind, (each.default is not each.empty) * (1 + (each.default is not None)))
+        for each in inspect.signature(function).parameters.values()
+    ]
+
+
+def _is_set(flag: str) -> bool:
+    return bool(getattr(server.module(), flag, False))
+
 
 @cache
-def _watch_of(module: ModuleType) -> Watch:
-    return Watch(lambda: module_traces(module))
+def _as_loaded() -> dict[str, object]:
+    return module_traces(server.module())
 
 
-def side_by_side(
-    work: Callable[[int], T],
-    count: int,
-    alone: Callable[[int], AbstractContextManager[None]] | None = None,
-    batches: Callable[[], Iterable[range]] | None = None,
-) -> Sequence[T]:
-    """`work` of each number below `count`, on all cores, for a thread that is `running` a plug-in.
-
-    If the work turns out to use the global generators or to change a setting, it is done again in turn,
-    each time within `alone(number)`. Work without that is an attack's closure, which may share anything
-    between its calls, so it is always done in turn.
-    `batches()` gives the numbers in runs, for work that has only one run's data.
-    """
-    modes = current_modes()
-
-    def one(index: int) -> T:
-        with sharing(modes), plugin_call():
-            return work(index)
-
-    def run(batch: range, first: int, end: int) -> list[T]:
-        return [one(index) for index in batch[first:end]]
-
-    batches = batches or (lambda: [range(count)])
-
-    if alone and count > 1:
-        # Without a seed of ours, seeding them as they were would not show. An error is raised again below.
-        with holding(modes), seeded(derive(0, "side by side")), suppress(Exception):
-            before = positions(), current_modes()
-            runs = [each for batch in batches() for each in parallel(partial(run, batch), len(batch))]
-            if (positions(), current_modes()) == before:
-                return [result for each in runs for result in each]
-    results = []
-    for index in chain.from_iterable(batches()):
-        with alone(index) if alone else holding(modes), plugin_call():
-            results.append(work(index))
-    return results
+def _call(
+    name: str, seed: bytes, is_watched: bool, module: str, handler: str, *arguments: object
+) -> tuple[object, list[str], bool]:
+    """A call that imports PyTorch finds its generator unseeded."""
+    as_loaded, function = _as_loaded(), server.defined(name)
+    had_torch = "torch" in sys.modules
+    seed_globals(seed)
+    result = getattr(importlib.import_module(module), handler)(function, *arguments)
+    kept = changed(as_loaded, module_traces(server.module())) if is_watched else []
+    return result, kept, "torch" in sys.modules and not had_torch

@@ -20,7 +20,8 @@ from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
-from turncoat.defenses import make_defense
+from turncoat.defenses import make_defense, plugin_files_of
+from turncoat.plugins.process import plugin_at
 from turncoat.spec import PluginError
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import die_with_parent
@@ -48,12 +49,18 @@ def serve(make_conduct: Callable[[bytes, "Task", Path], Conduct]) -> None:
 
 def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task", Path], Conduct]) -> None:
     start_log()
+    bundle = Path(plan.bundle)
+    plugins = {plugin_at(bundle / file): False for file in plugin_files_of(plan.spec.defense).values()}
+    plugins |= {plugin_at(Path(file)): True for file in plan.plugins}  # whose results no host repeats
+    for plugin in plugins:
+        plugin.warm_up()
     arithmetic.pin()
     from turncoat.training.task import Task
 
     reached("the fork server has loaded PyTorch")
-    bundle = Path(plan.bundle)
     try:
+        for plugin, twice in plugins.items():
+            plugin.load_for_workers(twice)
         task = Task(bundle, in_memory=True)
         refusal, defense = _why_refused(plan, task), make_defense(plan.spec, bundle, task.data_seed)
     except PluginError as error:

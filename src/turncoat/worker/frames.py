@@ -33,6 +33,7 @@ class Plan(Struct):
     probe: bytes
     arena: int  # file descriptors
     outboxes: int
+    plugins: list[str] = []  # as `Lab.plugins` gives them
 
 
 class Start(Struct, array_like=True):

@@ -23,8 +23,6 @@ if TYPE_CHECKING:
 
 Phase = Literal["send", "seal", "combine", "audit", "commit", "apply"]
 
-HUNG = "hung there"  # in the error of every hook that took too long
-
 
 @dataclass
 class InputJob:
@@ -147,6 +145,10 @@ class Lab:
     def script(self, worker: int) -> bytes:
         """What a worker's process is told about its conduct. It must not hold the run's seed."""
         return b""
+
+    def plugins(self) -> list[str]:
+        """The files whose code scripts will call. They tell nobody who attacks."""
+        return []
 
     def has_plugin(self, worker: int) -> bool:
         """Whether its script runs a researcher's code."""

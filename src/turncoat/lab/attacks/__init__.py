@@ -1,11 +1,7 @@
 """The scripted attackers that a spec can name. A plug-in subclasses `Attack` or `CraftedAttack`."""
 
-from pathlib import Path
-from typing import Any
-
 from turncoat.lab.attacks import copies, disruption, fang, poison, shifts, solo
 from turncoat.lab.attacks.base import DECLINE, Attack, CraftedAttack, Turn
-from turncoat.lab.attacks.plugin import built_attack, load_attack
 from turncoat.lab.attacks.solo import write_scaled
 from turncoat.lab.attacks.view import SealedView, View
 from turncoat.spec import build, choose
@@ -53,9 +49,6 @@ ATTACKS: dict[str, type[Attack]] = {
 }
 
 
-def make_attack(table: AttackSpec, folder: Path, where: str, noted: dict[str, Any] | None = None) -> Attack:
-    """The attack that a table names, with its settings checked. `noted` gets the modes that it sets."""
-    if table.file is not None:
-        path = folder / table.file
-        return built_attack(load_attack(path), path, table.settings, where, noted)
+def make_attack(table: AttackSpec, where: str) -> Attack:
+    """The built-in attack that a table names, with its settings checked."""
     return build(choose(ATTACKS, table.name, f"{where}.name"), table.settings, where)

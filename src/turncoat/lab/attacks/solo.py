@@ -24,6 +24,8 @@ def write_scaled(job: InputJob, factor: float, tamper: Tamper | None = None) -> 
     An input is linear in the parent and the gradient. So the parent is divided by the factor and the
     result multiplied by it, and the gradient takes the same fast path as an honest one.
     """
+    if in_the_worker := getattr(job, "write_scaled", None):  # for a plug-in, which has its own process
+        return float(in_the_worker(factor, tamper))
     layout, parent = job.task.layout, job.parent
     if parent is not None and abs(factor) < LEAST_FACTOR:
         return _write_faint(job, factor, tamper)

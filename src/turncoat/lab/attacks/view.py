@@ -2,16 +2,16 @@
 
 Arrays lead with the slice axis. Every host runs a built-in attack at once, so a figure about the whole
 vector must come from `total`, and the sequence of such calls must not depend on one host's values. A plug-in
-is shown all slices (lab/whole_view.py).
+is shown all slices (lab/plugin/whole.py).
 """
 
 import dis
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import pairwise as in_pairs
 from types import MappingProxyType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
@@ -28,7 +28,6 @@ from turncoat.spec.memory import Buffer, unpack_state
 from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import derive
 from turncoat.system.modes import usual_floats
-from turncoat.training.repeating import side_by_side
 from turncoat.worker.hooks import crafted_seed
 
 # What the sums exchange, which brings no host the pieces, can answer.
@@ -50,8 +49,10 @@ WITHOUT_PIECES = {
 }
 
 
-def asked_of_view(hook: Callable[..., Any]) -> set[str] | None:
+def asked_of_view(hook: Any) -> set[str] | None:
     """The names that a method reads of its view, or None if it does anything else with that."""
+    if hasattr(hook, "asked_of_view"):  # it stands in for a plug-in's
+        return cast(set[str] | None, hook.asked_of_view)
     code = getattr(hook, "__code__", None)
     if code is None or code.co_argcount < 2 or (view := code.co_varnames[1]) in code.co_cellvars:
         return None
@@ -131,11 +132,6 @@ class View:
     @property
     def count(self) -> int:
         return len(self.pieces)
-
-    def measure_for(self, hook: Callable[..., Any]) -> None:
-        """Make the exchanges behind attributes now, since a plug-in may read them on some hosts only."""
-        if not isinstance(self.pieces, LocalPieces) and may_ask(hook, "mean", "deviation"):
-            _ = self._moments
 
     @cached_property
     @usual_floats()
@@ -253,8 +249,11 @@ class View:
         return values
 
     def each_slice(self, work: Callable[[Floats], Floats]) -> Floats:
-        """Stack `work(rows)` of every slice, using all cores."""
-        return np.stack(side_by_side(lambda position: work(self.rows(position)), len(self.slices)))
+        """Stack `work(rows)` of every slice, one after another."""
+        return np.stack([work(rows) for rows in self.each_rows()])
+
+    def each_rows(self) -> Iterator[Floats]:
+        return map(self.rows, range(len(self.slices)))
 
     def narrowed(self, factor: float) -> "View":
         """The same view, with every input's distance from the mean multiplied by `factor`."""
@@ -285,11 +284,6 @@ class SealedView(View):
     combined: Combined
     draw: Draw
     _weights: list[Doubles | None] = field(default_factory=list)
-
-    def measure_for(self, hook: Callable[..., Any]) -> None:
-        super().measure_for(hook)
-        if may_ask(hook, "weights"):
-            _ = self.weights
 
     @property
     def aggregate(self) -> Floats:

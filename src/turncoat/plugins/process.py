@@ -1,0 +1,324 @@
+"""Starts a plug-in's processes, calls them, and tells when one hangs or crashes.
+
+Nothing that a run needs lives in them, so one that dies or is paused is replaced, and the call is made anew.
+"""
+
+import os
+import re
+import select
+import signal
+import socket
+import sys
+import threading
+import time
+import weakref
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from itertools import count
+from pathlib import Path
+from typing import IO, Any, TypeVar
+
+import msgspec
+
+from turncoat.plugins import server
+from turncoat.plugins.channel import Channel, Offers, Room
+from turncoat.process.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
+from turncoat.spec.errors import PluginError
+from turncoat.system.family import is_paused
+from turncoat.system.hangs import HangClock, hang_limit_s
+from turncoat.system.stopwatch import TICK_S
+from turncoat.training.arithmetic import worker_environment
+
+T = TypeVar("T")
+
+HUNG, DIED = "hung there", "times in a row"  # in the error of every call that ended so
+MAX_DEATHS = 8  # in one call
+PAUSED_LOOKS = 20  # in a row, after which a process is replaced
+KEPT_LOADERS = 8  # of plug-ins that nothing refers to
+LOADING_PATIENCE = 10  # times the hang limit
+MAX_LAST_WORDS_BYTES = 4000
+SECRET_VARIABLES = ("TURNCOAT_TOKEN",)
+HANDLERS = "turncoat.lab.plugin.hooks"  # which imports the others
+MAY_NEED_TORCH = re.compile(rb"torch|write_input|poison|trigger")  # only saves each process the import
+
+_plugins: "weakref.WeakValueDictionary[Path, Plugin]" = weakref.WeakValueDictionary()
+_recent: "OrderedDict[Path, Plugin]" = OrderedDict()
+_servers: "weakref.WeakSet[Server]" = weakref.WeakSet()
+_starters: dict[str, socket.socket] = {}
+_lock = threading.Lock()
+_under_way: set[object] = set()
+_patience = 1.0
+
+
+class Died(BaseException):
+    """A plug-in's process has ended. Not an Exception, so that nothing but `Plugin.run` stops it."""
+
+
+def plugin_at(path: Path) -> "Plugin":
+    """A file that has changed is another plug-in."""
+    path, version = path.absolute(), None
+    with _lock:
+        plugin = _plugins.get(path)
+        try:
+            version = (found := path.stat()).st_ino, found.st_size, found.st_mtime_ns
+        except OSError as error:
+            if plugin is None or isinstance(error, FileNotFoundError):
+                raise PluginError(f"{path} cannot be read: {error.strerror}.") from error
+        if plugin is None or version not in (None, plugin.version):
+            plugin = _plugins[path] = Plugin(path, version)
+        _recent[path] = plugin
+        _recent.move_to_end(path)
+        if len(_recent) > KEPT_LOADERS:
+            _recent.popitem(last=False)
+    return plugin
+
+
+def never_answered(error: str) -> bool:
+    """Whether this is the error of a call that hung, or ended its processes."""
+    return HUNG in error or DIED in error
+
+
+def set_patience(times: float) -> None:
+    """Give this process's calls so many times the hang limit."""
+    global _patience
+    _patience = times
+
+
+@contextmanager
+def plugin_call() -> Iterator[None]:
+    """For a block that waits for a researcher's code."""
+    _under_way.add(call := object())
+    try:
+        yield
+    finally:
+        _under_way.discard(call)
+
+
+def is_in_plugin() -> bool:
+    return bool(_under_way)
+
+
+class Server(Channel):
+    """The caller's end of one server."""
+
+    def __init__(self, loader: "_Loader") -> None:
+        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        super().__init__(ours, Room(), Room())
+        self._name, self._last_words = loader.name, _nameless_file()
+        files = theirs, self._outgoing.file, self._incoming.file, self._last_words
+        with theirs:
+            self._process = loader.fork([each.fileno() for each in files])
+        self._clock = HangClock(0)
+        _servers.add(self)
+
+    def call(self, handler: Callable[..., object], *arguments: object, offers: Offers | None = None) -> Any:
+        """Run one of Turncoat's functions there. Structs and tuples arrive as dicts and lists."""
+        self._clock = HangClock(_patience * hang_limit_s())
+        try:
+            return self.ask("handle", handler.__module__, handler.__name__, *arguments, offers=offers)
+        except EOFError:
+            self._process.send_signal(signal.SIGKILL)  # it may only have closed its socket
+            raise _death(self._process, self._last_words) from None
+
+    def close(self) -> None:
+        """Its loader then kills it."""
+        super().close()
+        self._process.let_go()
+        self._last_words.close()
+
+    def _receive(self) -> Any:
+        _await(self.socket, self._process, self._clock, self._name, self._last_words)
+        return super()._receive()
+
+    def _answer(self, offer: Callable[..., Any], arguments: list[Any]) -> None:
+        """Of the time that an answer takes, the call is charged only for what is computed."""
+        began, computed_s = time.monotonic(), time.thread_time()
+        super()._answer(offer, arguments)
+        if time.monotonic() - began > TICK_S:
+            charged_s = self._clock.charged_s + time.thread_time() - computed_s
+            self._clock = HangClock(_patience * hang_limit_s())
+            self._clock.charged_s = charged_s
+
+
+class _Loader:
+    def __init__(self, path: Path, preloaded: str, is_for_workers: bool) -> None:
+        self.name, self._last_words, self._is_ready = path.name, _nameless_file(), False
+        self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        program = f"from {server.__name__} import load; load(*{(_folder(), str(path), is_for_workers)!a})"
+        files = {server.SOCKET: theirs.fileno(), server.LAST_WORDS: self._last_words.fileno(), 1: 1, 2: 2}
+        try:
+            with theirs:
+                self._process = _fork(_starter(preloaded), program, self.name, _environment(), files)
+        except Died:
+            _starters.pop(preloaded, None)
+            raise
+        for close in (self._requests.close, self._last_words.close, self._process.let_go):
+            weakref.finalize(self, close).atexit = False
+
+    def await_ready(self) -> None:
+        if not self._is_ready:
+            clock = HangClock(LOADING_PATIENCE * hang_limit_s())
+            _await(self._requests, self._process, clock, self.name, self._last_words)
+            if not (word := self._requests.recv(MAX_LAST_WORDS_BYTES)):
+                raise _death(self._process, self._last_words)
+            if word != server.READY:
+                raise OSError(*msgspec.msgpack.decode(word))
+            self._is_ready = True
+
+    def fork(self, descriptors: list[int]) -> Process:
+        files = dict(zip(server.DESCRIPTORS, descriptors, strict=True))
+        return _fork(self._requests, f"from {server.__name__} import serve; serve()", self.name, {}, files)
+
+
+class Plugin:
+    """Any thread may call it, and so may a fork of this process.
+
+    A call *anew* gets a new server, from a second loader. So it shows what earlier calls have left behind,
+    and a top level that draws at random.
+    """
+
+    def __init__(self, path: Path, version: object) -> None:
+        self.path, self.version = path, version
+        self.idle: list[Server] = []
+        self.calls: Counter[str] = Counter()  # by this process, of each function
+        self.lock = threading.Lock()
+        self._loaders: dict[bool, _Loader] = {}  # by whether it is for calls anew
+        self._facts: dict[object, Any] = {}
+        self._is_for_workers = False
+        self._preloaded = HANDLERS
+        with suppress(OSError):  # which the loader tells
+            self._preloaded += ",torch" * bool(MAY_NEED_TORCH.search(path.read_bytes()))
+
+    def warm_up(self) -> None:
+        """Have what it will need imported meanwhile."""
+        _starter(self._preloaded)
+
+    def load_for_workers(self, twice: bool) -> None:
+        """For this process's forks. If others repeat their calls, it need not be loaded `twice`."""
+        self._is_for_workers = True
+        for anew in {False, twice}:
+            self.run(lambda _: None, anew, keep=False)
+        self._loaders[True] = self._loaders[twice]
+
+    def run(self, work: Callable[[Server], T], anew: bool = False, keep: bool = True) -> T:
+        """`work` has a server to itself, and begins again with another if that dies."""
+        for deaths in count(1):
+            try:
+                with self.server(anew, keep) as own:
+                    return work(own)
+            except Died as death:
+                self.on_death(death, deaths)
+        raise AssertionError
+
+    def fact(self, handler: Callable[..., object], *arguments: object) -> Any:
+        """For a call whose result is always the same. It is made once, and leaves no server running."""
+        if (key := (handler, repr(arguments))) not in self._facts:
+            self._facts[key] = self.run(lambda own: own.call(handler, *arguments), keep=False)
+        return self._facts[key]
+
+    def on_death(self, death: Died, deaths: int) -> None:
+        if deaths >= MAX_DEATHS:
+            is_killed = f"signal {signal.SIGKILL:d}." in str(death)
+            what = "is killed before it answers, perhaps for its memory" if is_killed else "crashes"
+            raise PluginError(f"{self.path.name} {what}: {deaths} {DIED}. Its last process {death}")
+
+    @contextmanager
+    def server(self, anew: bool = False, keep: bool = True) -> Iterator[Server]:
+        """The one used last, if that is free. One that is not to be kept is new, and ends with the block."""
+        own, keep = None, keep and not anew
+        try:
+            with suppress(IndexError):
+                own = self.idle.pop() if keep else None
+            with plugin_call():
+                yield (own := own or self._new_server(anew))
+            if keep:
+                self.idle.append(own)
+                own = None
+        finally:
+            if own:
+                own.close()
+
+    def _new_server(self, anew: bool) -> Server:
+        """A loader that fails is not kept."""
+        with self.lock:
+            loader = self._loaders.pop(anew, None) or _Loader(
+                self.path, self._preloaded, self._is_for_workers
+            )
+            loader.await_ready()
+            own, self._loaders[anew] = Server(loader), loader
+        return own
+
+
+def _starter(modules: str) -> socket.socket:
+    """A new interpreter that has imported these, and never runs a plug-in itself."""
+    with _lock:
+        if modules not in _starters:
+            _starters[modules] = new_starter(modules, _environment())
+        return _starters[modules]
+
+
+def _environment() -> dict[str, str]:
+    shown = {name: value for name, value in worker_environment().items() if name not in SECRET_VARIABLES}
+    return shown | PRINTS_ANYTHING | {"PYTHONDONTWRITEBYTECODE": "1"}
+
+
+def _folder() -> str:
+    with suppress(FileNotFoundError):
+        return str(Path.cwd())
+    return os.sep
+
+
+def _fork(
+    starter: socket.socket, program: str, name: str, env: dict[str, str], files: dict[int, int]
+) -> Process:
+    with suppress(ChildProcessError, ConnectionError):
+        if process := ask_starter(starter, [sys.executable, "-P", "-c", program, name], env, files):
+            return process
+    raise Died("could not be forked")
+
+
+def _await(sock: socket.socket, process: Process, clock: HangClock, name: str, last_words: IO[bytes]) -> None:
+    """Until the socket can be read. A process's own forks may keep that open after its end."""
+    waiting, paused_looks = select.poll(), 0
+    waiting.register(sock, select.POLLIN)
+    while True:
+        is_there = waiting.poll(1000 * TICK_S)
+        if how := clock.look(process.pid):
+            process.send_signal(server.WHERE)
+            waiting.poll(1000)
+            raise PluginError(f"{_read(last_words)}\n{name} {HUNG}{how.removeprefix('hung')}.".lstrip())
+        if is_there:
+            return
+        paused_looks = paused_looks + 1 if is_paused(process.pid) else 0
+        if paused_looks > PAUSED_LOOKS or process.has_ended():
+            process.send_signal(signal.SIGKILL)
+            raise _death(process, last_words)
+
+
+def _death(process: Process, last_words: IO[bytes]) -> Died:
+    code = process.wait()
+    how = f"signal {-code}" if code < 0 else f"exit code {code}"
+    return Died(f"ended with {how}.\n{_read(last_words)}".strip())
+
+
+def _read(last_words: IO[bytes]) -> str:
+    words = os.pread(last_words.fileno(), MAX_LAST_WORDS_BYTES, 0).decode(errors="replace")
+    return words.partition("\nExtension modules")[0].strip()
+
+
+def _nameless_file() -> IO[bytes]:
+    return os.fdopen(os.memfd_create("turncoat-last-words"), "rb")
+
+
+def _leave_servers_to_parent() -> None:
+    global _lock
+    _lock = threading.Lock()
+    _under_way.clear()
+    for plugin in _plugins.values():
+        plugin.idle, plugin.lock = [], threading.Lock()
+    for each in list(_servers):
+        each.close()
+
+
+os.register_at_fork(after_in_child=_leave_servers_to_parent)
