@@ -1,28 +1,62 @@
-# Who owns a process's arithmetic
+# Who owns a process's settings
 
-Up to 0.4.0 workers were pinned, hosts were not, and whatever a plug-in's top level set stayed set in the processes that
-happened to load it. Those differ: a host loads no model, and `simulate` loads everything.
+A research script begins with lines that change its whole process: the default dtype, `set_flush_denormal`, `chdir`, `os.environ`,
+a patch to a library, a hook for all modules. Hosts, workers, `simulate` and `verify` must get the same bits, yet each once loaded
+another set of plug-ins.
 
-Now there are two doors.
+## What 0.5.0 did, and why it went
 
-- **Into a process.** Whatever computes a committed value starts with `worker_environment()`: hosts too. A notebook runs no
-  optimizer plug-in, and holds the usual floating-point mode while it applies a built-in one.
-- **Into a plug-in.** `spec.plugins.running` sets the usual modes plus those of that file, and puts back what it found
-  (`system/modes.py`). Shared settings and the global generators belong to one thread at a time.
+It kept *modes* for each file: thirteen settings that were read, switched and put back around every call, with threads taking turns.
+Patches were found by rewriting the file's syntax tree, and `threading.Thread.start` was replaced to pass the turn on. That was 530 lines.
+It missed whatever was not on its list, such as an entry in a library's dict or a helper module's patch. It patched the notebook that imported it.
+And built-in models paid for it: switching was 29% of the Python in a worker.
+
+## Now
+
+A process that loads a model is that model's for good, and builds it once. What the file sets simply holds.
+
+| Who needs the model | Where it is loaded |
+| --- | --- |
+| Workers and referees | In their fork server |
+| `simulate`, `verify`, replays | In the pool's *founder*, a fork between the caller and the pool |
+| A check or a bundle | In forks (`training/forked.py`). One runs the top level, and its own forks build |
+| The scorer | Once. Each score is a fork of that process, so no cache reaches the next |
+| The root gradient | In a process of its own (`host/root.py`). A built-in model stays in the host |
+| `Run.state_dict` | In a clean process |
+
+A data plug-in's `load` is a fork too, and its arrays come back as .npy. A fork's errors are raised in its caller, and its death becomes the
+caller's. So whatever watches a clean process for hangs and crashes needed no change.
+
+Turncoat's own code still runs beside the model: an owner combines its slice, and a built-in attack scales an input. For them four things remain.
+
+| What | Why |
+| --- | --- |
+| The floating-point mode holds only in the model's calls | An owner that flushed would contradict its host |
+| One thread again after each call, and `np.seterr` undone | Bits depend on the first. With the second our arithmetic would raise |
+| OpenMP's threads end before a fork | libgomp does not survive one |
+| Forks get the default SIGTERM, and die with their parent | `Pool.terminate` would wait for ever |
 
 | Considered | Why not |
 | --- | --- |
-| Undo a file's settings for good | `set_default_dtype(float64)` in a defense would silently compute in float32, and a data file's `chdir` would no longer find its files |
+| Each process of a pool loads the model itself | The imports and `build` would cost their memory and time once for each core, and a hub would be asked as often |
+| One fork for a whole bundle, which builds the model seven times | A second `build` would meet the loss's default dtype, and add a global hook twice |
+| Run the top level again in one process, to see whether it draws at random | A patch such as `relu = 2 * relu` would pile up. A second fork tells |
+| Import a model's packages once, in the caller | A package may set as much as a file. The price is that each top-level fork imports them again |
 | Refuse the usual first lines | They are ordinary use |
-| Load every plug-in in every process | Hosts would import PyTorch for nothing, and workers would learn the attacks |
-| `OMP_THREAD_LIMIT=1` against `set_num_threads` | Libraries that have been told of two threads may cut their work for two. `omp_pause_resource_all` ends the threads instead, which makes a later fork safe |
-| One lock around every call of a per-coordinate defense | It would use one core. Slices run side by side, and again in turn if the generators or a setting have moved |
-| A flaw in `spec/flaws.py` for the floating-point mode | A spec does not show whether a plug-in flushes, so every stored run with a plug-in would get the note. `task.json` has `contains_floats` instead, and without it the mode spreads as it did |
+| `OMP_THREAD_LIMIT=1` against `set_num_threads` | Libraries that have been told of two threads may cut their work for two |
 
-The turn is a chain of locks in a context variable: whoever holds one makes a new one for the threads that work for it. So a
-defense can run inside an attack's `try_vector`, on other threads, while an abandoned job of the same host waits.
+Python seeds `random` anew in every fork, so `in_fork` puts that state back. Else a data plug-in would draw other examples than in stored runs.
 
-Python 3.11's `cached_property` has one lock for all instances. `SealedView.weights` held it during an exchange, which
-deadlocked the first rehearsal on three threads.
+## Stored runs
 
-Not contained: `os.environ`, `sys.path`, patched libraries, and threads that a plug-in leaves running.
+Up to 0.4.0 a plug-in's floating-point mode spread to all code in its processes. A spec does not show whether a plug-in flushes, so this is no
+flaw in `spec/flaws.py`: `task.json` has `contains_floats`. Without it, the plug-ins' processes are asked for their mode, which then becomes the usual one
+(`worker/old_floats.py`).
+
+Patches spread likewise (the flaw `shared_patches`), and that cannot be had again with separate processes. It matters only where one plug-in
+patched what another called.
+
+## Not contained
+
+A model's patch to NumPy, or to Turncoat itself, reaches the owners and built-in attacks in its workers. An owner that then contradicts its host
+fails the run, and is not convicted.

@@ -3,7 +3,7 @@
 - **Found by** a model tester, with a layer that caches its weights in evaluation mode.
 - **Showed:** Every score used the first scored step's cache: 65.5% where the model had 77.2%. `verify` of every step went stale in the same way.
 - **Cause:** Scoring left evaluation mode by setting flags, so the model's `train()` never ran. Nor does a scorer ever run a training pass.
-- **Fix:** A model plug-in is built anew for each score. That costs a build each time, and a file that `build` reads without a copy must stay until the run ends.
+- **Fix:** The scorer builds a model plug-in once, and makes each score in a fork of that process. Building it anew for each let one passing error in `build` fail a run.
 - **Test:** `test_what_a_model_caches_as_it_is_scored_does_not_reach_the_next_score`.
 
 The first fix put each layer's attributes back after a score. A tester broke it twice: a cache in a helper object stayed (nested-eval-cache-stays-stale), and a hook that is

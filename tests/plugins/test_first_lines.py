@@ -33,6 +33,11 @@ def build(shape, classes):
 """
 # Its aggregates are subnormal numbers, and so is the velocity.
 FAINT = "def defend(rows):\n    return np.full(rows.shape[1], 3 << 10, np.int32).view(np.float32)"
+HEAVY_BALL = """
+def update(model, gradient, slots, rate):
+    slots[0] = slots[0] / 2 + gradient
+    return model - slots[0]
+"""
 MOMENTUM = {"rate": 0.1, "momentum": 0.5}
 
 
@@ -45,9 +50,17 @@ def test_a_model_that_flushes_subnormal_numbers_leaves_those_of_the_optimizer(ex
     experiment.turncoat("verify", experiment.out, "--steps", "1-3")
 
 
-def test_a_stored_run_whose_defense_flushed_for_everyone_goes_on_with_those_bits(experiment):
-    file = write(experiment.spec.parent, "d", FAINT, "torch.set_flush_denormal(True)")
-    sets = [f"defense.file={file}", "optimizer.momentum=0.5", "evaluate_every=1", "steps=3"]
+@pytest.mark.parametrize(
+    ("flushing", "other"), [("defense", "model"), ("model", "defense"), ("defense", "optimizer")]
+)
+def test_a_stored_run_whose_plugin_flushed_for_everyone_goes_on_with_those_bits(experiment, flushing, other):
+    sources, sets = (
+        {"defense": FAINT, "model": WIDE, "optimizer": HEAVY_BALL},
+        ["evaluate_every=1", "steps=3"],
+    )
+    for table, line in ((flushing, "torch.set_flush_denormal(True)"), (other, "")):
+        sets += [f"{table}={{file='{write(experiment.spec.parent, table, sources[table], line)}'}}"]
+    sets += ["optimizer.slots=1" if other == "optimizer" else "optimizer.momentum=0.5"]
     spec, bundle = load_spec(experiment.spec, sets), experiment.out / "bundle"
     secret = derive(spec.seed, "simulated cluster")
     manifest = run_apart(build_bundle, spec, experiment.spec.parent, bundle, RUN_ID, secret)
@@ -243,7 +256,8 @@ def test_a_model_that_imports_its_neighbour_is_refused_before_the_run(tmp_path, 
 @pytest.mark.parametrize("kind", ["model", "defense"])
 def test_a_plugin_that_no_machine_can_load_ends_the_command_with_its_error(experiment, kind):
     source = WIDE if kind == "model" else "def defend(rows):\n    return rows.mean(0)"
-    check = "import sys; assert 'launch' not in sys.argv[0], 'the file has moved'"
+    parents = "str([each.cmdline() for each in psutil.Process().parents()[:3]])"
+    check = f"import psutil; assert 'turncoat.launch' not in {parents}, 'the file has moved'"
     file = write(experiment.spec.parent, "mine", source, check)
     said = experiment.run("--machines", 1, "--set", f"{kind}={{file = '{file}'}}", code=1)
     assert "the file has moved" in said

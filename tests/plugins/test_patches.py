@@ -39,13 +39,6 @@ def test_a_patch_holds_for_its_own_calls_alone(tmp_path, patch, expected):
         assert colorsys.ONE_THIRD == 1 / 3 and not hasattr(fractions.Fraction, "own")
 
 
-def test_a_stored_runs_plug_in_still_patches_for_everyone(tmp_path, monkeypatch):
-    monkeypatch.setattr(colorsys, "ONE_THIRD", 0)
-    (folder := tmp_path / "bundle/plugins/defense").mkdir(parents=True)
-    result_of(folder, "patching", LOOKING, "import colorsys, fractions", "colorsys.ONE_THIRD = 1")
-    assert colorsys.ONE_THIRD == 1
-
-
 @pytest.mark.cluster
 def test_a_run_whose_model_patches_what_its_defense_calls_verifies(experiment):
     folder = experiment.spec.parent
@@ -81,7 +74,6 @@ attack = Mine
     assert summary.state == "finished" and turncoat.Run(run).verify([5])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a patch ends with the call that made it")
 def test_a_defense_may_set_up_a_library_once_in_a_cached_call(tmp_path):
     source = """
 import colorsys, functools

@@ -39,7 +39,7 @@ from turncoat.protocol.statements import Signer, hash_of, key_seed
 from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.layout import stripes_for
-from turncoat.spec.plugins import OWN_PATCHES, PLUGINS, files_given, has_own_imports, module_of
+from turncoat.spec.plugins import PLUGINS, files_given, module_of
 from turncoat.spec.schema import (
     TASK_TABLES,
     AttackSpec,
@@ -209,7 +209,7 @@ def build_bundle(
     make_folder(draft)
     try:
         with watched(PREPARE_PATIENCE):
-            spec = _copy_plugins(draft, spec, base, edition)
+            spec = _copy_plugins(draft, spec, base)
             with storing_reads(draft, plugins_of_steps(spec, draft), submitted):
                 if whole_by_default and "defense.scope" not in unset:
                     spec = replace(spec, defense=with_scope_to_store(spec, draft))
@@ -246,13 +246,11 @@ def bundle_problems(
             yield f"the bundle's {name} is {'changed' if name in found else 'missing'}"
 
 
-def _copy_plugins(folder: Path, given: Spec, base: Path, edition: int) -> Spec:
+def _copy_plugins(folder: Path, given: Spec, base: Path) -> Spec:
     for where, file in plugin_files(given).items():
         copy = folder / _place(where, file)
         copy.parent.mkdir(parents=True)
         shutil.copyfile(base / file, copy)
-        if "shared_patches" not in as_of(edition, given).flaws:
-            (folder / PLUGINS / OWN_PATCHES).touch()
     return _bundled(given)
 
 
@@ -277,7 +275,7 @@ def _write_manifest(
     folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: Start | None
 ) -> Manifest:
     in_forks = [folder / table.file for table in (spec.model, spec.loss) if table.file]
-    if has_own_imports() or any(b"sys.path" in path.read_bytes() for path in in_forks):
+    if any(b"sys.path" in path.read_bytes() for path in in_forks):
         run_apart(_load_plugins, spec, folder)
     manifest = Manifest(
         run=run_id,

@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Collection, Mapping
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -34,10 +34,8 @@ def check_names(spec: Spec, base: Path) -> None:
         if table.file:
             _check_name(where, table, built_in)
             passed_on = {"optimizer": "momentum", "defense": "f"}.get(where)
-            listed = partial(_names, base / table.file, function, arguments)
-            names = {*(in_fork(listed, list[str]) if where in ("model", "data", "loss") else listed())} - {
-                passed_on
-            }
+            listed = _names_in_fork if where in ("model", "data", "loss") else _names
+            names = {*listed(base / table.file, function, arguments)} - {passed_on}
             _check_settings(where, table, names, ours)
     for index, attack in enumerate(spec.attack):
         if attack.file:
@@ -68,6 +66,11 @@ def _check_settings(where: str, table: Any, names: Collection[str], ours: Collec
     for name in sorted(names):
         if name.lower() in taken or (name in ours and name in table.settings):
             raise shadowed(where, name, table.file)
+
+
+@cache  # or each cell of a sweep would wait for the file's imports
+def _names_in_fork(path: Path, function: str, arguments: int) -> list[str]:
+    return in_fork(partial(_names, path, function, arguments), list[str])
 
 
 def _names(path: Path, function: str, arguments: int) -> list[str]:

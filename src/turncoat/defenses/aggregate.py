@@ -20,7 +20,7 @@ from turncoat.spec import SpecError, build
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.memory import Memory
 from turncoat.spec.schema import MAX_WORKERS, DefenseSpec
-from turncoat.system.modes import usual_floats
+from turncoat.system.floats import with_floats
 from turncoat.system.room import usable_cores
 
 VALUES_WORTH_THREADS = 1 << 20
@@ -28,7 +28,7 @@ LARGEST = float(np.finfo(np.float32).max)
 ITERATIONS_TO_SETTLE = 300  # the geometric median stops as soon as it has
 
 
-@usual_floats()
+@with_floats()
 def aggregate(
     rows: Any,
     name: str | os.PathLike[str],

@@ -10,11 +10,11 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from turncoat.plugins.process import plugin_call
 from turncoat.process.clean_process import Crashed, Killed, watched
 from turncoat.process.lasting import LastingProcess
 from turncoat.spec import PluginError, Spec
 from turncoat.spec.layout import Floats
+from turncoat.system import floats
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task
@@ -28,7 +28,7 @@ class Root:
         self._process, self._turn = LastingProcess(), threading.Lock()
         self._task = _new_task(bundle) if size and not spec.has_own_gradient else None
         if size and spec.has_own_gradient:
-            self._process.call(_load, bundle)
+            self._process.call(_load, bundle, floats.usual)
 
     def gradient(self, model: Floats, step: int) -> Floats:
         if self._task is not None:
@@ -44,8 +44,7 @@ class Root:
 
     def _ask(self, model: Floats, step: int) -> bytes:
         try:
-            with plugin_call():
-                return self._process.call(_gradient, self._bundle, model.data, step, self._size)
+            return self._process.call(_gradient, self._bundle, floats.usual, model.data, step, self._size)
         except Killed:
             raise
         except Crashed as error:
@@ -58,14 +57,17 @@ def _new_task(bundle: Path) -> "Task":
     return Task(bundle, in_memory=True)
 
 
-_task_of = cache(_new_task)
+@cache
+def _task_of(bundle: Path, mode: bytes) -> "Task":
+    floats.make_usual(mode)
+    return _new_task(bundle)
 
 
-def _load(bundle: Path) -> None:
+def _load(bundle: Path, mode: bytes) -> None:
     with watched():
-        _task_of(bundle)
+        _task_of(bundle, mode)
 
 
-def _gradient(bundle: Path, model: bytes, step: int, size: int) -> bytes:
+def _gradient(bundle: Path, mode: bytes, model: bytes, step: int, size: int) -> bytes:
     with watched():
-        return _task_of(bundle).root_gradient(np.frombuffer(model, np.float32), step, size).tobytes()
+        return _task_of(bundle, mode).root_gradient(np.frombuffer(model, np.float32), step, size).tobytes()

@@ -12,16 +12,16 @@ from turncoat.host.crash_loop import TURNED_AWAY
 from turncoat.host.daemon import REFUSAL_FILE, serve
 from turncoat.host.real_ports import Config
 from turncoat.lab.adversary import make_lab
+from turncoat.lab.old_floats import floats_of_steps
 from turncoat.launch.briefing import Briefing
 from turncoat.process.warm import take_handed
 from turncoat.protocol.manifest import hold_manifest
 from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
 from turncoat.system.files import write_atomically
-from turncoat.system.modes import let_floats_spread
+from turncoat.system.floats import make_usual
 from turncoat.system.pins import begin_notes
 from turncoat.system.room import usable_cores
-from turncoat.training.stored import read_description
 from turncoat.worker.fork_server import cannot_load
 
 
@@ -48,7 +48,7 @@ def _serve(arguments: argparse.Namespace) -> None:
     cluster, manifest = briefing.permit.cluster(), briefing.manifest
     hold_manifest(bundle, (manifest, briefing.genesis))
     begin_notes(bundle)
-    let_floats_spread(not read_description(bundle).contains_floats)
+    make_usual(floats_of_steps(manifest, bundle))
     available = usable_cores()
     cores = max(1, min(available, round(arguments.cores or cluster.machines[machine].cores)))
 

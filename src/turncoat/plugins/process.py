@@ -25,8 +25,10 @@ from turncoat.plugins import server
 from turncoat.plugins.channel import Channel, Offers, Room
 from turncoat.process.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
 from turncoat.spec.errors import PluginError
+from turncoat.system import floats
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import HangClock, hang_limit_s
+from turncoat.system.plugin_process import first_surroundings
 from turncoat.system.stopwatch import TICK_S
 from turncoat.training.arithmetic import worker_environment
 
@@ -145,7 +147,8 @@ class _Loader:
     def __init__(self, path: Path, preloaded: str, is_for_workers: bool) -> None:
         self.name, self._last_words, self._is_ready = path.name, _nameless_file(), False
         self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        program = f"from {server.__name__} import load; load(*{(_folder(), str(path), is_for_workers)!a})"
+        arguments = first_surroundings()[1], str(path), is_for_workers
+        program = f"from {server.__name__} import load; load(*{arguments!a})"
         files = {server.SOCKET: theirs.fileno(), server.LAST_WORDS: self._last_words.fileno(), 1: 1, 2: 2}
         try:
             with theirs:
@@ -168,7 +171,13 @@ class _Loader:
 
     def fork(self, descriptors: list[int]) -> Process:
         files = dict(zip(server.DESCRIPTORS, descriptors, strict=True))
-        return _fork(self._requests, f"from {server.__name__} import serve; serve()", self.name, {}, files)
+        return _fork(
+            self._requests,
+            f"from {server.__name__} import serve; serve({floats.usual!r})",
+            self.name,
+            {},
+            files,
+        )
 
 
 class Plugin:
@@ -261,12 +270,6 @@ def _starter(modules: str) -> socket.socket:
 def _environment() -> dict[str, str]:
     shown = {name: value for name, value in worker_environment().items() if name not in SECRET_VARIABLES}
     return shown | PRINTS_ANYTHING | {"PYTHONDONTWRITEBYTECODE": "1"}
-
-
-def _folder() -> str:
-    with suppress(FileNotFoundError):
-        return str(Path.cwd())
-    return os.sep
 
 
 def _fork(

@@ -27,6 +27,7 @@ from turncoat.plugins.channel import Channel, Offers, Room
 from turncoat.process.warm import Starter
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
+from turncoat.system.floats import make_usual
 from turncoat.system.scheduling import give_way
 from turncoat.training.randomness import seed_globals
 
@@ -65,9 +66,11 @@ def load(folder: str, path: str, is_for_workers: bool) -> None:
     Starter(sock).serve()
 
 
-def serve() -> None:
+def serve(callers_floats: bytes) -> None:
     """A server's program."""
     global _caller, _pid
+    if callers_floats:
+        make_usual(callers_floats)
     _caller, _pid = _Server(_settle(*DESCRIPTORS), Room(OUTGOING), Room(INCOMING)), os.getpid()
     with suppress(EOFError):
         _caller.serve({"handle": _handle})

@@ -21,19 +21,20 @@ from turncoat.host.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_conduct, make_lab
+from turncoat.lab.old_floats import floats_of_steps
 from turncoat.process.clean_process import CannotReproduce, watch_only_if, watched
 from turncoat.process.pool import Done, Pool, shared
-from turncoat.protocol.manifest import Manifest
+from turncoat.protocol.manifest import SIMULATION, Manifest
 from turncoat.protocol.record import Admitted, Entry
 from turncoat.spec import PluginError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
-from turncoat.system.modes import let_floats_spread
+from turncoat.system.floats import make_usual
 from turncoat.training.arithmetic import VERSION, unlike
 from turncoat.training.state import advance_state, initial_state, state_rows
-from turncoat.training.stored import read_description
 from turncoat.training.task import Task
 from turncoat.worker.hooks import Conduct, InputJob
+from turncoat.worker.old_floats import floats_of_workers
 
 DRAFT_BANK = 2
 INPUT_BANKS = 3
@@ -92,7 +93,8 @@ class Engine:
             raise CannotReproduce(
                 f"the run has arithmetic version {manifest.arithmetic}, and this release {VERSION}"
             )
-        let_floats_spread(not read_description(bundle).contains_floats)
+        floats = floats_of_steps(manifest, bundle)
+        make_usual(floats if manifest.run == SIMULATION else floats_of_workers(spec, bundle))  # the pool's
         self.lab = make_lab(spec, bundle)
         self._rules = Rules(manifest, bundle, self.lab)
         self.defense = self._rules.defense
@@ -116,6 +118,7 @@ class Engine:
         self.set_state(0, initial_state(spec, bundle))
 
         self.cores, self.pool = cores, Pool([self.compute, *extra(self)], cores, lambda: self.task)
+        make_usual(floats)
         set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
 
     def __enter__(self) -> Self:
@@ -124,6 +127,7 @@ class Engine:
     def __exit__(self, *_: object) -> None:
         self.pool.close()
         self._rules.root.close()
+        make_usual(b"")
 
     @functools.cached_property
     def task(self) -> Task:

@@ -10,17 +10,17 @@ from pathlib import Path
 import numpy as np
 
 from turncoat.defenses import plugin_files_of
+from turncoat.lab.old_floats import floats_of_steps
 from turncoat.lab.roster import Roster
 from turncoat.process.clean_process import watch_only_if, watched
 from turncoat.process.lasting import LastingProcess
-from turncoat.protocol.manifest import SIMULATION, flaws_in, read_manifest
+from turncoat.protocol.manifest import flaws_in, read_manifest
 from turncoat.results.files import Evaluation
 from turncoat.results.summary import finite
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows
-from turncoat.spec.plugins import module_of
 from turncoat.spec.schema import Spec
-from turncoat.system.modes import FLOATS, current_modes, let_floats_spread
+from turncoat.system.floats import make_usual
 from turncoat.training.state import AGGREGATE_ROW, advance_state
 from turncoat.training.stored import read_description
 
@@ -47,7 +47,13 @@ class Evaluator(LastingProcess):
 
     @functools.cached_property
     def _flushes(self) -> bool:
-        return bool(_spreading_files(self._bundle)) and self.call(_spread_floats, self._bundle)
+        spec = read_manifest(self._bundle)[0].spec
+        has_plugin = spec.has_own_gradient or spec.has_own_attack or bool(plugin_files_of(spec.defense))
+        return (
+            has_plugin
+            and not read_description(self._bundle).contains_floats
+            and self.call(_spread_floats, self._bundle)
+        )
 
 
 @functools.cache
@@ -80,24 +86,12 @@ def _evaluate(bundle: Path, model: bytes) -> Evaluation:
         return _load(bundle)(np.frombuffer(model, np.float32))
 
 
-def _spreading_files(bundle: Path) -> list[str]:
-    """The plug-ins whose floating-point mode reached the optimizer, in a run of a release up to 0.4.0."""
-    if read_description(bundle).contains_floats:
-        return []
-    manifest, _ = read_manifest(bundle)
-    spec = manifest.spec
-    tables = [spec.optimizer, *spec.attack, *(spec.model, spec.loss) * (manifest.run == SIMULATION)]
-    return [*filter(None, (table.file for table in tables)), *plugin_files_of(spec.defense).values()]
-
-
 @functools.cache
 def _spread_floats(bundle: Path) -> bool:
-    """Have their mode hold from now on. Returns whether it flushes subnormal numbers."""
+    """Have the mode of the run's steps hold from now on. Returns whether it flushes subnormal numbers."""
     with watched():
-        for file in _spreading_files(bundle):
-            let_floats_spread(True)
-            module_of(bundle / file)
-    return current_modes()[FLOATS] is not None
+        make_usual(mode := floats_of_steps(read_manifest(bundle)[0], bundle))
+    return bool(mode)
 
 
 def _advance(bundle: Path, step: int, state: bytes, aggregate: bytes) -> bytes:

@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from turncoat.kernels import isa
+from turncoat.system.plugin_process import OURS, first_surroundings
 
 VERSION = 1  # rises with any change to the bits of an input, an aggregate or a state
 
@@ -55,8 +56,9 @@ def pin() -> None:
 
 def worker_environment(flaws: Collection[str] = ()) -> dict[str, str]:
     """This process's environment, with what a process that computes for a run with these flaws needs."""
-    kernels = {UNPINNED: "1"} if "unpinned_numpy" in flaws or UNPINNED in os.environ else NUMPY_KERNELS
-    return {**os.environ, **PINNED, **kernels, **KEPT_HEAP, "PYTHONHASHSEED": "0"}
+    variables = first_surroundings()[0]
+    kernels = {UNPINNED: "1"} if "unpinned_numpy" in flaws or UNPINNED in variables else NUMPY_KERNELS
+    return {**variables, **PINNED, **kernels, **KEPT_HEAP, "PYTHONHASHSEED": "0", OURS: "1"}
 
 
 def made_with() -> str:

@@ -8,13 +8,12 @@ from pathlib import Path
 import torch
 
 from turncoat.spec.plugins import running
-from turncoat.spec.schema import LossSpec, Spec
+from turncoat.spec.schema import Spec
 from turncoat.training.data.examples import Examples
 from turncoat.training.data.sources import load_examples
 from turncoat.training.forked import in_fork
 from turncoat.training.models import build_model
 from turncoat.training.network import Network
-from turncoat.training.plugins import gradient_modes
 
 PARAMETER_SAMPLE_S = 0.1e-9  # of a dense layer, for each parameter and each sample of a batch
 MOST_TIMED = 20_000_000  # parameters
@@ -46,7 +45,7 @@ def _timed_s(spec: Spec, base: Path, examples: Examples) -> float:
     times_s = []
     for _ in range(TRIALS):
         began_s = time.thread_time()
-        with running(gradient_modes(spec.model, LossSpec(), base)):
+        with running():
             torch.autograd.backward(network.loss(x, y))
         times_s.append(time.thread_time() - began_s)
     return max(min(times_s), 1e-6) * spec.data.batch / len(rows)

@@ -31,6 +31,7 @@ def counted(logits: Tensor, y: Tensor) -> tuple[Tensor, Tensor]:
 
 class Network:
     def __init__(self, module: nn.Module, criterion: Loss = functional.cross_entropy) -> None:
+        torch.set_grad_enabled(True)  # whatever their files have set
         self.module, self.criterion = module, criterion
         self.parameters = [
             parameter for parameter in module.parameters() if parameter.requires_grad and parameter.numel()

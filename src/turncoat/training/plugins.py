@@ -2,35 +2,19 @@
 
 import copy
 import inspect
-from collections import ChainMap
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from turncoat.spec.errors import SpecError, suggestion
-from turncoat.spec.plugins import load_plugin, modes_of, plugin_errors, running
-from turncoat.spec.schema import LossSpec, ModelSpec
-from turncoat.system.modes import FILES, GRADIENTS, PATCHES, SURROUNDINGS, Modes
+from turncoat.spec.plugins import load_plugin, plugin_errors, running
 
 
 def call_plugin(path: Path, name: str, where: str, settings: Mapping[str, Any], *arguments: Any) -> Any:
-    """For a function that sets things up. What it sets in the process lasts, as that of the file does."""
-    function, modes = bind_plugin(path, name, where, settings, len(arguments)), modes_of(path)
-    with running(modes | {FILES: None} if name == "load" else modes, modes, name):  # data is never pinned
+    function = bind_plugin(path, name, where, settings, len(arguments))
+    with running():
         return function(*arguments)
-
-
-class _Shared(ChainMap[str, Any]):
-    def __getitem__(self, name: str) -> Any:
-        if name in (PATCHES, SURROUNDINGS):
-            return tuple(edit for modes in reversed(self.maps) for edit in modes.get(name, ()))
-        return super().__getitem__(name)
-
-
-def gradient_modes(model: ModelSpec, loss: LossSpec, base: Path) -> Modes:
-    """Those of the model and its loss, which run as one and must have gradients."""
-    return _Shared({GRADIENTS: True}, *(modes_of(base / table.file) for table in (loss, model) if table.file))
 
 
 def bind_plugin(

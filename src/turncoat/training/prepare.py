@@ -27,7 +27,6 @@ from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive
-from turncoat.system.modes import holding
 from turncoat.training.data.examples import Array, Examples
 from turncoat.training.data.shards import Poison, write_shards
 from turncoat.training.data.sources import load_examples
@@ -40,7 +39,6 @@ from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, built_in_size, load_model, set_training_mode
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
-from turncoat.training.plugins import gradient_modes
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
 from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
@@ -183,7 +181,7 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     fixed = {name: tensor.detach().contiguous().clone() for name, tensor in network.fixed_tensors().items()}
     (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))
     if spec.model.file and draft.sets_training_mode:
-        draft = replace(draft, every_product=_needs_every_product(spec, folder, network, examples))
+        draft = replace(draft, every_product=_needs_every_product(spec, network, examples))
     if spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
         wanted: Shortcuts = "checked" if "unseen_node_hooks" in spec.flaws else "watched"
         draft = replace(draft, shortcuts=allowed_shortcuts(network.module, wanted))
@@ -229,7 +227,7 @@ def _hash_of_source(spec: Spec, plugins: Path, base: Path) -> bytes:
 def _new_network(spec: Spec, plugins: Path, examples: Examples, seed: bytes) -> Network:
     with seeded(seed):
         module = build_model(spec.model, examples.form, plugins)
-    with running(gradient_modes(spec.model, spec.loss, plugins)):
+    with running():
         set_training_mode(module)
     vet_layers(module)
     return Network(module, make_loss(spec.loss, module, plugins))
@@ -248,7 +246,7 @@ def _vetted_model(
     network = _new_network(spec, plugins, examples, model_seed)
     x, y = _trial_batch(spec, examples)
     expected = (len(x), *examples.train_y.shape[1:], examples.form.classes)
-    with seeded(derive(spec.seed, "trial")), holding(gradient_modes(spec.model, spec.loss, plugins)):
+    with seeded(derive(spec.seed, "trial")):
         vet_forward(network, x, expected)
         vet_views(network, x)
         vet_loss(network, x, y.clone())
@@ -268,10 +266,9 @@ def _seen(examples: Examples, x: Array, y: Array) -> tuple[Tensor, Tensor]:
     return torch.from_numpy(examples.scaling.apply(x)), torch.from_numpy(y.astype("int64"))
 
 
-def _needs_every_product(spec: Spec, plugins: Path, network: Network, examples: Examples) -> bool:
+def _needs_every_product(spec: Spec, network: Network, examples: Examples) -> bool:
     """A model that fails when it is served so is left to PyTorch, under which it has been vetted."""
-    modes = gradient_modes(spec.model, spec.loss, plugins)
-    with suppress(PluginError), running(modes), seeded(derive(spec.seed, "trial")):
+    with suppress(PluginError), running(), seeded(derive(spec.seed, "trial")):
         is_loose = "loose_shortcuts" in spec.flaws
         return gains_from_every_product(network.module, _trial_batch(spec, examples)[0], is_loose)
     return False

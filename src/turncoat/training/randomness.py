@@ -1,16 +1,21 @@
 """The global random generators, from which dropout and researchers' code draw.
 
-PyTorch's is among them once it has been imported.
+PyTorch's is among them once it has been imported. In a process only one thread at a time uses them.
 """
 
+import importlib
 import random
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
 
-from turncoat.system.modes import loaded_torch, turn
+
+def loaded_torch() -> Any:
+    """PyTorch, or None if this process has had no use for it. Waits if another thread is importing it."""
+    return importlib.import_module("torch") if "torch" in sys.modules else None
 
 
 def seed_globals(seed: bytes) -> None:
@@ -54,13 +59,12 @@ def positions() -> object:
 
 @contextmanager
 def undrawn() -> Iterator[None]:
-    """Have the generators to oneself, and afterwards leave them as they were."""
-    with turn():
-        states = get_states()
-        try:
-            yield
-        finally:
-            set_states(states)
+    """Afterwards the generators are as they were."""
+    states = get_states()
+    try:
+        yield
+    finally:
+        set_states(states)
 
 
 @contextmanager

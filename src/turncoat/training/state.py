@@ -8,7 +8,7 @@ from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows
 from turncoat.spec.schema import Spec
-from turncoat.system.modes import usual_floats
+from turncoat.system.floats import with_floats
 from turncoat.training.optimizers import AdamW, Sgd, built_in_optimizer
 from turncoat.training.own_optimizer import OwnOptimizer
 from turncoat.training.stored import INITIAL_MODEL, INITIAL_STATE, map_array, read_description
@@ -36,7 +36,7 @@ def initial_state(spec: Spec, bundle_folder: Path) -> Floats:
     return state
 
 
-@usual_floats()
+@with_floats()
 def advance_state(spec: Spec, step: int, before: Floats, after: Floats, bundle_folder: Path) -> None:
     """Apply the aggregate that `after` already holds, filling its other rows. `before` is only read."""
     optimizer = make_optimizer(spec)

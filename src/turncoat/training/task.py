@@ -4,11 +4,12 @@ Three seeds come from the data seed, the step and the worker: one draws the batc
 generators for dropout, and one rounds. A task keeps buffers, so threads take turns with it.
 
 A gradient that runs a researcher's code is computed twice. Audits are a sample, so an odd result of code that
-is wrong only now and then would else be committed, and no replay could repeat it.
+is wrong only now and then would else be committed, and no replay could repeat it. A process that
+has made a task of such code is that model's for good, and makes no other.
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
@@ -24,9 +25,10 @@ from turncoat.kernels.codec import MAX_FACTOR_ROWS, Parts, encode_parts
 from turncoat.kernels.examine import hash_rows
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Bytes, Floats, Layout
-from turncoat.spec.plugins import running
+from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.seeds import derive
-from turncoat.system.modes import callers_modes, holding, in_world_of, let_floats_spread
+from turncoat.system.floats import take_floats, with_floats
+from turncoat.system.plugin_process import passing_settings
 from turncoat.training.autograd import Autograd, Encode, Unfinished
 from turncoat.training.data.shards import Shards
 from turncoat.training.evaluation import Tamper as Tamper
@@ -35,7 +37,6 @@ from turncoat.training.forked import in_fork
 from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, set_training_mode
 from turncoat.training.network import Network
-from turncoat.training.plugins import gradient_modes
 from turncoat.training.randomness import get_states, seed_globals, seeded, set_states, undrawn
 from turncoat.training.recognition import stacked_layers
 from turncoat.training.stack import Stack
@@ -54,14 +55,20 @@ WAVERS = (
 )
 
 
+@contextmanager
+def _calling(floats: bytes) -> Iterator[None]:
+    """A model's floating-point mode is for its own calls: its process also combines slices, and attacks."""
+    with with_floats(floats), passing_settings():
+        yield
+
+
 class Task:
     def __init__(self, folder: Path, in_memory: bool = False) -> None:
         """What is `in_memory` never trains on a bundle that has rotted since. See `checked_rows.py`."""
         torch.set_num_threads(1)
         self._folder, self._in_memory = folder, in_memory
         self._description = description = read_description(folder)
-        let_floats_spread(not description.contains_floats)
-        self._modes = gradient_modes(description.model, description.loss, folder)
+        self._is_own = bool(description.model.file or description.loss.file)
         self.layout = description.layout
         self.classes = description.form.classes
         self.data_seed = description.data_seed
@@ -69,8 +76,8 @@ class Task:
         self._initial_parents = map_array(folder, INITIAL_PARENTS) if description.has_parents else None
         self._shards = Shards(folder, description.form, in_memory)
         self._network = self._load_network()
-        with holding(self._modes):
-            self._stack = self._as_stack()
+        self._stack = self._as_stack()
+        self._calling = partial(_calling, take_floats()) if self._is_own else nullcontext
 
     @property
     def is_stack(self) -> bool:
@@ -110,7 +117,7 @@ class Task:
 
         x, y = self._shards.sample(size, self._seed("root", 0, 0))
         reseed = partial(seed_globals, self._seed("root globals", step, 0))
-        with holding(self._modes), undrawn():
+        with self._calling(), undrawn():
             return self._dense(partial(self._by_autograd, model, x, y, reseed))[0]
 
     def bare_gradient(self, step: int, worker: int) -> float:
@@ -177,7 +184,12 @@ class Task:
     @contextmanager
     def _evaluating(self, model: Floats) -> Iterator[None]:
         self._network.bind(model)
-        with seeded(self._seed("evaluation", 0, 0)), running(self._modes), self._network.evaluating():
+        with (
+            seeded(self._seed("evaluation", 0, 0)),
+            self._calling(),
+            plugin_errors(),
+            self._network.evaluating(),
+        ):
             yield
 
     def _encoder(self, step: int, worker: int, parent: Bytes | None, out: Bytes) -> Encode:
@@ -189,8 +201,7 @@ class Task:
         self, model: Floats, step: int, worker: int, tamper: Tamper | None, encode: Encode, out: Bytes
     ) -> float:
         """`encode` fills `out`."""
-        tampers_modes = callers_modes() if tamper else {}
-        with holding(self._modes):
+        with self._calling():
             if tamper is None and self._stack is not None:  # nothing on this path draws at random
                 self._shards.draw(worker, self._seed("batch", step, worker), self._stack.batch)
                 return self._stack.differentiate(model, encode)
@@ -198,8 +209,7 @@ class Task:
             reseed = partial(seed_globals, self._seed("globals", step, worker))
             if tamper is not None:
                 reseed()
-                with in_world_of(tampers_modes):
-                    batch = tuple(tamper(torch.from_numpy(x), torch.from_numpy(y)))
+                batch = tuple(tamper(torch.from_numpy(x), torch.from_numpy(y)))
                 x, y = (each.detach().numpy() for each in batch)
                 if self._stack is not None and self._stack.take(x, y):
                     return self._stack.differentiate(model, encode)
@@ -227,7 +237,7 @@ class Task:
                     return self._autograd.differentiate(model, x, y, encode)
 
         loss = once()
-        if self._description.model.file or self._description.loss.file:
+        if self._is_own:
             first = hash_rows(out[None])
             once()
             if hash_rows(out[None]) != first:
@@ -281,7 +291,7 @@ class Task:
         with seeded(description.model_seed):
             module = build_model(description.model, description.form, self._folder)
         if description.sets_training_mode:
-            with in_world_of(self._modes):
+            with plugin_errors():
                 set_training_mode(module)
         network = Network(module, make_loss(description.loss, module, self._folder))
         stored, fixed = load_file(self._folder / FIXED_TENSORS_FILE), network.fixed_tensors()

@@ -23,12 +23,14 @@ import msgspec
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.plugins.process import plugin_at
 from turncoat.spec import PluginError
+from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import die_with_parent
 from turncoat.training import arithmetic
 from turncoat.worker.arena import ArenaView
 from turncoat.worker.frames import Plan, receive_whole
 from turncoat.worker.hooks import Conduct
+from turncoat.worker.old_floats import floats_of_workers
 from turncoat.worker.worker import Kit, Worker
 
 if TYPE_CHECKING:
@@ -61,6 +63,7 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
     try:
         for plugin, twice in plugins.items():
             plugin.load_for_workers(twice)
+        make_usual(floats_of_workers(plan.spec, bundle))
         task = Task(bundle, in_memory=True)
         refusal, defense = _why_refused(plan, task), make_defense(plan.spec, bundle, task.data_seed)
     except PluginError as error:

@@ -27,7 +27,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Buffer, unpack_state
 from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import derive
-from turncoat.system.modes import usual_floats
+from turncoat.system.floats import with_floats
 from turncoat.worker.hooks import crafted_seed
 
 # What the sums exchange, which brings no host the pieces, can answer.
@@ -134,7 +134,7 @@ class View:
         return len(self.pieces)
 
     @cached_property
-    @usual_floats()
+    @with_floats()
     def _moments(self) -> tuple[Floats, Floats]:
         mean, deviation = self.pieces.moments(self.defense.lab_rounding)
         mean.flags.writeable = deviation.flags.writeable = False
@@ -154,7 +154,7 @@ class View:
         """The mean, if somebody has already paid for it."""
         return self.mean if "_moments" in vars(self) else None
 
-    @usual_floats()
+    @with_floats()
     def distances(self, point: Floats) -> Doubles:
         """(S, count) squared distances of the pieces from a point."""
         if point is None or point is self.start:
@@ -164,7 +164,7 @@ class View:
             raise ValueError(f"a point has shape {self.start.shape}, not {point.shape}")
         return self.pieces.distances(point)
 
-    @usual_floats()
+    @with_floats()
     def total(self, per_slice: Doubles) -> Doubles:
         """The sum of (S, ...) figures over all slices of all hosts."""
         return self.pieces.whole(per_slice).copy()  # the exchange may still be sending its own
@@ -173,7 +173,7 @@ class View:
         """(slices, ...): the (S, ...) arrays of all hosts, joined. Its rows `slices` are the part here."""
         return self.pieces.collect(lambda: np.ascontiguousarray(part), np.concatenate)[0].copy()
 
-    @usual_floats()
+    @with_floats()
     def try_vector(self, vector: Floats) -> Tried:
         """Run the deployed defense on the step's inputs, with the senders sending this (S, width) vector."""
         workers, slots, values, scales = self._room_for_tries
@@ -231,12 +231,12 @@ class View:
         )
         return self.total(np.array(weights, np.float64, order="C")) / self.pieces.layout.slices
 
-    @usual_floats()
+    @with_floats()
     def rows(self, position: int) -> Floats:
         """(count, width): the inputs' values in the slice at this position."""
         return local(self.pieces).decode(position)
 
-    @usual_floats()
+    @with_floats()
     def input(self, rank: int) -> Floats:
         """One whole input."""
         return self.pieces.select(np.array([rank])).mean()

@@ -23,7 +23,7 @@ from turncoat.plugins import server
 from turncoat.protocol.record import Draw
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.schema import Spec
-from turncoat.system.modes import usual_floats
+from turncoat.system.floats import with_floats
 
 
 def _ask(question: str, *arguments: object) -> Any:
@@ -87,7 +87,7 @@ class _Asking(View):
     def _rows_from(self, first: int, most: int) -> Iterator[Floats]:
         """The host says how many slices come at once."""
         pieces = _pieces(self.pieces.layout, first, self.pieces.workers, *_ask("pieces", first, most))
-        return map(usual_floats()(pieces.decode), range(len(pieces.slices)))
+        return map(with_floats()(pieces.decode), range(len(pieces.slices)))
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -21,6 +21,7 @@ from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
+from turncoat.system.floats import with_floats
 from turncoat.training.data.cells import folded
 from turncoat.training.data.examples import HELD_OUT_SHARE, Array, Examples, Scaling, from_arrays
 from turncoat.training.data.images import read_cifar, read_idx_folder
@@ -183,7 +184,7 @@ def _own_examples(
     arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):
         raise SpecError("data.file", f"load() must return a dict of arrays, not {type(arrays).__name__}.")
-    with plugin_errors():
+    with plugin_errors(), with_floats():
         return from_arrays(arrays, "data.file", common.normalize, common.tokens, common.ignore_label, flaws)
 
 
