@@ -37,7 +37,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [bounds](bounds.md) | Which bound can a defense state for a step? |
 | [attacks](attacks.md) | How can an attack be replayed without storing it? |
 | [attack-plugins](attack-plugins.md) | How is a researcher's attack replayed, given state, and counted only when it lies? |
-| [own-modes](own-modes.md) | How do a script's first lines, and a notebook's settings, reach no other code? |
+| [own-modes](own-modes.md) | Which processes load a model, and what do its first lines reach? |
+| [plugin-processes](plugin-processes.md) | Where do a defense, an attack and an optimizer run, and how are they called? |
 | [audit-key](audit-key.md) | How is the draw hidden from an attack that knows the spec, and still repeatable? |
 | [attack-tuning](attack-tuning.md) | How does an attack find its strength against a defense? |
 | [headline-divergence](headline-divergence.md) | Is the headline's divergence a bug, and which rate lasts 20,000 steps? |
@@ -52,6 +53,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [mesh](mesh.md) | How do frames move between hosts, without a thread for each peer? |
 | [commit-cost](commit-cost.md) | Where did etcd's and the keepers' time go? |
 | [rejoining](rejoining.md) | How does a member return without a stale vote? |
+| [etcd-log-rot](etcd-log-rot.md) | How is rot in etcd's log told from a torn write? |
 | [keeper-identity](keeper-identity.md) | What may a keeper trust before it wipes, and when may a restart do without one? |
 | [deleting-in-the-ledger](deleting-in-the-ledger.md) | What do keepers, launcher and node destroy, and why is that safe? |
 | **Running and checking** | |
@@ -59,6 +61,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [scripted-faults](scripted-faults.md) | How does a fault strike in its phase, and once? |
 | [faults-from-outside](faults-from-outside.md) | What do pauses, kills and liars cost a real run, and what did they expose? |
 | [simulator](simulator.md) | How are rare coincidences of faults found and repeated, and what did they show? |
+| [quick-tests](quick-tests.md) | What does each test cost, and how do they share the cores? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises checked on real machines, and did they hold? |
 | [checker-errors](checker-errors.md) | When a check fails, is the system wrong or the checker? |
 | [loosened-checks](loosened-checks.md) | Which checks of the protocol had been loosened, and what holds now? |
