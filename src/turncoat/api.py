@@ -18,6 +18,7 @@ from turncoat.bundle.planned import PLANNED_FILE
 from turncoat.client.client import Client
 from turncoat.launch import local
 from turncoat.process.clean_process import run_apart
+from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.branching import Fork
 from turncoat.replay.rebuild import state_after
 from turncoat.report.compare import make_grids
@@ -216,7 +217,7 @@ def _name_tensors(bundle: Path, model: bytes) -> tuple[list[str], bytes]:
 
     from turncoat.training.task import Task
 
-    tensors = Task(bundle).state_dict(np.frombuffer(model, np.float32).copy())
+    tensors = Task(bundle, read_manifest(bundle)[0].files).state_dict(np.frombuffer(model, np.float32).copy())
     return list(tensors), save({name: tensor.contiguous() for name, tensor in tensors.items()})
 
 

@@ -4,7 +4,6 @@ A built-in model is computed in this process, and a researcher's in one of its o
 """
 
 import threading
-from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -23,12 +22,12 @@ if TYPE_CHECKING:
 class Root:
     """Any thread may ask. With a root set, making one loads PyTorch, which takes seconds."""
 
-    def __init__(self, spec: Spec, bundle: Path, size: int) -> None:
-        self._bundle, self._size = bundle, size
+    def __init__(self, spec: Spec, bundle: Path, digests: dict[str, bytes], size: int) -> None:
+        self._bundle, self._digests, self._size = bundle, digests, size
         self._process, self._turn = LastingProcess(), threading.Lock()
-        self._task = _new_task(bundle) if size and not spec.has_own_gradient else None
+        self._task = _new_task(bundle, digests) if size and not spec.has_own_gradient else None
         if size and spec.has_own_gradient:
-            self._process.call(_load, bundle, floats.usual)
+            self._process.call(_load, bundle, digests, floats.usual)
 
     def gradient(self, model: Floats, step: int) -> Floats:
         if self._task is not None:
@@ -44,30 +43,34 @@ class Root:
 
     def _ask(self, model: Floats, step: int) -> bytes:
         try:
-            return self._process.call(_gradient, self._bundle, floats.usual, model.data, step, self._size)
+            return self._process.call(
+                _gradient, self._bundle, self._digests, floats.usual, model.data, step, self._size
+            )
         except Killed:
             raise
         except Crashed as error:
             raise PluginError(f"The model's gradient on the root set failed: {error}") from error
 
 
-def _new_task(bundle: Path) -> "Task":
+def _new_task(bundle: Path, digests: dict[str, bytes]) -> "Task":
     from turncoat.training.task import Task  # loads PyTorch
 
-    return Task(bundle, in_memory=True)
+    return Task(bundle, digests)
 
 
-@cache
-def _task_of(bundle: Path, mode: bytes) -> "Task":
-    floats.make_usual(mode)
-    return _new_task(bundle)
+_tasks: dict[Path, "Task"] = {}  # in the process of a researcher's model
 
 
-def _load(bundle: Path, mode: bytes) -> None:
+def _load(bundle: Path, digests: dict[str, bytes], mode: bytes) -> None:
+    if bundle not in _tasks:
+        floats.make_usual(mode)
+        with watched():
+            _tasks[bundle] = _new_task(bundle, digests)
+
+
+def _gradient(
+    bundle: Path, digests: dict[str, bytes], mode: bytes, model: bytes, step: int, size: int
+) -> bytes:
+    _load(bundle, digests, mode)
     with watched():
-        _task_of(bundle, mode)
-
-
-def _gradient(bundle: Path, mode: bytes, model: bytes, step: int, size: int) -> bytes:
-    with watched():
-        return _task_of(bundle, mode).root_gradient(np.frombuffer(model, np.float32), step, size).tobytes()
+        return _tasks[bundle].root_gradient(np.frombuffer(model, np.float32), step, size).tobytes()

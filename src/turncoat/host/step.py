@@ -32,7 +32,7 @@ class Rules:
     def __init__(self, manifest: Manifest, bundle: Path, lab: Lab) -> None:
         self.spec, self.layout, self.bundle, self.lab = manifest.spec, manifest.layout, bundle, lab
         self.defense = make_defense(manifest.spec, bundle)
-        self.root = Root(manifest.spec, bundle, self.defense.root_size)
+        self.root = Root(manifest.spec, bundle, manifest.files, self.defense.root_size)
 
     def context(self, step: int, before: Floats) -> Context:
         """The defense's, from the state before that step."""

@@ -24,7 +24,7 @@ Advance = Callable[[Spec, int, Floats, Floats, Path], None]
 
 def initial_version(bundle: Path) -> Version:
     manifest, genesis = read_manifest(bundle)
-    state = initial_state(manifest.spec, bundle)
+    state = initial_state(manifest.spec, bundle, manifest.files)
     return Version(Standing.initial(manifest, genesis), state, genesis, manifest.model)
 
 

@@ -34,6 +34,7 @@ from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
 from turncoat.training.arithmetic import pin, worker_environment
+from turncoat.training.stored import Rotten
 
 T = TypeVar("T")
 
@@ -70,6 +71,7 @@ _CARRIED = (
     Hung,
     Killed,
     Crashed,
+    Rotten,
     OSError,
 )
 

@@ -57,6 +57,8 @@ def watch(cluster: Cluster, machine: int, folder: Path, turn: int) -> None:
     with Follower(folder, ledger, diagnose=partial(diagnose, cluster), is_job=True, turn=turn) as follower:
         while (lead := follower.lead) is None or not lead.status.ended:
             time.sleep(POLL_S)
+            if follower.scorer.rot:
+                sys.exit(follower.scorer.rot)
             if time.monotonic() - faults.read_at > FAULTS_EVERY_S:
                 with suppress(Unavailable):
                     faults.catch_up()

@@ -21,7 +21,15 @@ from turncoat.replay.inheritance import Inheritance
 from turncoat.replay.rebuild import last_admitted, replayed
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, SpecError
-from turncoat.training.stored import FIXED_TENSORS_FILE, INITIAL_PARENTS, Start, map_array, read_description
+from turncoat.training.deal import POISONED_ROWS
+from turncoat.training.stored import (
+    ARRAYS_FOLDER,
+    FIXED_TENSORS_FILE,
+    INITIAL_PARENTS,
+    Start,
+    map_array,
+    read_description,
+)
 
 FLAG = "--from"
 
@@ -46,8 +54,9 @@ def with_origin(spec: Spec, base: Path, fork: Fork | None, out: Path) -> Spec:
         record_hash = _record_hash(fork)
         inheritance = _inheritance(spec, base, fork.run)
         inheritance.check(fork.run)
-        theirs = fork.run / BUNDLE  # no replay need read the frozen weights that a branch copies
-        refuse_rotten(theirs, read_manifest(theirs)[0], FLAG, (FIXED_TENSORS_FILE,))
+        theirs = fork.run / BUNDLE  # no replay need read all that a branch copies
+        dealt = [name for name in [f"{ARRAYS_FOLDER}/{POISONED_ROWS}.npy"] if (theirs / name).exists()]
+        refuse_rotten(theirs, read_manifest(theirs)[0], FLAG, (FIXED_TENSORS_FILE, *dealt))
         return inheritance.branch(fork.step, record_hash)
     stored = read_manifest(out / BUNDLE)[0].spec.origin
     is_gone = fork and stored and stored.step == fork.step and not fork.run.exists()

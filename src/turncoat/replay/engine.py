@@ -115,7 +115,7 @@ class Engine:
         self._parent_bank = [0] * spec.workers
         self._has_parent = [False] * spec.workers
         self.convicted: Collection[int] = ()  # up to `step`; whoever drives the engine keeps it so
-        self.set_state(0, initial_state(spec, bundle))
+        self.set_state(0, initial_state(spec, bundle, manifest.files))
 
         self.cores, self.pool = cores, Pool([self.compute, *extra(self)], cores, lambda: self.task)
         make_usual(floats)
@@ -133,7 +133,7 @@ class Engine:
     def task(self) -> Task:
         """The run's, provided that this machine gives the run's bits. Only for forks, such as the pool's."""
         with watched():
-            task = Task(self._bundle)
+            task = Task(self._bundle, self._manifest.files)
             if task.probe() != self._manifest.probe:
                 difference = unlike(self._manifest.made_with)
                 raise CannotReproduce(f"this machine's probe gradient differs. {difference}")

@@ -65,7 +65,7 @@ def _spec_of(bundle: Path) -> Spec:
 def _load(bundle: Path) -> Callable[[Floats], Evaluation]:
     from turncoat.training.task import Task  # loads PyTorch
 
-    task = Task(bundle)
+    task = Task(bundle, read_manifest(bundle)[0].files)
     backdoor = Roster(_spec_of(bundle), bundle).backdoor()
 
     def evaluate(model: Floats) -> Evaluation:

@@ -132,7 +132,7 @@ class Follower:
         self._logged_convictions = {(event.step, event.text) for event in events if event.proof}
         self._scoring_error = ""
         self._noted, self._noted_at = -1, 0.0
-        self.scorer = Scorer(folder)
+        self.scorer = Scorer(folder, is_job=is_job)
         self._scale = Timing.for_size(read_manifest(folder / BUNDLE)[0].size).scale
         self.status = Status("starting")
         self.stopping = False  # set once the hosts are told to stop, after which their silence is no stall

@@ -46,6 +46,7 @@ from turncoat.results.summary import step_line, step_metrics, summarize
 from turncoat.results.trouble import STUCK_S, Trouble
 from turncoat.spec import PluginError
 from turncoat.system.files import sync
+from turncoat.training.stored import Rotten
 
 SPEED_WINDOW = 20  # steps behind the live speed
 RETRY_S = 1.0
@@ -58,8 +59,11 @@ def _cannot_score(error: Exception) -> str:
 class Scorer:
     """Make one each time a run starts or resumes."""
 
-    def __init__(self, run: Path, evaluate: Evaluate | None = None, waits_for_disk: bool = True) -> None:
-        self._waits_for_disk = waits_for_disk
+    def __init__(
+        self, run: Path, evaluate: Evaluate | None = None, waits_for_disk: bool = True, is_job: bool = False
+    ) -> None:
+        self._waits_for_disk, self._is_job = waits_for_disk, is_job
+        self.rot = ""  # in a job's bundle, which is mended before its next scorer starts
         self._run, self._bundle = run, run / BUNDLE
         self._began = time.time()
         self._manifest, self._genesis = read_manifest(self._bundle)
@@ -251,7 +255,10 @@ class Scorer:
             return self._evaluations.of(history, step)
         except Killed:
             raise  # a fault, which says nothing against the run
-        except (Crashed, PluginError) as error:
+        except (Crashed, PluginError, Rotten) as error:
+            if self._is_job and isinstance(error, Rotten):
+                self.rot = str(error)
+                raise
             if not self._abandoned:
                 self._unscored = unscored(self._spec, step, str(error))
             return Evaluation()

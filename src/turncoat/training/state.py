@@ -11,7 +11,7 @@ from turncoat.spec.schema import Spec
 from turncoat.system.floats import with_floats
 from turncoat.training.optimizers import AdamW, Sgd, built_in_optimizer
 from turncoat.training.own_optimizer import OwnOptimizer
-from turncoat.training.stored import INITIAL_MODEL, INITIAL_STATE, map_array, read_description
+from turncoat.training.stored import INITIAL_MODEL, INITIAL_STATE, Digests, read_array, read_description
 
 AGGREGATE_ROW = 0
 MODEL_ROW = 1
@@ -27,10 +27,10 @@ def state_rows(spec: Spec) -> int:
     return MODEL_ROW + 1 + make_optimizer(spec).slots
 
 
-def initial_state(spec: Spec, bundle_folder: Path) -> Floats:
+def initial_state(spec: Spec, bundle_folder: Path, digests: Digests | None = None) -> Floats:
     if spec.origin:
-        return np.array(map_array(bundle_folder, INITIAL_STATE))
-    model = map_array(bundle_folder, INITIAL_MODEL)
+        return np.array(read_array(bundle_folder, INITIAL_STATE, digests))
+    model = read_array(bundle_folder, INITIAL_MODEL, digests)
     state = np.zeros((state_rows(spec), len(model)), np.float32)
     state[MODEL_ROW] = model
     return state

@@ -1,15 +1,22 @@
-"""A task as it lies in a run's bundle. The arrays are .npy files, which every process maps read-only."""
+"""A task as it lies in a run's bundle. The arrays are .npy files.
 
-from collections.abc import Collection, Sequence
+The kernel reads a mapped file from the disk again whenever it likes. So what steps and scores rest on is read
+once, into memory, and held against the manifest's hash where the caller has that.
+"""
+
+import errno
+import io
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
-from turncoat.spec.layout import Bytes, Floats, Layout
+from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout
 from turncoat.spec.schema import Encoding, LossSpec, ModelSpec, Spec
 from turncoat.spec.seeds import derive
 
@@ -20,8 +27,15 @@ INITIAL_MODEL = "initial_model"
 INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a branch
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
 IGNORED = -100  # in place of a label that counts in no loss and no score
+LOST = (errno.EIO, errno.ENOENT, errno.EBADMSG)  # the last is a file system's own checksum
+MAX_HEADER_BYTES = 4096  # of an array that we wrote
 
+Digests = Mapping[str, bytes]  # of a bundle's files, by their names there
 Shortcuts = Literal["loose", "checked", "watched", "none"]  # see `shortcuts.py`. The first two are flaws
+
+
+class Rotten(OSError):
+    """A file of the bundle is not what the run began with."""
 
 
 class Form(msgspec.Struct, frozen=True):
@@ -88,8 +102,31 @@ def write_description(folder: Path, description: Description) -> None:
     (folder / TASK_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(description)) + b"\n")
 
 
-def read_description(folder: Path) -> Description:
-    text = (folder / TASK_FILE).read_bytes()
+def check_digest(folder: Path, path: Path, found: bytes, digests: Digests | None) -> None:
+    if digests and found != digests[path.relative_to(folder).as_posix()]:
+        raise Rotten(f"{path} has changed since the run began")
+
+
+def read_file(folder: Path, path: Path, digests: Digests | None) -> Bytes:
+    """Its bytes begin on a cache line."""
+    try:
+        with path.open("rb") as file:
+            size = path.stat().st_size
+            spare = np.empty(size + ALIGN, np.uint8)
+            data = spare[-spare.ctypes.data % ALIGN :][:size]
+            data = data[: file.readinto(data.data)]
+    except OSError as error:
+        if error.errno not in LOST:
+            raise
+        raise Rotten(f"{path} cannot be read ({error.strerror})") from error
+    if digests:
+        check_digest(folder, path, blake3(data.data).digest(), digests)
+    return data
+
+
+def read_description(folder: Path, digests: Digests | None = None) -> Description:
+    path = folder / TASK_FILE
+    text = read_file(folder, path, digests).tobytes() if digests else path.read_bytes()
     found = msgspec.json.decode(text, type=_Versioned).format
     if found != FORMAT:
         raise SpecError(
@@ -105,6 +142,20 @@ def array_path(folder: Path, name: str) -> Path:
 def write_array(folder: Path, name: str, array: NDArray[Any]) -> None:
     (folder / ARRAYS_FOLDER).mkdir(parents=True, exist_ok=True)
     np.save(array_path(folder, name), np.ascontiguousarray(array), allow_pickle=False)
+
+
+def read_array(folder: Path, name: str, digests: Digests | None) -> NDArray[Any]:
+    data = read_file(folder, array_path(folder, name), digests)
+    data.flags.writeable = False
+    header = io.BytesIO(data[:MAX_HEADER_BYTES].tobytes())
+    shape, dtype = read_header(header)
+    return data[header.tell() :].view(dtype).reshape(shape)
+
+
+def read_header(file: io.BytesIO) -> tuple[tuple[int, ...], np.dtype[Any]]:
+    np.lib.format.read_magic(file)
+    shape, _, dtype = np.lib.format.read_array_header_1_0(file)
+    return shape, dtype
 
 
 def map_array(folder: Path, name: str) -> NDArray[Any]:

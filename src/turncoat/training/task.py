@@ -18,7 +18,7 @@ import numpy as np
 import torch
 from blake3 import blake3
 from numpy.typing import NDArray
-from safetensors.torch import load_file
+from safetensors.torch import load
 from torch import Tensor
 
 from turncoat.kernels.codec import MAX_FACTOR_ROWS, Parts, encode_parts
@@ -30,6 +30,7 @@ from turncoat.spec.seeds import derive
 from turncoat.system.floats import take_floats, with_floats
 from turncoat.system.plugin_process import passing_settings
 from turncoat.training.autograd import Autograd, Encode, Unfinished
+from turncoat.training.data.checked_rows import CheckedRows, lasting_rows
 from turncoat.training.data.shards import Shards
 from turncoat.training.evaluation import Tamper as Tamper
 from turncoat.training.evaluation import TestSet
@@ -44,8 +45,10 @@ from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
     INITIAL_MODEL,
     INITIAL_PARENTS,
-    map_array,
+    Digests,
+    read_array,
     read_description,
+    read_file,
 )
 
 TRIED_BATCHES = 30
@@ -63,18 +66,17 @@ def _calling(floats: bytes) -> Iterator[None]:
 
 
 class Task:
-    def __init__(self, folder: Path, in_memory: bool = False) -> None:
-        """What is `in_memory` never trains on a bundle that has rotted since. See `checked_rows.py`."""
+    def __init__(self, folder: Path, digests: Digests | None = None) -> None:
+        """A file that it reads raises `Rotten` unless it has its digest. What it has read cannot rot."""
         torch.set_num_threads(1)
-        self._folder, self._in_memory = folder, in_memory
-        self._description = description = read_description(folder)
+        self._folder, self._digests = folder, digests
+        self._description = description = read_description(folder, digests)
         self._is_own = bool(description.model.file or description.loss.file)
         self.layout = description.layout
         self.classes = description.form.classes
         self.data_seed = description.data_seed
-        self.initial_model: Floats = map_array(folder, INITIAL_MODEL)
-        self._initial_parents = map_array(folder, INITIAL_PARENTS) if description.has_parents else None
-        self._shards = Shards(folder, description.form, in_memory)
+        self.initial_model: Floats = read_array(folder, INITIAL_MODEL, digests)
+        self._shards = Shards(folder, description.form, digests)
         self._network = self._load_network()
         self._stack = self._as_stack()
         self._calling = partial(_calling, take_floats()) if self._is_own else nullcontext
@@ -104,7 +106,7 @@ class Task:
 
     def initial_parent(self, worker: int) -> Bytes | None:
         """What a worker of a branch has sent last in its origin. None is zero momentum."""
-        return None if self._initial_parents is None else self._initial_parents[worker]
+        return self._initial_parents[np.array([worker])][0] if self._description.has_parents else None
 
     def gradient(
         self, model: Floats, step: int, worker: int, tamper: Tamper | None = None
@@ -262,14 +264,16 @@ class Task:
         )
 
     def _as_stack(self) -> Stack | None:
-        x, y = self.batch(1, 0)
+        description, form = self._description, self._description.form
         if (
-            len(x) > MAX_FACTOR_ROWS
-            or y.ndim > 1
-            or self._description.loss.file
-            or self._description.shortcuts == "none"
+            description.batch > MAX_FACTOR_ROWS
+            or form.tokens
+            or description.loss.file
+            or description.shortcuts == "none"
+            or lasting_rows(self._folder, "train_y", self._digests)[np.array([0])].ndim > 1
         ):
             return None
+        x = np.empty((description.batch, *form.shape), np.float32)
         layers = stacked_layers(self._network, torch.from_numpy(x))
         return Stack(self._network, layers, x.shape, self.layout.slices) if layers else None
 
@@ -279,12 +283,19 @@ class Task:
         return Autograd(self._network, self.layout, description.every_product, description.shortcuts)
 
     @cached_property
+    def _initial_parents(self) -> CheckedRows:
+        return CheckedRows(self._folder, INITIAL_PARENTS, self._digests)
+
+    @cached_property
     def _tests(self) -> TestSet:
         return TestSet(self._shards, self._description)
 
     @cached_property
     def _bare_network(self) -> Network:
         return self._load_network()
+
+    def _fixed_tensors(self) -> dict[str, Tensor]:
+        return load(read_file(self._folder, self._folder / FIXED_TENSORS_FILE, self._digests).tobytes())
 
     def _load_network(self) -> Network:
         description = self._description
@@ -294,11 +305,11 @@ class Task:
             with plugin_errors():
                 set_training_mode(module)
         network = Network(module, make_loss(description.loss, module, self._folder))
-        stored, fixed = load_file(self._folder / FIXED_TENSORS_FILE), network.fixed_tensors()
+        stored, fixed = self._fixed_tensors(), network.fixed_tensors()
         shapes = [{name: tensor.shape for name, tensor in tensors.items()} for tensors in (stored, fixed)]
         if network.size != description.size or shapes[0] != shapes[1]:
             raise PluginError("The model does not repeat itself: building it again gave other shapes.")
         for name, tensor in fixed.items():
-            tensor.data = stored[name].clone() if self._in_memory else stored[name]
+            tensor.data = stored.pop(name).clone()  # for its alignment
         network.bind(self.initial_model)
         return network

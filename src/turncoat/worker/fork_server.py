@@ -64,7 +64,7 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
         for plugin, twice in plugins.items():
             plugin.load_for_workers(twice)
         make_usual(floats_of_workers(plan.spec, bundle))
-        task = Task(bundle, in_memory=True)
+        task = Task(bundle)
         refusal, defense = _why_refused(plan, task), make_defense(plan.spec, bundle, task.data_seed)
     except PluginError as error:
         refusal = cannot_load(error)

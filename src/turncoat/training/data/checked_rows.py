@@ -1,16 +1,19 @@
 """Training data that is too large to hold, and so is read from a disk that may rot while a run goes on.
 
-Each block is hashed as a host starts, just after a job's bundle was checked, and again whenever it is read.
+Each block is hashed as the file is loaded and checked, and again whenever it is read.
 A process that meets a changed block must give no answer, not even an error, since that could end the run.
-So it ends, and so does the process that loaded the data. The host then starts again, on a mended bundle.
+So it ends, and so does the process that loaded the data. A host then starts again, on a mended bundle.
 """
 
+import io
 import logging
+import math
 import os
 import signal
 import weakref
 from contextlib import suppress
 from pathlib import Path
+from tokenize import TokenError
 from typing import Any
 
 import numpy as np
@@ -20,7 +23,15 @@ from numpy.typing import NDArray
 from turncoat.kernels.batches import Room, Table
 from turncoat.spec.layout import Floats
 from turncoat.system.room import free_memory_bytes
-from turncoat.training.stored import array_path, map_array
+from turncoat.training.stored import (
+    MAX_HEADER_BYTES,
+    Digests,
+    Rotten,
+    array_path,
+    check_digest,
+    read_array,
+    read_header,
+)
 
 log = logging.getLogger(__name__)
 
@@ -29,16 +40,29 @@ BLOCK_BYTES = 16 << 10  # or one row, if that is more
 
 
 class CheckedRows:
-    def __init__(self, path: Path) -> None:
-        mapped = np.load(path, mmap_mode="r", allow_pickle=False)
-        self._path, self._loader = path, os.getpid()
-        self._shape, self._dtype, self._offset = mapped.shape, mapped.dtype, mapped.offset
-        self._block_rows = max(1, BLOCK_BYTES // mapped[:1].nbytes)
-        self._block_bytes = self._block_rows * mapped[:1].nbytes
-        self._file = os.open(path, os.O_RDONLY)
-        weakref.finalize(self, os.close, self._file)
-        blocks = range(-(-len(self) // self._block_rows))
-        self._digests = np.fromiter((_digest(self._read(block)) for block in blocks), np.uint64, len(blocks))
+    def __init__(self, folder: Path, name: str, digests: Digests | None) -> None:
+        self._path, self._loader = array_path(folder, name), os.getpid()
+        try:
+            self._file = os.open(self._path, os.O_RDONLY)
+            weakref.finalize(self, os.close, self._file)
+            whole = self._hash_blocks()
+        except (OSError, ValueError, SyntaxError, TokenError) as error:  # the others are a rotten header's
+            raise Rotten(f"{self._path} cannot be read ({error})") from error
+        check_digest(folder, self._path, whole, digests)
+
+    def _hash_blocks(self) -> bytes:
+        """Returns the hash of the whole file."""
+        header = io.BytesIO(os.pread(self._file, MAX_HEADER_BYTES, 0))
+        (self._shape, self._dtype), self._offset = read_header(header), header.tell()
+        row_bytes = math.prod(self._shape[1:]) * self._dtype.itemsize
+        self._block_rows = max(1, BLOCK_BYTES // row_bytes)
+        self._block_bytes = self._block_rows * row_bytes
+        whole = blake3(header.getvalue()[: self._offset])
+        self._digests = np.empty(-(-len(self) // self._block_rows), np.uint64)
+        for block in range(len(self._digests)):
+            whole.update(data := self._read(block))
+            self._digests[block] = _digest(data)
+        return whole.digest()
 
     def __len__(self) -> int:
         return int(self._shape[0])
@@ -58,7 +82,7 @@ class CheckedRows:
         with suppress(OSError):
             if _digest(data := self._read(block)) == int(self._digests[block]):
                 return data
-        log.error("%s has changed or cannot be read, so this host starts again", self._path)
+        log.error("%s has changed or cannot be read, so the process that loaded it ends", self._path)
         try:
             os.kill(self._loader, signal.SIGKILL)
         finally:
@@ -72,14 +96,10 @@ def _digest(data: bytes) -> int:
     return int.from_bytes(blake3(data).digest(8))
 
 
-def lasting_rows(folder: Path, name: str) -> Rows:
-    """For a process that lasts. The kernel reads a mapped file from the disk again whenever it likes."""
-    array = map_array(folder, name)
-    if array.nbytes > HELD_SHARE * free_memory_bytes():
-        return CheckedRows(array_path(folder, name))
-    array = array.copy()
-    array.flags.writeable = False
-    return array
+def lasting_rows(folder: Path, name: str, digests: Digests | None) -> Rows:
+    path = array_path(folder, name)
+    is_large = path.is_file() and path.stat().st_size > HELD_SHARE * free_memory_bytes()
+    return (CheckedRows if is_large else read_array)(folder, name, digests)
 
 
 class GatheringTable:

@@ -6,6 +6,7 @@ A poisoned shard may hold values that bytes cannot, so it lies in a second table
 """
 
 from collections.abc import Callable
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -15,12 +16,12 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from torch import Tensor
 
-from turncoat.kernels.batches import WORD_BYTES, Room
+from turncoat.kernels.batches import WORD_BYTES, Room, Table
 from turncoat.spec.errors import PluginError
-from turncoat.training.data.checked_rows import lasting_rows, make_table
+from turncoat.training.data.checked_rows import GatheringTable, Rows, lasting_rows, make_table
 from turncoat.training.data.examples import Array, Examples, Scaling
 from turncoat.training.data.splits import Indexes
-from turncoat.training.stored import IGNORED, Form, map_array, write_array
+from turncoat.training.stored import IGNORED, Digests, Form, read_array, write_array
 
 # Given a worker, its examples and labels as a model sees them, and the number of classes.
 Poison = Callable[[int, Tensor, Tensor, int], tuple[Tensor, Tensor] | None]
@@ -78,23 +79,34 @@ def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> 
 
 
 class Shards:
-    def __init__(self, folder: Path, form: Form, in_memory: bool = False) -> None:
-        read = lasting_rows if in_memory else map_array
-        self._ranges: list[list[int]] = map_array(folder, "shards").tolist()
-        self._train, poisoned = (
-            (read(folder, f"{t}_x"), read(folder, f"{t}_y")) for t in ("train", "poisoned")
-        )
-        self._test = map_array(folder, "test_x"), map_array(folder, "test_y")
-        scaling = (
-            None if form.tokens else (map_array(folder, "mean").copy(), map_array(folder, "gain").copy())
-        )
-        self._scaling = Scaling(*scaling or ())
-        self._tables = (
-            make_table(*self._train, read(folder, "order"), scaling),
-            make_table(*poisoned, None, None),
-        )
-        self.room = self._tables[0].room
-        self.test_count = len(self._test[0])
+    """Each set is read when it is first needed, since a scorer needs only the one and a worker the other."""
+
+    def __init__(self, folder: Path, form: Form, digests: Digests | None) -> None:
+        self._array = partial(read_array, folder, digests=digests)
+        self._rows = partial(lasting_rows, folder, digests=digests)
+        self._ranges: list[list[int]] = self._array("shards").tolist()
+        self._moments = None if form.tokens else (self._array("mean"), self._array("gain"))
+        self._scaling = Scaling(*self._moments or ())
+
+    @cached_property
+    def _train(self) -> tuple[Rows, Rows]:
+        return self._rows("train_x"), self._rows("train_y")
+
+    @cached_property
+    def _tables(self) -> tuple[Table | GatheringTable, ...]:
+        clean = make_table(*self._train, self._rows("order"), self._moments)
+        return clean, make_table(self._rows("poisoned_x"), self._rows("poisoned_y"), None, None)
+
+    @cached_property
+    def _test(self) -> tuple[Array, Array]:
+        return self._array("test_x"), self._array("test_y")
+
+    @property
+    def test_count(self) -> int:
+        return len(self._test[0])
+
+    def room(self, size: int) -> Room:
+        return self._tables[0].room(size)
 
     def draw(self, worker: int, seed: bytes, room: Room) -> None:
         """Fill `room` with a batch from a worker's shard, drawn with replacement."""
