@@ -12,9 +12,9 @@ import psutil
 from turncoat.exchange.threads import start_thread
 from turncoat.protocol.ports import Readings
 from turncoat.protocol.timing import Timing
+from turncoat.system.disk import sync_block
 
 PROBE_FILE = "sync-probe"
-BLOCK = bytes(4096)
 
 
 class Gauges:
@@ -38,11 +38,7 @@ class Gauges:
             self._busy, self._stolen = _mean_of_own(loads) / 100, _stolen_since(before)
             self._syncing_since = began_at = time.monotonic()
             with contextlib.suppress(OSError):  # a full disk is reported by whoever needs it
-                descriptor = os.open(self._probe, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-                try:
-                    os.write(descriptor, BLOCK)
-                finally:
-                    os.close(descriptor)
+                sync_block(self._probe)
             self._sync_s, self._syncing_since = time.monotonic() - began_at, None
 
 

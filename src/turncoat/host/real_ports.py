@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import sys
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -13,7 +14,7 @@ import msgspec
 
 from turncoat.exchange.group import Part
 from turncoat.exchange.mesh import Directory, Mesh
-from turncoat.exchange.threads import Inbox, Pool, start_thread
+from turncoat.exchange.threads import CRASHED, Inbox, Pool, start_thread
 from turncoat.exchange.timeline import Timeline
 from turncoat.host.audit_requests import AuditRequests, Lent
 from turncoat.host.children import ForkServer
@@ -69,6 +70,7 @@ from turncoat.protocol.record import Conviction, Standing
 from turncoat.protocol.statements import Statement
 from turncoat.protocol.timing import Timing
 from turncoat.spec.errors import as_reason
+from turncoat.system.disk import names_disk_error, require_working
 from turncoat.system.scheduling import confine_threads
 from turncoat.worker.adoptions import ADOPTED_FOLDER, Rejoin, log_rejoin
 from turncoat.worker.arena import Arena, free_outbox
@@ -95,6 +97,7 @@ class Config:
     on_phase: PhaseHook
     fork_server_command: Sequence[str]
     replay: Replay
+    check_code: Callable[[], None]  # raises OSError if this machine's copy of a plug-in is damaged
 
 
 class RealPorts:
@@ -106,7 +109,7 @@ class RealPorts:
         """`leave` ends the process, with a reason if this machine may not take part in the run."""
         self._config, self._machine, self._lab, self._leave = config, config.machine, config.lab, leave
         manifest, _ = read_manifest(config.bundle)
-        self._manifest = manifest
+        self._manifest, self._has_failed = manifest, False
         spec, layout, cluster = manifest.spec, manifest.layout, config.cluster
         self.timing = Timing.for_size(manifest.size)
         capacities = [machine.cores for machine in cluster.machines]
@@ -240,6 +243,18 @@ class RealPorts:
         )
 
     def _fail(self, reason: str) -> None:
+        """A machine's own disk fails no run. Not on another thread, or a step could commit meanwhile."""
+        if self._has_failed:
+            return
+        try:
+            require_working(self._config.folder)
+            self._config.check_code()
+        except OSError as error:  # the supervisor mends the bundle, and waits for the disk
+            print(reason, error, sep="\n", file=sys.stderr, flush=True)
+            os._exit(CRASHED)
+        if names_disk_error(reason):  # of another disk, perhaps. The run ends once all machines say so
+            self._leave(as_reason(reason))
+        self._has_failed = True
         self.agent.on_failure(Status("failed", as_reason(reason)))
 
     def _at(self, step: int, phase: Phase) -> None:

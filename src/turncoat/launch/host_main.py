@@ -4,9 +4,11 @@ import argparse
 import json
 import os
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+from turncoat.bundle.rot import ARRAYS, check_arrays
 from turncoat.faults.script import Faults
 from turncoat.host.crash_loop import TURNED_AWAY
 from turncoat.host.daemon import REFUSAL_FILE, serve
@@ -63,8 +65,10 @@ def _serve(arguments: argparse.Namespace) -> None:
         os.sched_setaffinity(0, everywhere)  # of this thread, and so of the processes that it starts
         parents(*given, **named)
 
+    code = tuple(name for name in manifest.files if not name.startswith(ARRAYS))
+    check_code = partial(check_arrays, bundle, manifest, code)
     where = cluster, machine, arguments.machines, bundle, disk, folder, cores, arguments.home
-    serve(Config(*where, briefing.worker_keys, lab, faults.at, fork_server, replay))
+    serve(Config(*where, briefing.worker_keys, lab, faults.at, fork_server, replay, check_code))
 
 
 if __name__ == "__main__":

@@ -38,6 +38,7 @@ from turncoat.protocol.manifest import FILE_NAME as MANIFEST_FILE
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.results.events import Event
 from turncoat.spec.flaws import EDITION
+from turncoat.system.disk import require_working
 from turncoat.system.family import await_death, family, is_paused
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync, write_atomically
 from turncoat.system.processes import ProcessEntry, Role, read_processes
@@ -89,6 +90,7 @@ class Machine:
         self._hosts: dict[str, Host] = {}
         self._marker: int | None = None  # kept open, so that its inode is not used again
         self._keeper: Child | None = None
+        self._are_aside = False
         self._mark_disk()
         if keeper:
             flags = {"cluster": self._cluster_file, "machine": index, "folder": self.folder}
@@ -181,7 +183,17 @@ class Machine:
 
     def wake_host(self, run_id: str) -> None:
         """End any pause of the host and its workers."""
-        self._hosts[run_id].child.wake()
+        self._hosts[run_id].child.signal_group(signal.SIGCONT)
+
+    def set_hosts_aside(self, are_aside: bool) -> None:
+        """Pause them, or end that. Call it often, for those that start. It waits for no disk.
+
+        A kill would not end a process that waits for the disk, and would lose its workers' parents.
+        """
+        if are_aside or self._are_aside:
+            for host in self._hosts.copy().values():
+                host.child.signal_group(signal.SIGSTOP if are_aside else signal.SIGCONT)
+        self._are_aside = are_aside
 
     def release_host(self, run_id: str) -> None:
         """Let a host start that a fault keeps down."""
@@ -260,6 +272,8 @@ class Machine:
     def _prepare_host(self, run_id: str, check: Callable[[], None], is_job: bool, edition: int) -> Terms:
         host, cluster_file, sandbox = self._hosts[run_id], self._cluster_file, None
         self._mark_disk()
+        if host.crashes:  # or it would join its run, and leave it again
+            require_working(self.folder)
         check()
         try:
             manifest, genesis = read_manifest(host.bundle)

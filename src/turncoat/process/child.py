@@ -94,14 +94,12 @@ class Child:
 
     def kill(self) -> None:
         """End the process and all that it started. Unless stopped, it starts again."""
+        self.signal_group(signal.SIGKILL)
+
+    def signal_group(self, number: int) -> None:
         with self._lock, suppress(ProcessLookupError):  # it may have been lost with its starter
             if self.pid is not None:
-                os.killpg(self.pid, signal.SIGKILL)
-
-    def wake(self) -> None:
-        with self._lock, suppress(ProcessLookupError):
-            if self.pid is not None:
-                os.killpg(self.pid, signal.SIGCONT)
+                os.killpg(self.pid, number)
 
     def stop(self, grace_s: float) -> None:
         """Ask the process to end for good, and kill it after `grace_s`. Does not wait."""

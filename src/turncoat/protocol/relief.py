@@ -28,6 +28,7 @@ STILL_FACTOR = 1.7
 ROBBED_SHARE, STILL_REPORTS = 0.08, 5  # with so much less of its time, slow probes are the processor's doing
 INPUT_FACTOR, INPUT_SHARE, BUSY_FACTOR = 1.75, 0.1, 2.5
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05
+HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
 FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
 SETBACK = 2  # seconds of a probation that one second of signs undoes
 
@@ -177,7 +178,11 @@ class Relief:
         if vitals.sync_s > max(LEAST_SYNC_S, SYNC_SHARE * step_s):
             usual_s = self._usual_sync_s(machine)
             if vitals.sync_s > SYNC_FACTOR * usual_s:
-                return Sign("disk", _beside("a sync takes", vitals.sync_s, usual_s), holds_up=is_late)
+                return Sign(
+                    "disk",
+                    _beside("a sync takes", vitals.sync_s, usual_s),
+                    holds_up=is_late or vitals.sync_s > HUNG_SYNC_S,
+                )
         return None
 
     def _usual_sync_s(self, machine: int) -> float:

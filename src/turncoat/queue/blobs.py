@@ -19,10 +19,10 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from turncoat.system.disk import UNREADABLE
 from turncoat.system.files import make_folder, names_in, sync
 
 NAME_PATTERN = "[0-9a-f]{64}"
-UNREADABLE = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # a bad sector, or a file system's own checks
 
 log = logging.getLogger(__name__)
 

@@ -98,7 +98,7 @@ def capacity_of(
     memory = {
         machine: min(USABLE_MEMORY * health.memory_bytes, health.memory_free_bytes + held[machine])
         for machine, health in healths.items()
-        if machine < known
+        if machine < known and (health.can_host or not any(each.can_host for each in healths.values()))
     }
     disks = sorted(healths[keeper].disk_free_bytes if keeper in healths else 0 for keeper in cluster.keepers)
     disk_bytes = len(disks) * max(0, disks[-cluster.majority] - DISK_RESERVE_BYTES)

@@ -5,7 +5,6 @@ and direct links to a majority of keepers. So the node tries both, and reports w
 """
 
 import errno
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -14,12 +13,13 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.health import survey
 from turncoat.queue.download import EMPTY
 from turncoat.queue.peers import Peers, Silent
-from turncoat.system.files import write_atomically
+from turncoat.system.disk import FULL, add_block, sync_block
+from turncoat.system.stopwatch import Stopwatch
 
 PROBE_FILE = "probe"
 TRIES = 3  # in a row that must fail
-HUNG_S = 20.0  # for one small write
-FULL = (errno.ENOSPC, errno.EDQUOT)
+HUNG_S = 4.0  # for one small write
+OWN_LIMITS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # which say nothing of the disk
 
 
 class Fitness:
@@ -27,17 +27,25 @@ class Fitness:
         self._cluster, self._index, self._folder = cluster, index, folder
         self._keeper = cluster.machines[index].keeper
         self._peers = Peers(cluster, index)
-        self._writing_since: float | None = None
+        self._writing: Stopwatch | None = None
+        self._is_hung = False
         self._disk_error = ""
         self._disk_failures = self._keeper_failures = self._node_failures = 0
-        self.is_full = False  # by a write, which also meets quotas and a lack of inodes
+        self.is_full = False
 
     @property
-    def host_problem(self) -> str:
-        if (since := self._writing_since) is not None and time.monotonic() - since > HUNG_S:
+    def disk_problem(self) -> str:
+        """A full disk is none: it answers at once, and jobs must be deleted from it."""
+        if self._is_hung:
             return f"the disk of machine {self._index} does not answer"
         if self._disk_failures >= TRIES:
             return f"machine {self._index} cannot write to its disk ({self._disk_error})"
+        return ""
+
+    @property
+    def host_problem(self) -> str:
+        if problem := self.disk_problem:
+            return problem
         if self._keeper_failures >= TRIES:
             return f"machine {self._index} reaches too few keepers"
         return ""
@@ -51,15 +59,21 @@ class Fitness:
         )
 
     def try_disk(self) -> None:
-        self._writing_since = time.monotonic()
+        self._writing = Stopwatch()
         try:
-            write_atomically(self._folder / PROBE_FILE, b"\n")
+            sync_block(self._folder / PROBE_FILE)
+            add_block(self._folder)
             self._disk_failures, self.is_full = 0, False
         except OSError as error:
-            self.is_full, self._disk_error = error.errno in FULL, str(error.strerror)
-            self._disk_failures = 0 if self.is_full else self._disk_failures + 1
+            if error.errno not in OWN_LIMITS:
+                self.is_full, self._disk_error = error.errno in FULL, str(error.strerror)
+                self._disk_failures = 0 if self.is_full else self._disk_failures + 1
         finally:
-            self._writing_since = None
+            self._writing = None
+
+    def time_disk(self) -> None:
+        """Call it every `TICK_S`, on a thread that never touches the disk."""
+        self._is_hung = (writing := self._writing) is not None and writing.read() > HUNG_S
 
     def try_links(self, has_stalled_job: bool) -> None:
         """A machine that is no keeper tries only with a cause, as there may be many."""

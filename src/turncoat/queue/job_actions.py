@@ -47,6 +47,7 @@ from turncoat.results.files import (
 )
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import as_reason
+from turncoat.system.disk import require_working
 from turncoat.system.pins import INDEX, WRITTEN, lines_of
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
@@ -74,6 +75,7 @@ class JobActions:
             try:
                 bundle = self._bundle_builder.prepare(job, package, scratch, self._cluster.secret)
             except (SpecError, PluginError, Diverged, NotRepeatable, Crashed) as error:
+                require_working(scratch)
                 self._crashes[job.id] += 1
                 may_pass = isinstance(error, Crashed) and not isinstance(error, Hung)
                 if may_pass and self._crashes[job.id] < PREPARE_TRIES:

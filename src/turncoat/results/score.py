@@ -45,6 +45,7 @@ from turncoat.results.files import (
 from turncoat.results.summary import step_line, step_metrics, summarize
 from turncoat.results.trouble import STUCK_S, Trouble
 from turncoat.spec import PluginError
+from turncoat.system.disk import require_working
 from turncoat.system.files import sync
 from turncoat.training.stored import Rotten
 
@@ -260,6 +261,7 @@ class Scorer:
                 self.rot = str(error)
                 raise
             if not self._abandoned:
+                require_working(self._run)
                 self._unscored = unscored(self._spec, step, str(error))
             return Evaluation()
 

@@ -50,7 +50,7 @@ HEALTH_EVERY_S = 1.0
 FILES_EVERY_S = 1.0
 TIDY_SHARE = 0.005  # of a core, for going over every job that ever ran, or every process
 MAX_TIDY_GAP_S = 60.0
-PROBE_EVERY_S = 2.0
+PROBE_EVERY_S, DISK_EVERY_S = 2.0, 0.5
 WAKE_EVERY_S, MAX_WAKE_GAP_S = 3.0, 7.0
 RETENTION_EVERY_S = 3.0
 
@@ -99,12 +99,13 @@ class Daemon:
             self._upkeep.restore_live: FILES_EVERY_S,
             self._keep_files: FILES_EVERY_S,
             self._scrub: FILES_EVERY_S,
-            self._fitness.try_disk: PROBE_EVERY_S,
+            self._fitness.try_disk: DISK_EVERY_S,
+            self._mind_disk: TICK_S,
             self._try_links: PROBE_EVERY_S,
             self._wake_helpers: WAKE_EVERY_S,
             self._retain: RETENTION_EVERY_S,
         }
-        async with serving(self._context):
+        async with serving(self._context, lambda: self._fitness.disk_problem):
             for duty, every_s in duties.items():
                 threading.Thread(
                     target=self._repeat, args=(duty, every_s), name=duty.__name__, daemon=True
@@ -140,6 +141,11 @@ class Daemon:
                 self._scheduler.tick()
         if not self._stopping.is_set():
             self._hosts.tick()
+
+    def _mind_disk(self) -> None:
+        """Jobs go on without a machine whose disk does not work, as without any that is paused."""
+        self._fitness.time_disk()
+        self._machine.set_hosts_aside(bool(self._fitness.disk_problem))
 
     def _retain(self) -> None:
         if self._has_read.is_set():

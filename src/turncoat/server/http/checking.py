@@ -27,8 +27,9 @@ from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.peers import Peers, Silent
 from turncoat.queue.places import Asker
 from turncoat.server.http.context import CONTEXT, Context
-from turncoat.server.http.wire import receive, showing_life
+from turncoat.server.http.wire import received, showing_life
 from turncoat.spec import PluginError, SpecError
+from turncoat.system.disk import require_working
 from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 T = TypeVar("T")
@@ -91,7 +92,11 @@ def _check_here(
     try:
         with context.job_files.blobs.scratch() as scratch:
             return context.bundle_builder.check(package, scratch / "files", asker)
+    except (SpecError, PluginError):
+        require_working(context.folder)
+        raise
     except (Diverged, NotRepeatable, Crashed) as error:
+        require_working(context.folder)
         if asker.has_gone():
             raise NotNow("the check gave way to another") from error
         if isinstance(error, Crashed) and tries > 1 and time.monotonic() - began < hang_limit_s():
@@ -102,8 +107,7 @@ def _check_here(
 @routes.put("/peer/check")
 async def check_for_a_peer(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
-    with context.job_files.blobs.scratch() as scratch:
-        await receive(request, package := scratch / "package", submission.MAX_BYTES)
+    async with received(request, context.job_files.blobs, submission.MAX_BYTES) as package:
         try:
             name = request.query.get("asker", "")
             work = partial(_check_here, context, asker_of(request, name), package)

@@ -1,8 +1,7 @@
 """The HTTP server: who may ask what, and how errors are answered. docs/http.md lists the requests."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Any
 
@@ -13,7 +12,6 @@ from turncoat.ledger.errors import Unavailable
 from turncoat.protocol.manifest import FormatError
 from turncoat.queue.access import node_token, same_secret, server_tls
 from turncoat.queue.errors import BadRequest, NotNow, NoToken, RequestError
-from turncoat.queue.fitness import FULL
 from turncoat.server import dashboard
 from turncoat.server.http import (
     archive,
@@ -29,11 +27,12 @@ from turncoat.server.http import (
 from turncoat.server.http.away_keepers import AWAY_KEEPERS, AwayKeepers
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.door import IDLE_S, Door, connection_log
+from turncoat.server.http.own_disk import OwnDisk
 from turncoat.server.http.sessions import Sessions
 from turncoat.server.http.wire import MAX_BODY_BYTES, answer
 from turncoat.spec import PluginError, SpecError
+from turncoat.system.disk import FULL
 
-THREADS = 64
 SHUTDOWN_S = 0.5
 GUARDED = ("/api/", "/metrics")
 HEADERS = {"X-Content-Type-Options": "nosniff", "Referrer-Policy": "no-referrer"}
@@ -100,9 +99,11 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
         response.headers["Cache-Control"] = "no-store"
 
 
-def make_app(context: Context) -> web.Application:
+def make_app(context: Context, disk_problem: Callable[[], str]) -> web.Application:
+    diskless = [route for module in (jobs, machines, tokens, last_grants) for route in module.routes]
+    own_disk = OwnDisk(disk_problem, {route.handler for route in diskless if isinstance(route, web.RouteDef)})
     app = web.Application(
-        middlewares=[keep_track, answer_errors, dashboard.open_reports, check_token],
+        middlewares=[keep_track, answer_errors, dashboard.open_reports, check_token, own_disk.guard],
         client_max_size=MAX_BODY_BYTES,
     )
     app[UNDER_WAY] = set()
@@ -113,7 +114,7 @@ def make_app(context: Context) -> web.Application:
     app[machines.ROLL_CALL] = machines.RollCall(context)
     app[checking.TURNS] = checking.Turns()
     app[tokens.SESSIONS] = Sessions()
-    app.cleanup_ctx.append(last_grants.keeping)
+    app.cleanup_ctx.extend([own_disk.watching, last_grants.keeping])
     app.on_response_prepare.append(add_headers)
     for module in (jobs, submit, checking, planned, archive, machines, tokens, last_grants, peers):
         app.add_routes(module.routes)
@@ -122,10 +123,9 @@ def make_app(context: Context) -> web.Application:
 
 
 @asynccontextmanager
-async def serving(context: Context) -> AsyncIterator[None]:
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS, thread_name_prefix="http"))
+async def serving(context: Context, disk_problem: Callable[[], str] = str) -> AsyncIterator[None]:
     runner = web.AppRunner(
-        make_app(context),
+        make_app(context, disk_problem),
         access_log=None,
         logger=connection_log,
         keepalive_timeout=IDLE_S,

@@ -24,7 +24,7 @@ from turncoat.queue.retention import latest_time
 from turncoat.queue.table import Receipt
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
-from turncoat.server.http.wire import answer, receive
+from turncoat.server.http.wire import answer, received
 from turncoat.spec.flaws import EDITION
 
 MAX_KEY_LENGTH = 200
@@ -38,9 +38,7 @@ async def submit(request: web.Request) -> web.Response:
     context, key = request.app[CONTEXT], request.match_info["key"]
     if len(key) > MAX_KEY_LENGTH:
         raise BadRequest(f"a submission's key has at most {MAX_KEY_LENGTH} characters")
-    with context.job_files.blobs.scratch() as scratch:
-        package = scratch / "package"
-        await receive(request, package, submission.MAX_BYTES)
+    async with received(request, context.job_files.blobs, submission.MAX_BYTES) as package:
         owner, by = request[CALLER].name, request[GRANT]
         accept = partial(_accept, context, owner, by, key, package, asker_of(request, owner))
         receipt = await request.app[TURNS].take(request, owner, accept)

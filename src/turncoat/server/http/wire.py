@@ -2,14 +2,15 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError, HttpVersion11
 
+from turncoat.queue.blobs import Blobs
 from turncoat.queue.errors import BadRequest, NotNow, TooLarge
 
 T = TypeVar("T")
@@ -20,6 +21,7 @@ BODY_S = 60.0  # for a request's body, and a second more for each MIN_BYTES_PER_
 MIN_BYTES_PER_S = 16 << 10
 BLOCK_BYTES = 1 << 20
 SIGN_OF_LIFE_S = 60.0
+TIDY_S = 0.5
 
 
 def answer(value: object, status: int = 200) -> web.Response:
@@ -42,25 +44,41 @@ def read_query(request: web.Request, kind: type[T]) -> T:
         raise BadRequest(f"the request's query cannot be read: {error}") from error
 
 
-async def receive(request: web.Request, path: Path, limit_bytes: int | None) -> None:
-    """Write a request's body to a file."""
+@asynccontextmanager
+async def received(request: web.Request, blobs: Blobs, limit_bytes: int | None) -> AsyncIterator[Path]:
+    """A scratch file with the request's body. Only other threads touch the disk, since it may hang."""
+    held = ExitStack()
+    try:
+        path = await asyncio.to_thread(held.enter_context, blobs.scratch()) / "body"
+        file: BinaryIO = await asyncio.to_thread(lambda: held.enter_context(path.open("wb")))
+        await _receive(request, file, limit_bytes)
+        await asyncio.to_thread(file.close)
+        yield path
+    finally:
+        await asyncio.wait([asyncio.create_task(asyncio.to_thread(_tidy, held))], timeout=TIDY_S)
 
+
+def _tidy(held: ExitStack) -> None:
+    with suppress(OSError):
+        held.close()
+
+
+async def _receive(request: web.Request, file: BinaryIO, limit_bytes: int | None) -> None:
     def check(size: int) -> None:
         if limit_bytes is not None and size > limit_bytes:
             raise TooLarge(f"an upload holds at most {limit_bytes >> 20} MiB")
 
     check(request.content_length or 0)
     loop = asyncio.get_running_loop()
-    began = loop.time()
-    with path.open("wb") as file:
-        async with _reading() as limit:
-            while True:
-                limit.reschedule(min(began + BODY_S + file.tell() / MIN_BYTES_PER_S, loop.time() + SILENCE_S))
-                if not (block := await request.content.read(BLOCK_BYTES)):
-                    return
-                check(file.tell() + len(block))
-                limit.reschedule(began + BODY_S + (file.tell() + len(block)) / MIN_BYTES_PER_S)
-                await asyncio.to_thread(file.write, block)
+    began, size = loop.time(), 0
+    async with _reading() as limit:
+        while True:
+            limit.reschedule(min(began + BODY_S + size / MIN_BYTES_PER_S, loop.time() + SILENCE_S))
+            if not (block := await request.content.read(BLOCK_BYTES)):
+                return
+            check(size := size + len(block))
+            limit.reschedule(began + BODY_S + size / MIN_BYTES_PER_S)
+            await asyncio.to_thread(file.write, block)
 
 
 @asynccontextmanager
