@@ -37,6 +37,7 @@ class Sign(NamedTuple):
     part: Part
     detail: str
     holds_up: bool = True  # whether steps wait for it
+    is_hung: bool = False
 
 
 class Usual(NamedTuple):
@@ -178,10 +179,9 @@ class Relief:
         if vitals.sync_s > max(LEAST_SYNC_S, SYNC_SHARE * step_s):
             usual_s = self._usual_sync_s(machine)
             if vitals.sync_s > SYNC_FACTOR * usual_s:
+                is_hung = vitals.sync_s > HUNG_SYNC_S * self._timing.scale
                 return Sign(
-                    "disk",
-                    _beside("a sync takes", vitals.sync_s, usual_s),
-                    holds_up=is_late or vitals.sync_s > HUNG_SYNC_S,
+                    "disk", _beside("a sync takes", vitals.sync_s, usual_s), is_late or is_hung, is_hung
                 )
         return None
 
@@ -199,7 +199,9 @@ class Relief:
         if chart.score_s < self._slow_s or not (before or 2 * (len(self.slow) + 1) < len(self._charts)):
             return
         taken: Taken = before.taken if before else "nothing"
-        if sign.holds_up and taken == "nothing":
+        if sign.is_hung:
+            taken = "workers"
+        elif sign.holds_up and taken == "nothing":
             taken, chart.score_s = "stripes", self._slow_s
         elif sign.holds_up and chart.score_s >= self._hopeless_s:
             taken = "workers"

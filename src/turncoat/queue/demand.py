@@ -95,10 +95,11 @@ def capacity_of(
         for machine, memory_bytes in memory_of(job.need, job.placed(len(cores)), cores).items():
             held[machine] += memory_bytes
     known = min([len(cores), *(health.listed for health in healths.values() if health.listed)])
+    able = {machine for machine, health in healths.items() if health.can_host and health.disk_free_bytes}
     memory = {
         machine: min(USABLE_MEMORY * health.memory_bytes, health.memory_free_bytes + held[machine])
         for machine, health in healths.items()
-        if machine < known and (health.can_host or not any(each.can_host for each in healths.values()))
+        if machine < known and (machine in able or not able)
     }
     disks = sorted(healths[keeper].disk_free_bytes if keeper in healths else 0 for keeper in cluster.keepers)
     disk_bytes = len(disks) * max(0, disks[-cluster.majority] - DISK_RESERVE_BYTES)

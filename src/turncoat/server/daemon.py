@@ -84,6 +84,7 @@ class Daemon:
         self._reporting = threading.Lock()
         self._replaced: Replaced | None = None
         self._reported: tuple[float, list[str]] = (0.0, [])
+        self._reported_problem = ""
         self._listed: list[ProcessEntry] = []
 
     async def serve(self) -> Replaced | None:
@@ -154,7 +155,9 @@ class Daemon:
     def _report(self) -> None:
         """At once when a host has come or gone, because the scheduler may be waiting for its room."""
         hosted, (then, before) = self._hosts.hosted(), self._reported
-        if hosted != before or time.monotonic() - then >= HEALTH_EVERY_S:
+        every_s = TICK_S if self._fitness.disk_problem != self._reported_problem else HEALTH_EVERY_S
+        if hosted != before or time.monotonic() - then >= every_s:
+            self._reported_problem = self._fitness.disk_problem
             self._write_health(hosted)
 
     def _sign_off(self) -> None:
