@@ -18,10 +18,12 @@ from turncoat.host.real_ports import Config, RealPorts
 from turncoat.kernels.parallel import set_threads
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
+from turncoat.system.family import is_runnable
 from turncoat.system.files import write_atomically
 from turncoat.system.heap import keep_freed_memory
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import ProcessEntry, raise_open_files_limit, write_processes
+from turncoat.system.stopwatch import Stopwatch
 from turncoat.worker.adoptions import ADOPTED_FOLDER, last_adopted
 
 STOPPED = 128 + signal.SIGTERM
@@ -108,34 +110,41 @@ class Daemon:
         }
         return [f"the host {part}" for part, is_done in parts.items() if is_done]
 
+    @property
+    def _has_all_steps(self) -> bool:
+        return self._node.agent.host.step == self._steps
+
     def _end(self) -> NoReturn:
+        self._await_last_adoptions(self._node.timing.muster_s if self._has_all_steps else 0.0)
         self._node.inputs.discard_saved()
         self._node.copies.discard()
-        self._await_last_adoptions()
         self._exit(ENDED)
 
     def _stop(self) -> NoReturn:
-        if self._ending or self._node.agent.host.step == self._steps:
+        if self._ending or self._has_all_steps:
             self._end()
         self._has_taken_part = True
         self._node.inputs.save()
-        self._await_last_adoptions()
+        self._await_last_adoptions(0.0)
         self._exit(STOPPED)
 
-    def _await_last_adoptions(self) -> None:
-        """Blocks the loop, so that no step follows. Thousands of workers on few cores take seconds."""
+    def _await_last_adoptions(self, busy_s: float) -> None:
+        """Blocks the loop, so that no step follows. Thousands of workers on few cores take seconds.
+
+        For `busy_s` it also waits for those that compute, or wait for a core or the disk.
+        """
         node, step = self._node, self._node.agent.host.step
-        folder = self._config.folder / ADOPTED_FOLDER
-        awaited = node.host_workers.pids.keys() & node.host_workers.listeners
-        behind = [folder / f"{worker}.log" for worker in awaited if step >= 0]
-        heard_at, told_at = time.monotonic(), 0.0
-        while behind and time.monotonic() - heard_at < FAREWELL_S:
-            if time.monotonic() - told_at > RETELL_S:  # a socket may have been full
+        folder, pids = self._config.folder / ADOPTED_FOLDER, node.host_workers.pids
+        behind = pids.keys() & node.host_workers.listeners if step >= 0 else set()
+        stopwatch, heard_at, told_at = Stopwatch(), 0.0, -RETELL_S
+        while behind and (now := stopwatch.read()) - heard_at < FAREWELL_S:
+            if now - told_at >= RETELL_S:  # a socket may have been full
                 node.host_workers.tell_everyone()
-                told_at = time.monotonic()
+                told_at = now
             time.sleep(node.timing.tick_s)
-            count, behind = len(behind), [log for log in behind if last_adopted(log) != step]
-            heard_at = time.monotonic() if len(behind) < count else heard_at
+            count, behind = len(behind), {w for w in behind if last_adopted(folder / f"{w}.log") != step}
+            if len(behind) < count or (now < busy_s and any(is_runnable(pids[w], True) for w in behind)):
+                heard_at = now
 
     def _leave(self, refusal: str | None) -> NoReturn:
         if refusal is None:

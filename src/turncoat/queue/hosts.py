@@ -12,11 +12,13 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
 from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.link_priority import precedence
+from turncoat.protocol.timing import Timing
 from turncoat.queue.demand import SHORTEST_STEP_S
 from turncoat.queue.errors import NotNow
 from turncoat.queue.job import Job
@@ -24,11 +26,16 @@ from turncoat.queue.job_files import JobFiles
 from turncoat.queue.own_folders import is_of_a_job
 from turncoat.queue.table import Table
 from turncoat.results.files import BUNDLE
+from turncoat.system.files import sync
 from turncoat.system.pins import INDEX, NOTES
+from turncoat.worker.adoptions import ADOPTED_FOLDER
 
 LEAVE_S = 5.0  # for a host to see the end of its run
+FAREWELL_S = (
+    2 * Timing.muster_s + LEAVE_S
+)  # of a finished one: to get the last step, and for its workers to log it
 KEEP_LOGS_S = 86_400.0
-LOG_PATTERNS = ("*.log", "*.jsonl", "adopted", f"{NOTES}/{INDEX}")
+LOG_PATTERNS = ("*.log", "*.jsonl", ADOPTED_FOLDER, f"{NOTES}/{INDEX}")
 CHORES = 8
 RETRY_S = 0.5
 MAX_PROBLEM_LENGTH = 1000
@@ -66,10 +73,14 @@ class Hosts:
                 self._do(run, partial(self._get_files, job))
             elif run not in self._chores:
                 self._start(job)
-        folders = filter(is_of_a_job, self._machine.folder.glob("runs/*"))
-        for run in {*self._ids, *(folder.name for folder in folders)} - set(jobs):
+        runs = set(self._ids)
+        with suppress(OSError):  # hosts must end on a dead disk too
+            runs.update(folder.name for folder in self._machine.folder.glob("runs/*") if is_of_a_job(folder))
+        for run in runs - set(jobs):
             ended_at = self._ended_at.setdefault(run, time.monotonic())
-            if self._machine.host_state(run) != "running" or time.monotonic() - ended_at > LEAVE_S:
+            ended = self._table.jobs.get(self._ids.get(run, ""))
+            leave_s = FAREWELL_S if ended and ended.outcome == "finished" else LEAVE_S
+            if self._machine.host_state(run) != "running" or time.monotonic() - ended_at > leave_s:
                 self._do(run, partial(self._retire, run))
 
     def hosted(self) -> list[str]:
@@ -149,6 +160,8 @@ class Hosts:
                 if path.is_dir():
                     shutil.rmtree(logs / path.name, ignore_errors=True)  # of an earlier stay here
                 path.replace(logs / path.name)
+            for path in [*logs.glob(f"{ADOPTED_FOLDER}/*"), *logs.glob(ADOPTED_FOLDER), logs]:
+                sync(path)
         finally:
             self._machine.forget(run)
             self._ids.pop(run, None)

@@ -51,12 +51,13 @@ def is_paused(pid: int) -> bool:
         return False
 
 
-def is_runnable(pid: int) -> bool:
+def is_runnable(pid: int, or_at_disk: bool = False) -> bool:
     """Whether one of its threads runs, or waits only for a core."""
+    states = (b" R", b" D") if or_at_disk else b" R"
     with suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
             with suppress(OSError):
-                if (thread / "stat").read_bytes().rpartition(b")")[2].startswith(b" R"):
+                if (thread / "stat").read_bytes().rpartition(b")")[2].startswith(states):
                     return True
     return False
 

@@ -1,8 +1,8 @@
 """Each worker's own log of the states that it adopted, from which the Ordered promise is checked.
 
-The file is a header and then fixed-size entries. It is evidence for tests and is never synced, so a
-power loss may cut it short or leave zeros in it. Beside these logs lies one of rejoins, written where each
-has its cause, which alone may excuse a gap or a repeat.
+The file is a header and then fixed-size entries. It is evidence for tests and is synced only once a job has
+ended, so a power loss may cut it short or leave zeros in it. Beside these logs lies one of rejoins, written
+where each has its cause, which alone may excuse a gap or a repeat.
 """
 
 import contextlib
