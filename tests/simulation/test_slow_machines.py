@@ -4,6 +4,7 @@ from itertools import groupby
 
 import pytest
 
+from tests.simulation import faults as simulated_faults
 from tests.simulation.faults import Fault
 from tests.simulation.scenario import FIRST_SLOW_SEED, Scenario, make_scenario
 from tests.simulation.workers import Liar
@@ -74,6 +75,15 @@ def test_a_long_healthy_past_does_not_count_as_probation():
 def test_a_slow_disk_that_no_step_waits_for_is_only_named():
     run = Watched(10, [Fault("cap_disk", FAULT_STEP, "Seal", 0, 20.0, KEEPER)])
     assert run.story == [[], [(KEEPER, "disk", "nothing")]] and run.admitted == 1
+
+
+def test_a_disk_that_hangs_loses_its_workers_at_once(monkeypatch):
+    def hang(self, machine):
+        return simulated_faults._raised(self._world.disk_slowness, machine, 1000)
+
+    monkeypatch.setattr(simulated_faults.Faults, "cap_disk", hang)
+    run = Watched(10, [Fault("cap_disk", FAULT_STEP, "Seal", 0, 20.0, PLAIN)])
+    assert run.story == [[], [(PLAIN, "disk", "workers")]]
 
 
 def test_a_machine_that_turns_out_slow_again_stays_out_for_twice_as_long():

@@ -6,8 +6,8 @@ does once it is through with all that came before. It is sent nothing else meanw
 """
 
 from turncoat.plugins.process import never_answered
-from turncoat.process.clean_process import hang_limit_s
 from turncoat.system.family import is_paused
+from turncoat.system.hangs import hang_limit_s
 from turncoat.worker.frames import Answer, Request, SliceRequest
 
 LOOK_S = 0.5

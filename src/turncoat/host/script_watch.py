@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from turncoat.host.roll_call import MAX_DEATHS, PATIENCE
 from turncoat.host.starving import Starving
-from turncoat.process.clean_process import hang_limit_s
 from turncoat.system.family import is_paused, is_runnable, processor_ns
+from turncoat.system.hangs import hang_limit_s
 from turncoat.worker.slate import Slate
 
 LOOK_S = 0.1

@@ -29,7 +29,7 @@ from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.protocol.manifest import FormatError
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.system import vigil
-from turncoat.system.hangs import hang_limit_s as hang_limit_s
+from turncoat.system.hangs import hang_limit_s
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil

@@ -14,6 +14,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from turncoat.system.vigil import note_progress
 from turncoat.training.data.shards import Shards
 from turncoat.training.network import Network, counted
 from turncoat.training.randomness import seeded
@@ -42,6 +43,7 @@ class TestSet:
         """Loss and accuracy. With `tamper` the loss is NaN, and so is the accuracy if it leaves no label."""
         loss, right, labels, kept = 0.0, 0, 0, []
         for answers in self._answers(network, tamper):
+            note_progress()
             logits, y = counted(*answers)
             best, guess = logits.max(1)
             right += int(((guess == y) & ~best.isnan()).sum())

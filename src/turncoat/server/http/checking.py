@@ -18,7 +18,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from turncoat.bundle.bundle import PREPARE_PATIENCE
-from turncoat.process.clean_process import Crashed, hang_limit_s
+from turncoat.process.clean_process import Crashed
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.queue import submission
 from turncoat.queue.access import hash_of_text
@@ -27,9 +27,10 @@ from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.peers import Peers, Silent
 from turncoat.queue.places import Asker
 from turncoat.server.http.context import CONTEXT, Context
-from turncoat.server.http.wire import received, showing_life
+from turncoat.server.http.wire import off_loop, receive, showing_life
 from turncoat.spec import PluginError, SpecError
 from turncoat.system.disk import require_working
+from turncoat.system.hangs import hang_limit_s
 from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 T = TypeVar("T")
@@ -107,7 +108,8 @@ def _check_here(
 @routes.put("/peer/check")
 async def check_for_a_peer(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
-    async with received(request, context.job_files.blobs, submission.MAX_BYTES) as package:
+    async with off_loop(context.job_files.blobs.scratch) as scratch:
+        await receive(request, package := scratch / "package", submission.MAX_BYTES)
         try:
             name = request.query.get("asker", "")
             work = partial(_check_here, context, asker_of(request, name), package)

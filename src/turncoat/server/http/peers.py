@@ -12,7 +12,7 @@ from turncoat.queue.blobs import NAME_PATTERN, WrongBlob
 from turncoat.queue.errors import BadRequest, NotFound
 from turncoat.queue.written_files import written_here
 from turncoat.server.http.context import CONTEXT
-from turncoat.server.http.wire import answer, read_query, received
+from turncoat.server.http.wire import answer, off_loop, read_query, receive
 
 BLOB_PATH = f"/peer/blobs/{{name:{NAME_PATTERN}}}"
 
@@ -39,9 +39,10 @@ async def keep_blob(request: web.Request) -> web.Response:
 @routes.put(BLOB_PATH)
 async def put_blob(request: web.Request) -> web.Response:
     blobs, name = request.app[CONTEXT].job_files.blobs, request.match_info["name"]
-    async with received(request, blobs, None) as file:
+    async with off_loop(blobs.scratch) as scratch:
+        await receive(request, scratch / name, None)
         try:
-            await asyncio.to_thread(blobs.adopt, file, name)
+            await asyncio.to_thread(blobs.adopt, scratch / name, name)
         except WrongBlob as error:
             raise BadRequest(str(error)) from error
     return answer({})

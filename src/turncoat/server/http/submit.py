@@ -24,7 +24,7 @@ from turncoat.queue.retention import latest_time
 from turncoat.queue.table import Receipt
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
-from turncoat.server.http.wire import answer, received
+from turncoat.server.http.wire import answer, off_loop, receive
 from turncoat.spec.flaws import EDITION
 
 MAX_KEY_LENGTH = 200
@@ -38,7 +38,8 @@ async def submit(request: web.Request) -> web.Response:
     context, key = request.app[CONTEXT], request.match_info["key"]
     if len(key) > MAX_KEY_LENGTH:
         raise BadRequest(f"a submission's key has at most {MAX_KEY_LENGTH} characters")
-    async with received(request, context.job_files.blobs, submission.MAX_BYTES) as package:
+    async with off_loop(context.job_files.blobs.scratch) as scratch:
+        await receive(request, package := scratch / "package", submission.MAX_BYTES)
         owner, by = request[CALLER].name, request[GRANT]
         accept = partial(_accept, context, owner, by, key, package, asker_of(request, owner))
         receipt = await request.app[TURNS].take(request, owner, accept)

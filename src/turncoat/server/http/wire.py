@@ -1,16 +1,15 @@
 """Reading requests and writing answers, within limits."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import ExitStack, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import AbstractContextManager, ExitStack, asynccontextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError, HttpVersion11
 
-from turncoat.queue.blobs import Blobs
 from turncoat.queue.errors import BadRequest, NotNow, TooLarge
 
 T = TypeVar("T")
@@ -21,7 +20,7 @@ BODY_S = 60.0  # for a request's body, and a second more for each MIN_BYTES_PER_
 MIN_BYTES_PER_S = 16 << 10
 BLOCK_BYTES = 1 << 20
 SIGN_OF_LIFE_S = 60.0
-TIDY_S = 0.5
+LEAVE_S = 0.5
 
 
 def answer(value: object, status: int = 200) -> web.Response:
@@ -45,25 +44,23 @@ def read_query(request: web.Request, kind: type[T]) -> T:
 
 
 @asynccontextmanager
-async def received(request: web.Request, blobs: Blobs, limit_bytes: int | None) -> AsyncIterator[Path]:
-    """A scratch file with the request's body. Only other threads touch the disk, since it may hang."""
+async def off_loop(make: Callable[[], AbstractContextManager[T]]) -> AsyncIterator[T]:
+    """Make, enter and leave it on other threads, since the disk may hang."""
     held = ExitStack()
+
+    def leave() -> None:
+        with suppress(OSError):
+            held.close()
+
     try:
-        path = await asyncio.to_thread(held.enter_context, blobs.scratch()) / "body"
-        file: BinaryIO = await asyncio.to_thread(lambda: held.enter_context(path.open("wb")))
-        await _receive(request, file, limit_bytes)
-        await asyncio.to_thread(file.close)
-        yield path
+        yield await asyncio.to_thread(lambda: held.enter_context(make()))
     finally:
-        await asyncio.wait([asyncio.create_task(asyncio.to_thread(_tidy, held))], timeout=TIDY_S)
+        await asyncio.wait([asyncio.create_task(asyncio.to_thread(leave))], timeout=LEAVE_S)
 
 
-def _tidy(held: ExitStack) -> None:
-    with suppress(OSError):
-        held.close()
+async def receive(request: web.Request, path: Path, limit_bytes: int | None) -> None:
+    """Write a request's body to a file."""
 
-
-async def _receive(request: web.Request, file: BinaryIO, limit_bytes: int | None) -> None:
     def check(size: int) -> None:
         if limit_bytes is not None and size > limit_bytes:
             raise TooLarge(f"an upload holds at most {limit_bytes >> 20} MiB")
@@ -71,11 +68,11 @@ async def _receive(request: web.Request, file: BinaryIO, limit_bytes: int | None
     check(request.content_length or 0)
     loop = asyncio.get_running_loop()
     began, size = loop.time(), 0
-    async with _reading() as limit:
+    async with off_loop(lambda: path.open("wb")) as file, _reading() as limit:
         while True:
             limit.reschedule(min(began + BODY_S + size / MIN_BYTES_PER_S, loop.time() + SILENCE_S))
             if not (block := await request.content.read(BLOCK_BYTES)):
-                return
+                return await asyncio.to_thread(file.flush)
             check(size := size + len(block))
             limit.reschedule(began + BODY_S + size / MIN_BYTES_PER_S)
             await asyncio.to_thread(file.write, block)
