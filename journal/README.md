@@ -74,6 +74,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [counting-returns](counting-returns.md) | How can an outsider tell that a machine is back, once its workers have moved? |
 | [preview-and-seal](preview-and-seal.md) | How does what an attack saw follow from what was admitted? |
 | [slow-machines](slow-machines.md) | How is a slow machine told from the healthy ones that wait for it? |
+| [bad-disks](bad-disks.md) | What does a hung, dead or full disk cost a job, and whose error is it? |
 | [fair-share](fair-share.md) | How do workers get a share of the cores, and still run behind their host? |
 | [late-steps](late-steps.md) | Where does a fault's time go on real machines, and what was wasted? |
 | [long-run](long-run.md) | Does a whole experiment of 20,000 steps under faults stay flat, fit its disk and verify? |
