@@ -112,6 +112,14 @@ def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
         make_defense(replace(spec, defense=with_scope_to_store(spec, base)), base).vet(spec.workers, size)
 
 
+def with_encoding(spec: Spec, base: Path) -> Spec:
+    """A checked spec with the encoding that its bundle will have, for a process that is clean already."""
+    with watched(PREPARE_PATIENCE):
+        from turncoat.training.prepare import encoding_of  # loads PyTorch
+
+        return spec.or_encoding(encoding_of(spec, base))
+
+
 def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     """The manifest in `folder`, if there is one. Raises SpecError if it is another experiment's.
 
@@ -131,7 +139,8 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     if (spec.data.among, manifest.spec.data.among) in ((None, "honest"), ("all", None)):
         spec = replace(spec, data=replace(spec.data, among=manifest.spec.data.among))
     if spec.exchange.precision in (None, manifest.spec.exchange.precision or "exact"):
-        spec = with_precision(spec, manifest.spec.exchange.precision)
+        spec = spec.with_exchange(precision=manifest.spec.exchange.precision)
+    spec = spec.or_encoding(manifest.spec.exchange.encoding)
     if not manifest.edition and spec.optimizer.file:  # its release took a momentum of 0 for none
         settings = {key: value for key, value in spec.optimizer.settings.items() if key != "momentum"}
         spec = replace(spec, optimizer=replace(spec.optimizer, settings=settings))
@@ -199,11 +208,11 @@ def build_bundle(
         spec = with_audit_key(spec, derive(secret, "audit key", run_id)[:AUDIT_KEY_BYTES].hex())
     if defaults_of_0_4 and spec.data.among is None and "data.among" not in unset:
         spec = replace(spec, data=replace(spec.data, among="honest"))
+    is_before_0_6 = "grid_by_default" in as_of(edition, spec.with_exchange(precision="grid")).flaws
     if defaults_of_0_4 and spec.exchange.precision is None:
-        was_grid = "grid_by_default" in as_of(edition, with_precision(spec, "grid")).flaws
-        spec = with_precision(
-            spec, start.spec.exchange.precision if start else "grid" if was_grid else "exact"
-        )
+        default = "grid" if is_before_0_6 else "exact"
+        spec = spec.with_exchange(precision=start.spec.exchange.precision if start else default)
+    spec = spec.or_encoding("int8") if is_before_0_6 else spec
     draft = folder.with_name(f".{folder.name}{PARTIAL_SUFFIX}")
     shutil.rmtree(draft, ignore_errors=True)
     make_folder(draft)
@@ -226,10 +235,6 @@ def build_bundle(
 
 def with_audit_key(spec: Spec, key: str | None) -> Spec:
     return replace(spec, audit=replace(spec.audit, key=key))
-
-
-def with_precision(spec: Spec, precision: str | None) -> Spec:
-    return replace(spec, exchange=replace(spec.exchange, precision=precision))
 
 
 def bundle_problems(
@@ -261,7 +266,9 @@ def _fill(
 
     roster = Roster(spec, folder)
     task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
-    roster.check_backdoors(read_description(folder).form)
+    description = read_description(folder)
+    spec = spec.or_encoding(description.encoding)
+    roster.check_backdoors(description.form)
     roster.try_trigger(*task.some_tests)
     spec = with_marks_that_fit(spec, task.size)
     if before_0_4:

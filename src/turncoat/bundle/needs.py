@@ -3,6 +3,7 @@
 The figures are what a run is sure to reach. A model's activations are not counted.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from turncoat.ledger.backlog import most_unscored
 from turncoat.ledger.cluster import local_keepers
 from turncoat.protocol.record import COPY_PERIOD, last_mark
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.layout import Layout, aligned
+from turncoat.spec.layout import aligned, layout_of
 from turncoat.spec.schema import StorageSpec
 from turncoat.system.processes import raise_open_files_limit
 from turncoat.system.room import free_disk_bytes, free_memory_bytes
@@ -47,7 +48,7 @@ class Needs:
 
 def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0) -> Needs:
     """For a model of `size` parameters. `logged_bytes` is as for `store_bytes`."""
-    layout = Layout(spec.workers, size, spec.exchange.encoding)
+    layout = layout_of(spec, size)
     inputs_bytes = spec.workers * layout.input_bytes
     vector_bytes = 4 * layout.padded
     state_bytes = state_rows(spec) * vector_bytes
@@ -85,6 +86,15 @@ def check_room(spec: Spec, size: int, machines: int, folder: Path | None) -> Non
         raise SpecError("workers", f"{spec.workers:,} workers {shortfall}. {advice}")
 
 
+def check_any_encoding(check: Callable[[Spec], None], spec: Spec, chosen: Callable[[], Spec]) -> None:
+    """A check of room, which waits for the trial that chooses the encoding only if that decides it."""
+    try:
+        check(spec.or_encoding("float32"))
+    except SpecError:
+        check(spec)
+        check(chosen())
+
+
 def with_marks_that_fit(spec: Spec, size: int) -> Spec:
     """At the default spacing, a large run's marks would be most of its disk. Any other spacing is kept."""
     every, mark_bytes = spec.storage.inputs_every, _mark_bytes(spec, size)
@@ -95,7 +105,7 @@ def with_marks_that_fit(spec: Spec, size: int) -> Spec:
 
 
 def _mark_bytes(spec: Spec, size: int) -> int:
-    return spec.workers * Layout(spec.workers, size, spec.exchange.encoding).input_bytes
+    return spec.workers * layout_of(spec, size).input_bytes
 
 
 def store_bytes(spec: Spec, size: int, machines: int = 0, logged_bytes: int = 0) -> int:
@@ -104,7 +114,7 @@ def store_bytes(spec: Spec, size: int, machines: int = 0, logged_bytes: int = 0)
     What a defense or a plug-in remembers shows only in the `logged_bytes` of a step that has run.
     """
     spec = with_marks_that_fit(spec, size)
-    layout, storage = Layout(spec.workers, size, spec.exchange.encoding), spec.storage
+    layout, storage = layout_of(spec, size), spec.storage
     vector_bytes = 4 * layout.padded
     remembered = max(remembered_bytes(spec, size), logged_bytes - vector_bytes)
     log_bytes, state_bytes = vector_bytes + remembered, state_rows(spec) * vector_bytes + remembered
@@ -123,7 +133,7 @@ def store_bytes(spec: Spec, size: int, machines: int = 0, logged_bytes: int = 0)
 
 def engine_bytes(spec: Spec, size: int, cores: int) -> int:
     """The memory that a simulation or a replay takes."""
-    inputs_bytes = spec.workers * Layout(spec.workers, size, spec.exchange.encoding).input_bytes
+    inputs_bytes = spec.workers * layout_of(spec, size).input_bytes
     return (
         SIMULATED_INPUTS_PER_WORKER * inputs_bytes
         + _tried_bytes(spec, size)
@@ -139,6 +149,7 @@ def check_simulation_room(spec: Spec, size: int, cores: int, out: Path) -> None:
 def _require_room(spec: Spec, size: int, memory_bytes: int, disk_bytes: int, out: Path | None) -> None:
     """Refuse a run that needs more than this computer has. Without `out`, disk is not checked."""
     run = f"{spec.workers:,} workers and {size:,} parameters"
+    run += " with float32 inputs (exchange.encoding)" if spec.exchange.encoding == "float32" else ""
     if memory_bytes > (free := free_memory_bytes()):
         shortfall = f"need {memory_bytes / GIB:,.1f} GiB of memory, and {free / GIB:,.1f} GiB is free"
         raise SpecError("workers", f"{run} {shortfall}. Use fewer workers or a smaller model.")

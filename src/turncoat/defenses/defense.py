@@ -149,7 +149,7 @@ def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense
     )
     if "unseeded_defense" not in spec.flaws:
         defense = replace(defense, seed=seed or data_seed(spec.seed))
-    if exchange.precision and exchange.encoding == "int8" and defense.weighted_mean:
+    if exchange.precision and exchange.encoding != "float32" and defense.weighted_mean:
         return replace(defense, rounding=rounding_of(exchange.precision, spec.flaws))
     return defense
 

@@ -17,7 +17,7 @@ EXTRA_ROUNDS = 3  # whose time sums take beyond stripes, apart from the bytes an
 
 def may_use_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
     obstacles = {
-        "float32 inputs have no exact sums": spec.exchange.encoding != "int8",
+        "float32 inputs have no exact sums": spec.exchange.encoding == "float32",
         "the defense is not a weighted mean": not defense.weighted_mean,
         "an attack reads single pieces": lab.needs_stripes,
     }

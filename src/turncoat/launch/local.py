@@ -9,14 +9,15 @@ import secrets
 import shutil
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from turncoat.bundle.bundle import check_sources, check_spec, open_bundle
+from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, with_encoding
 from turncoat.bundle.extending import check_extension, extend
-from turncoat.bundle.needs import check_folder, check_room
+from turncoat.bundle.needs import check_any_encoding, check_folder, check_room
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.faults.script import check_faults
 from turncoat.launch.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
@@ -89,7 +90,8 @@ def _begin(
 ) -> Summary:
     _check_new(spec, out, machines)
     with CleanProcess(flaws=spec.flaws) as preparer:
-        check_room(spec, check_spec(spec, base, preparer), machines, out)
+        check = partial(check_room, size=check_spec(spec, base, preparer), machines=machines, folder=out)
+        check_any_encoding(check, spec, partial(preparer.call, with_encoding, spec, base))
         check_etcd(local_keepers(machines))
         make_folder(out)
         with lock_folder(out):
@@ -133,7 +135,9 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
             raise SpecError(
                 "--machines", f"the run in {out} has {had} machines, and resumes only with those."
             )
-        check_room(replace(spec, steps=more_steps or 1), manifest.size, had, out if more_steps else None)
+        check_room(
+            replace(manifest.spec, steps=more_steps or 1), manifest.size, had, out if more_steps else None
+        )
         check_etcd(local_keepers(had), out.glob("machines/*"))
         signing_secret(out, manifest)  # refuses a run whose keys are elsewhere
         _check_not_torn(out, manifest.run)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from turncoat.protocol.statements import Hash, hash_of
 from turncoat.spec.flaws import EDITION, as_of
-from turncoat.spec.layout import FEW_STRIPES, Layout
+from turncoat.spec.layout import FEW_STRIPES, Layout, layout_of
 from turncoat.spec.schema import MAX_STEPS, Spec
 
 FORMAT = 1
@@ -46,7 +46,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def layout(self) -> Layout:
-        return Layout(self.spec.workers, self.size, self.spec.exchange.encoding, self.most_stripes)
+        return layout_of(self.spec, self.size, self.most_stripes)
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self, order="sorted")) + b"\n"

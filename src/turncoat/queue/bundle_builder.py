@@ -18,6 +18,7 @@ from turncoat.bundle.bundle import (
     check_here,
     plugin_files,
     plugins_of_steps,
+    with_encoding,
 )
 from turncoat.bundle.read_files import noting_reads
 from turncoat.faults.script import check_faults, reaches_other_runs
@@ -66,8 +67,8 @@ class BundleBuilder:
             fetch_examples(spec.data)
         costs, read = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
         return [
-            Checked(spec, *cost, has_plugins, submission.machines or None)
-            for spec, cost, has_plugins in zip(specs, costs, plugins, strict=True)
+            Checked(*cost, has_plugins, submission.machines or None)
+            for cost, has_plugins in zip(costs, plugins, strict=True)
         ], read
 
     def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
@@ -127,15 +128,15 @@ class BundleBuilder:
             return process.call(function, *arguments)
 
 
-def check_all(specs: list[Spec], base: Path) -> tuple[list[tuple[int, float]], Submitted]:
+def check_all(specs: list[Spec], base: Path) -> tuple[list[tuple[Spec, int, float]], Submitted]:
     """Runs in a clean process, and returns the specs' costs and what their plug-ins read."""
     with noting_reads(base, [plugin for spec in specs for plugin in plugins_of_steps(spec, base)]) as pins:
         costs = _costs(specs, base)
     return costs, pins.as_submitted()
 
 
-def _costs(specs: list[Spec], base: Path) -> list[tuple[int, float]]:
-    """Each spec's parameter count, and the time of a gradient."""
+def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float]]:
+    """Each spec with its encoding, its parameter count, and the time of a gradient."""
     from turncoat.training.cost import gradient_s  # loads PyTorch
 
     costs, times_s = [], {}
@@ -148,7 +149,7 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[int, float]]:
             if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
                 with watched(PREPARE_PATIENCE):
                     times_s[kind] = gradient_s(spec, base, size)
-            costs.append((size, times_s[kind]))
+            costs.append((with_encoding(spec, base), size, times_s[kind]))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""
             raise SpecError(error.field, error.message + where) from error

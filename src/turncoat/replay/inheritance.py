@@ -28,7 +28,7 @@ class Inheritance:
     """Of a branch `spec`, whose files lie in `base`, from the run `theirs` with that `bundle`."""
 
     def __init__(self, spec: Spec, base: Path, theirs: Spec, bundle: Path) -> None:
-        self._spec, self._theirs, self._bundle = spec, theirs, bundle
+        self._spec, self._theirs, self._bundle = spec.or_encoding(theirs.exchange.encoding), theirs, bundle
         ours, had = _parts(spec, base), _parts(theirs, bundle)
         self.kept = {part for part in ours if ours[part] == had[part]}
 

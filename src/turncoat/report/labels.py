@@ -75,6 +75,7 @@ def variant_order(variant: Variant) -> tuple[int, list[str | float]]:
     defaults = flatten(spec_to_dict(Spec(workers=0, steps=0))) | {
         "defense.scope": DEFAULT_SCOPE,
         "data.among": "honest",
+        "exchange.encoding": "int8",
     }
     return sum(defaults.get(key, UNSET) != value for key, value in variant), _natural(variant_label(variant))
 

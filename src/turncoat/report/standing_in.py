@@ -9,7 +9,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from turncoat.bundle.bundle import with_precision
 from turncoat.bundle.planned import Planned
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of, with_stage_files
@@ -30,7 +29,8 @@ def likely_manifest(planned: Planned, stored: Sequence[Manifest]) -> Manifest:
         run="", spec=spec, size=0, arithmetic=0, probe=NOTHING, model=NOTHING, public_keys=[], files={}
     )
     like = max(stored, key=lambda each: _likeness(each.spec, spec), default=nothing)
-    spec = with_precision(spec, spec.exchange.precision or like.spec.exchange.precision)
+    spec = spec.with_exchange(precision=spec.exchange.precision or like.spec.exchange.precision)
+    spec = spec.or_encoding(like.spec.exchange.encoding)
     if like.size and like.spec.exchange.precision:  # which earlier releases left out, as they did `every`
         with suppress(SpecError):
             spec = with_delays_that_fit(spec, like.size)
@@ -41,7 +41,13 @@ def likely_manifest(planned: Planned, stored: Sequence[Manifest]) -> Manifest:
 def _likeness(one: Spec, other: Spec) -> tuple[bool, ...]:
     sources = [(each.data.name, each.data.settings) for each in (one, other)]
     models = [(each.model.name, each.model.settings) for each in (one, other)]
-    return sources[0] == sources[1], models[0] == models[1], one.workers == other.workers
+    trials = [(each.data.batch, each.optimizer.worker_momentum, each.loss.name) for each in (one, other)]
+    return (
+        sources[0] == sources[1],
+        models[0] == models[1],
+        one.workers == other.workers,
+        trials[0] == trials[1],
+    )
 
 
 def _with_scope(spec: Spec, stored: Sequence[Manifest]) -> DefenseSpec:

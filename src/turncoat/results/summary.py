@@ -218,7 +218,7 @@ def _caught(
 
 def _task_notes(manifest: Manifest, metrics: Sequence[Metrics]) -> list[str]:
     topics = [(key.partition(".")[0], text) for key, text in manifest.conventions.items()]
-    notes = [f"In the {topic}: {text}." for topic, text in topics if topic in ("data", "scores")]
+    notes = [f"In the {topic}: {text}." for topic, text in topics if topic in ("data", "scores", "exchange")]
     if metrics and metrics[-1].overflows is False:
         notes.append("The model is sound on training data, but extreme test examples spoil the test loss.")
     known = flaws_of(manifest.spec, manifest.edition)  # a stored summary must stay true

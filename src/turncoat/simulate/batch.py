@@ -24,6 +24,7 @@ from turncoat.bundle.bundle import (
     check_task_here,
     check_with_task_here,
     open_bundle,
+    with_encoding,
 )
 from turncoat.bundle.needs import check_folder, estimate
 from turncoat.bundle.planned import plan, write_planned
@@ -123,7 +124,7 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
                 with suppress(FormatError):  # a spoilt summary fails only its own cell
                     if not final_summary(cell.spec, manifest, _folder_of(cell, out)):
                         refuse_rotten(_folder_of(cell, out) / BUNDLE, manifest)
-                sizes[cell.key] = manifest.size
+                sizes[cell.key] = manifest.spec, manifest.size
             else:
                 check_settings(cell.spec, base)
     tasks = {}  # checking one loads its data, so each is checked once
@@ -140,8 +141,8 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
                 if (task := _task_of(cell)) not in tasks:
                     tasks[task] = process.call(check_task_here, cell.spec, base)
                 process.call(check_with_task_here, cell.spec, base, *tasks[task])
-                sizes[cell.key] = tasks[task][0]
-    return max(estimate(cell.spec, sizes[cell.key], machines=1).memory_bytes for cell in cells)
+                sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]
+    return max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
 
 
 def _check_out(out: Path) -> None:

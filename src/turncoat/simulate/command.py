@@ -6,14 +6,15 @@ hangs or dies, the caller writes the results of the steps that were committed.
 
 import signal
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from turncoat.bundle.bundle import check_here, check_sources, open_bundle
+from turncoat.bundle.bundle import check_here, check_sources, open_bundle, with_encoding
 from turncoat.bundle.extending import check_extension, extend
-from turncoat.bundle.needs import check_simulation_room
+from turncoat.bundle.needs import check_any_encoding, check_simulation_room
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
@@ -81,7 +82,7 @@ def _ended_already(spec: Spec, base: Path, out: Path) -> Summary | None:
     check_sources(spec, base, out / BUNDLE)
     if (more_steps := spec.steps - manifest.spec.steps) > 0:
         check_extension(out, manifest.spec)
-        check_simulation_room(msgspec.structs.replace(spec, steps=more_steps), manifest.size, 1, out)
+        check_simulation_room(msgspec.structs.replace(manifest.spec, steps=more_steps), manifest.size, 1, out)
         extend(out, spec.steps)
     return summary
 
@@ -97,7 +98,8 @@ def _simulate(spec: Spec, base: Path, out: Path, cores: int, source: Path | None
     stops: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: stops.append(number))
     if not (out / BUNDLE).exists():
-        check_simulation_room(spec, check_here(spec, base), cores, out)
+        check = partial(check_simulation_room, size=check_here(spec, base), cores=cores, out=out)
+        check_any_encoding(check, spec, partial(with_encoding, spec, base))
     from turncoat.simulate.loop import Simulation  # loads PyTorch, which the caller need not
 
     return Simulation(spec, base, out, cores, source, stopped=lambda: bool(stops)).run()

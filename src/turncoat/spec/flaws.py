@@ -66,7 +66,7 @@ def adds_integers(spec: Spec) -> bool:
     """Whether `exchange.precision` has any bearing."""
     defense = spec.defense
     is_sum = defense.name in ("mean", "centered_clip", "norm_clip") and not defense.settings.get("before")
-    return is_sum and not defense.file and spec.exchange.encoding == "int8"
+    return is_sum and not defense.file and spec.exchange.encoding != "float32"
 
 
 def _sums_with(precision: str, spec: Spec) -> bool:

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat.spec.schema import Encoding
+from turncoat.spec.schema import Encoding, Spec
 
 Bytes = NDArray[np.uint8]
 Floats = NDArray[np.float32]
@@ -84,3 +84,9 @@ class Layout:
         """The pieces of one encoded input, or of several along leading axes: (..., slices, width)."""
         values = inputs[..., self.scales_bytes : self.input_bytes].view(self.dtype)
         return values.reshape(*inputs.shape[:-1], self.slices, self.width)
+
+
+def layout_of(spec: Spec, size: int, most_stripes: int = FEW_STRIPES) -> Layout:
+    """Of 8 bits, while the encoding is not chosen."""
+    encoding = spec.exchange.encoding
+    return Layout(spec.workers, size, "int8" if encoding == "auto" else encoding, most_stripes)

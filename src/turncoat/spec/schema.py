@@ -7,6 +7,7 @@ other keys go to `settings`, and the named thing validates them.
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 Count = Annotated[int, Meta(ge=0)]
 Positive = Annotated[int, Meta(ge=1)]
@@ -78,7 +79,7 @@ class AuditSpec(Table, frozen=True, kw_only=True):
 
 
 class ExchangeSpec(Table, frozen=True, kw_only=True):
-    encoding: Encoding = "int8"
+    encoding: Literal["auto", Encoding] = "auto"  # a run stores what was chosen
     late: Literal["drop", "wait"] = "drop"
     path: Literal["auto", "stripes", "sums"] = "auto"
     precision: Precision | None = None  # None: exact, or what the run that it goes on from has
@@ -138,6 +139,13 @@ class Spec(Table, frozen=True, kw_only=True):
     fault: list[FaultSpec] = []
     origin: Origin | None = None
     flaws: list[str] = []  # of an earlier release, which the run keeps: see `flaws.py`
+
+    def with_exchange(self, **keys: str | None) -> "Spec":
+        return replace(self, exchange=replace(self.exchange, **keys))
+
+    def or_encoding(self, encoding: str) -> "Spec":
+        """With that encoding, unless it names one."""
+        return self.with_exchange(encoding=encoding) if self.exchange.encoding == "auto" else self
 
     @property
     def has_own_gradient(self) -> bool:

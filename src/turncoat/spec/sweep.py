@@ -96,11 +96,11 @@ def expand(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> l
     grids = _take_grids(common)
     if not grids:
         return [Cell(spec_from_dict(common, base))]
-    cells: dict[str, Cell] = {}
+    cells: dict[tuple[str, str], Cell] = {}
     for grid in grids:
         for choice in _choices(grid):
             spec = _spec_of(common, choice, base)
-            cells.setdefault(_fingerprint(spec), Cell(_named(spec, choice)))
+            cells.setdefault((_fingerprint(spec), spec.exchange.encoding), Cell(_named(spec, choice)))
             if len(cells) > MAX_CELLS:
                 raise SpecError("sweep", f"has more cells than the limit of {MAX_CELLS:,}.")
     seeds = list(dict.fromkeys(cell.spec.seed for cell in cells.values()))
@@ -273,5 +273,5 @@ def _text(value: Any) -> str:
 
 
 def _fingerprint(spec: Spec) -> str:
-    tables = without_later_defaults(msgspec.to_builtins(spec))
+    tables = without_later_defaults(msgspec.to_builtins(spec.or_encoding("int8")))  # the earlier default
     return blake3(msgspec.json.encode(tables, order="sorted")).hexdigest(KEY_BYTES)

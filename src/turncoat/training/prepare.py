@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 import torch
 from blake3 import blake3
+from msgspec.json import encode
 from msgspec.structs import replace
 from safetensors.torch import save
 from torch import Tensor
@@ -25,13 +26,14 @@ from torch import Tensor
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.plugins import running
-from turncoat.spec.schema import LossSpec, Spec
-from turncoat.spec.seeds import data_seed, derive
+from turncoat.spec.schema import Encoding, LossSpec, Spec
+from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.training.data.examples import Array, Examples
 from turncoat.training.data.shards import Poison, write_shards
 from turncoat.training.data.sources import load_examples
 from turncoat.training.data.splits import check_split
 from turncoat.training.deal import deal, note_poisoned_rows
+from turncoat.training.encoding import TRIALS, why_not_int8
 from turncoat.training.evaluation import EVALUATED_AT_ONCE
 from turncoat.training.forked import in_fork
 from turncoat.training.loss_vetting import refuse_own_ignoring, refuse_untrained
@@ -71,12 +73,15 @@ BY_BATCHES = (
     "the test loss is a mean over batches, by their numbers of labels. The loss cannot be given the whole "
     "test set, which is too large for it, or it reads what a pass leaves in the model"
 )
+NO_SEED = derive(0, "loading")  # for what must be the same under every seed
+
+_chosen: dict[bytes, Encoding] = {}
 
 
 class TaskInfo(NamedTuple):
     size: int
     probe: bytes
-    remarks: dict[str, str]  # on how the data was read
+    remarks: dict[str, str]  # on how the data was read, and on the encoding
     examples: bytes  # the hash of what a data plug-in gives under one fixed seed
     some_tests: tuple[Tensor, Tensor]  # examples and labels, as a model sees them
 
@@ -113,10 +118,13 @@ def prepare_task(
         model_seed, drawn_from = theirs.model_seed, loading_seed(start.spec, start.bundle)
         before_0_4 = not theirs.sets_training_mode
     examples = _checked_examples(spec, folder, base or folder, drawn_from)
-    source = _hash_of_source(spec, folder, base or folder) if spec.data.file else b""
+    unseeded = _checked_examples(spec, folder, base or folder, NO_SEED) if spec.data.file else examples
+    source = _hash_of(unseeded) if spec.data.file else b""
     if before_0_4:
         examples = examples.with_labels_as_classes()
     _built_in_size(spec, examples)
+    encoding, remarks = _encoding(spec, folder, unseeded)
+    del unseeded
     shards = deal(spec, examples, sharers, start)
     with seeded(derive(spec.seed, "poison")):
         write_shards(folder, examples, shards, poison)
@@ -125,7 +133,7 @@ def prepare_task(
     description = Description(
         workers=spec.workers,
         size=0,
-        encoding=spec.exchange.encoding,
+        encoding=encoding,
         batch=spec.data.batch,
         worker_momentum=spec.optimizer.worker_momentum,
         model=spec.model,
@@ -146,7 +154,7 @@ def prepare_task(
     stored = read_description(folder)
     vet_optimizer(spec, folder, map_array(folder, INITIAL_MODEL)[: stored.size], stored.sizes)
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
-    remarks = examples.remarks | ({"scores.loss": BY_BATCHES} if stored.joins_loss is False else {})
+    remarks |= examples.remarks | ({"scores.loss": BY_BATCHES} if stored.joins_loss is False else {})
     return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests))
 
 
@@ -217,8 +225,41 @@ def _loss_of(spec: Spec, folder: Path) -> object:
     return spec.loss, spec.loss.file and (folder / spec.loss.file).read_bytes()
 
 
-def _hash_of_source(spec: Spec, plugins: Path, base: Path) -> bytes:
-    examples, digest = _checked_examples(spec, plugins, base, derive(0, "loading")), blake3()
+def encoding_of(spec: Spec, base: Path) -> Encoding:
+    """What `prepare_task` will choose. Specs that differ in nothing that bears on it share one trial."""
+    if spec.exchange.encoding != "auto":
+        return spec.exchange.encoding
+    bearing = spec.model, spec.data, spec.loss, spec.workers, spec.optimizer.worker_momentum
+    if (key := encode((*bearing, spec.exchange.path, str(base)))) not in _chosen:
+        _chosen[key] = _encoding(spec, base, _checked_examples(spec, base, base, NO_SEED))[0]
+    return _chosen[key]
+
+
+def _encoding(spec: Spec, plugins: Path, examples: Examples) -> tuple[Encoding, dict[str, str]]:
+    """With a remark if the choice is not the usual one."""
+    if spec.exchange.encoding != "auto":
+        return spec.exchange.encoding, {}
+    if not (reason := _own(spec, partial(_why_not_int8, spec, plugins, examples), str)):
+        return "int8", {}
+    if spec.exchange.path == "sums":
+        advice = 'Leave it out, or insist with exchange.encoding = "int8".'
+        raise SpecError("exchange.path", f'"sums" needs 8-bit inputs, but {reason}. {advice}')
+    return "float32", {"exchange.encoding": f"inputs are float32, because {reason}"}
+
+
+def _why_not_int8(spec: Spec, plugins: Path, examples: Examples) -> str:
+    torch.set_num_threads(1)
+    network = _new_network(spec, plugins, examples, NO_SEED)
+    if spec.model.file:  # so that it is refused in the usual words
+        _vet(spec, plugins, examples, network)
+    drawn = generator(NO_SEED).integers(len(examples.train_x), size=(TRIALS, spec.data.batch))
+    batches = (_seen(examples, examples.train_x[rows], examples.train_y[rows]) for rows in drawn)
+    with seeded(NO_SEED), running():
+        return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
+
+
+def _hash_of(examples: Examples) -> bytes:
+    digest = blake3()
     for array in (examples.train_x, examples.train_y, examples.test_x, examples.test_y):
         digest.update(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
     return digest.digest()
@@ -244,6 +285,11 @@ def _vetted_model(
     """The initial vector, and the sizes of its parameters."""
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples, model_seed)
+    _vet(spec, plugins, examples, network)
+    return network.vector(network.size), [each.numel() for each in network.parameters]
+
+
+def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> None:
     x, y = _trial_batch(spec, examples)
     expected = (len(x), *examples.train_y.shape[1:], examples.form.classes)
     with seeded(derive(spec.seed, "trial")):
@@ -254,7 +300,6 @@ def _vetted_model(
             refuse_untrained(network, x, y)
         if spec.loss.file and "loss_by_batches" not in spec.flaws:
             refuse_own_ignoring(network, examples, int((y != IGNORED).sum()))
-    return network.vector(network.size), [each.numel() for each in network.parameters]
 
 
 def _trial_batch(spec: Spec, examples: Examples) -> tuple[Tensor, Tensor]:

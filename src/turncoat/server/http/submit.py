@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from aiohttp import web
+from blake3 import blake3
 
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
@@ -50,6 +51,8 @@ async def submit(request: web.Request) -> web.Response:
 def _accept(context: Context, owner: str, by: Grant | None, key: str, package: Path, asker: Asker) -> Receipt:
     name = name_of(package)
     receipt = context.table.receipt(owner, key)
+    if receipt and receipt.package != name:  # 0.5.0 may have taken it, with its default written out
+        name = blake3(package.read_bytes().replace(b'"encoding":"auto"', b'"encoding":"int8"')).hexdigest()
     if receipt is None:
         checked, read = check(context, asker, package)
         demands = [
