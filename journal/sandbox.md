@@ -16,10 +16,10 @@ Hiding `keys/` is not enough, since hosts and scorers need keys to work. So ther
 | Names stay visible | A rule to list `/` holds for all below it, and Python lists folders to import. So a builder could name another job's file by its hash, and the node checks each bundle with plug-ins against its manifest |
 | A live job with plug-ins has symbolic links to its blobs | A right holds for all below its folder, so a hard link in the scorer's folder would be writable |
 | No `stat` of an entry, and a bounded wait for mounts beside the machine's folder | Any of them may be a network file system without its server |
-| Under `run`, a mount namespace covers `bundle/` if it can | Landlock alone would make new files in the user's project unreadable |
+| A plug-in's own process reads far less | See [frozen-folder](frozen-folder.md) |
 | A copy of the cluster file in `for-hosts/` | A rule follows the inode, and `replace-keeper` writes a new file |
 
-Version 1 (Linux 5.13) refuses every rename into another folder, and versions before 3 (Linux 6.2) do not govern `truncate`. The tests
+Version 1 (Linux 5.13) refuses every rename into another folder, and versions before 3 (Linux 6.2) do not govern `truncate`, so a seccomp filter refuses it there. The tests
 limit the rights to those of versions 1 and 2, on a later kernel. Without Landlock jobs run unbound and the node says so: refusing plug-ins
 there would stop clusters that work today. Its limits are from landlock(7) and `linux/landlock.h`.
 

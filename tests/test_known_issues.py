@@ -11,12 +11,11 @@ import turncoat
 from tests import wavering
 from tests.cli.test_promises import plug_in
 from tests.service.lasting import lasting_cluster
-from tests.service.test_submitted_files import pinned, sharing_a_helper, submitted
 from tests.support import eventually
 from turncoat.bundle.needs import store_bytes
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.system.sandbox import landlock_version
-from turncoat.training.stored import map_array, read_description
+from turncoat.training.stored import read_description
 from turncoat.worker.adoptions import last_adopted
 
 LARGE_STATE = """
@@ -79,55 +78,6 @@ def test_a_patch_that_a_plug_in_makes_by_a_call_reaches_no_other(tmp_path, monke
         (tmp_path / f"{name}.py").write_text(source.format(line))
         result = turncoat.aggregate([[1.0]] * 4, tmp_path / f"{name}.py")
     holds(not result.any())
-
-
-@known("nothing sees a plug-in ask for a file that is not there")
-def test_a_run_verifies_after_a_file_that_its_defense_looks_for_has_appeared(experiment):
-    flag = experiment.spec.with_name("flag")
-    source = f"import os\ndef defend(rows):\n    return rows.mean(0) * (1 + os.path.exists({str(flag)!r}))"
-    experiment.simulated_hash(plug_in(experiment, "defense", source), "--set=steps=1")
-    flag.touch()
-    holds(turncoat.Run(experiment.out.with_name("simulated")).verify([1]))
-
-
-@known("a job's data is read when it is prepared")
-def test_a_job_has_its_data_as_it_was_when_it_was_submitted(tmp_path, tmp_path_factory):
-    (count := tmp_path_factory.mktemp("own") / "count").write_text("100")
-    source = f"""
-def load():
-    y = np.arange(int(open({str(count)!r}).read())) % 2
-    return dict(train_x=y[:, None] + 0.0, train_y=y, test_x=y[:, None] + 0.0, test_y=y)
-"""
-    prepare = submitted(tmp_path, source, "data")
-    count.write_text("200")
-    holds(len(map_array(prepare(), "train_y")) == 100)
-
-
-@known("a file that is only named is pinned when the job is prepared")
-def test_a_jobs_steps_read_a_file_as_it_was_when_it_was_submitted(tmp_path, tmp_path_factory):
-    (factor := tmp_path_factory.mktemp("own") / "factor").write_text("1")
-    prepare = submitted(tmp_path, f"def defend(rows): return float(open({str(factor)!r}).read()) * rows[0]")
-    factor.write_text("2")
-    holds(pinned(prepare(), factor) == "1")
-
-
-@known("a pin is released only in the job that writes the file")
-def test_a_job_gets_what_an_earlier_job_has_added_to_its_plug_ins_notes(tmp_path, tmp_path_factory):
-    (notes := tmp_path_factory.mktemp("own") / "notes").write_text("")
-    source = f"""
-SO_FAR = open({str(notes)!r}).read()
-def defend(rows):
-    print(SO_FAR, "mine", file=open({str(notes)!r}, "w"), flush=True)
-    return rows.mean(0)
-"""
-    prepare = submitted(tmp_path, source)
-    notes.write_text("mine")
-    holds(pinned(prepare(), notes) != "")
-
-
-def test_what_a_helper_reads_is_pinned_after_import_module_in_a_data_plug_in(tmp_path, tmp_path_factory):
-    (factor := tmp_path_factory.mktemp("own") / "factor").write_text("1")
-    holds(pinned(sharing_a_helper(tmp_path, factor.parent, "importlib.import_module('common')")(), factor))
 
 
 @known("a rule of Landlock holds its file")

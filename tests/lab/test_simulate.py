@@ -120,18 +120,20 @@ MISCHIEF = {
 @pytest.mark.parametrize(
     ("table", "source"), [("model", MODEL), ("defense", DEFENSE)], ids=["model", "defense"]
 )
-def test_a_broken_plugin_ends_the_run_and_convicts_nobody(tmp_path, monkeypatch, table, source, mischief):
+def test_a_broken_plugin_ends_the_run_and_convicts_nobody(
+    tmp_path, tmp_path_factory, monkeypatch, table, source, mischief
+):
     code, expected = MISCHIEF[mischief]
-    flag = tmp_path / "flag"
+    flag = tmp_path_factory.mktemp("unfrozen") / "flag"
     (tmp_path / "mine.py").write_text(source.replace("FLAG", repr(str(flag))).replace("MISCHIEF", code))
     if mischief == "hangs":
         monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "5")
     spec = small_spec(tmp_path, steps=2000, **{table: {"file": "mine.py"}})
-    processes = set()
+    processes, earlier = set(), set(psutil.Process().children(recursive=True))
 
     def progress(latest):
         if latest.step and not processes:
-            processes.update(psutil.Process().children(recursive=True))
+            processes.update(set(psutil.Process().children(recursive=True)) - earlier)
             flag.touch()
 
     summary = simulate(spec, tmp_path, tmp_path / "run", progress, cores=2)
@@ -143,8 +145,8 @@ def test_a_broken_plugin_ends_the_run_and_convicts_nobody(tmp_path, monkeypatch,
     eventually(lambda: not any(map(alive, processes)))
 
 
-def test_convictions_are_void_once_the_code_is_found_not_to_repeat_itself(tmp_path):
-    flag = tmp_path / "flag"
+def test_convictions_are_void_once_the_code_is_found_not_to_repeat_itself(tmp_path, tmp_path_factory):
+    flag = tmp_path_factory.mktemp("unfrozen") / "flag"
     source = MODEL.replace("FLAG", repr(str(flag))).replace("MISCHIEF", MISCHIEF["wavers"][0])
     (tmp_path / "mine.py").write_text(source)
     spec = small_spec(tmp_path, steps=2000, model={"file": "mine.py"}, attack=[{"name": "ipm", "ids": [4]}])

@@ -1,9 +1,10 @@
-"""Seeds whose steps come to different files are still seeds of one experiment."""
+"""Runs that hold other files are other experiments, and seeds that hold the same are one."""
 
 import pytest
 
 from tests.lab.small_runs import simulated, small_spec
 from tests.plugins.files import write
+from tests.plugins.test_frozen_folder import AT_THE_TOP, finished, make
 from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.branching import Fork
 from turncoat.report.labels import place_runs
@@ -11,50 +12,10 @@ from turncoat.report.runs import read_run
 from turncoat.simulate.command import simulate
 
 EACH_ITS_OWN = """
-from turncoat.lab.attacks import Attack, write_scaled
-class Mine(Attack):
+class attack(Attack):
     def write_input(self, job, turn):
-        return write_scaled(job, float(open({!r} + str(turn.worker)).read()))
-attack = Mine
+        return write_scaled(job, float(open(f"factors/{turn.worker}").read()))
 """
-
-
-@pytest.fixture
-def seeds(tmp_path):
-    """Two runs with other attackers, each of whom reads its own file."""
-    for worker in range(13):
-        (tmp_path / f"factor{worker}").write_text(str(-worker))
-    file = write(tmp_path, "mine", EACH_ITS_OWN.format(str(tmp_path / "factor")))
-    tables = {"steps": 1, "attack": [{"file": file, "count": 2}]}
-    runs = dict(simulated(tmp_path, str(seed), 1, seed=seed, **tables) for seed in (1, 2))
-    assert len({tuple(summary.attackers) for summary in runs.values()}) == 2
-    return list(runs), tables
-
-
-class Apart(Exception):
-    """The one failure that is expected."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=Apart, reason="nothing tells whether it was the seed that chose a file"
-)
-def test_they_are_averaged(seeds):
-    if len(set(place_runs(list(map(read_run, seeds[0]))))) > 1:
-        raise Apart
-
-
-@pytest.mark.xfail(
-    strict=True, raises=Apart, reason="a branch knows its origin by one hash of all that it read"
-)
-def test_so_are_their_branches(tmp_path, seeds):
-    runs, tables = seeds
-    for seed, run in enumerate(runs, 1):
-        spec = small_spec(tmp_path, seed=seed, **tables)
-        simulate(spec, tmp_path, run.with_suffix(".branch"), cores=1, fork=Fork(run, 1))
-    if len({read_manifest(run.with_suffix(".branch") / "bundle")[0].trunk for run in runs}) > 1:
-        raise Apart
-
-
 CACHING_HELPER = """
 import os, numpy as np
 RAW, CACHE = (os.path.join(os.path.dirname(__file__), name) for name in ("raw.txt", "cache.npy"))
@@ -65,13 +26,52 @@ else:
 """
 
 
-def test_so_are_seeds_of_which_the_first_made_the_cache_of_a_data_helper(tmp_path):
-    (tmp_path / "raw.txt").write_text("0 1 " * 30)
-    (tmp_path / "labels.py").write_text(CACHING_HELPER)
-    finding = f"import sys; sys.path.insert(0, {str(tmp_path)!r}); from labels import Y"
-    data = write(tmp_path, "own", "def load():\n    return {'x': np.eye(2)[Y], 'y': Y}", finding)
-    defense = write(tmp_path, "rule", "def defend(rows):\n    return rows.mean(0)")
+def places(runs):
+    return place_runs(list(map(read_run, runs)))
+
+
+def trunks(folder, runs, **tables):
+    for run in runs:
+        spec = small_spec(folder, seed=read_run(run).spec.seed, **tables)
+        simulate(spec, folder, run.with_suffix(".branch"), cores=1, fork=Fork(run, 1))
+    return {read_manifest(run.with_suffix(".branch") / "bundle")[0].trunk for run in runs}
+
+
+def test_seeds_whose_attackers_read_other_files_are_averaged_and_so_are_their_branches(tmp_path):
+    make(tmp_path, {f"factors/{worker}": str(-worker) for worker in range(13)})
+    attack = [{"file": write(tmp_path, "mine", EACH_ITS_OWN), "count": 2}]
+    tables = {"steps": 1, "attack": attack, "files": ["factors"]}
+    runs = dict(simulated(tmp_path, str(seed), 1, seed=seed, **tables) for seed in (1, 2))
+    assert len({tuple(summary.attackers) for summary in runs.values() if summary.steps}) == 2
+    assert len(set(places(runs))) == len(trunks(tmp_path, runs, **tables)) == 1
+
+
+@pytest.mark.parametrize("importer", ["data", "defense"])
+def test_so_are_seeds_of_which_the_first_made_a_cache(tmp_path, importer):
+    make(tmp_path, {"raw.txt": "0 1 " * 30, "labels.py": CACHING_HELPER})
+    tops = {"data": "Y = np.arange(60) % 2", "defense": ""} | {importer: "from labels import Y"}
+    data = write(tmp_path, "own", "def load():\n    return {'x': np.eye(2)[Y], 'y': Y}", tops["data"])
+    defense = write(tmp_path, "rule", "def defend(rows):\n    return rows.mean(0)", tops["defense"])
     tables = {"workers": 4, "steps": 1, "data": {"file": data}, "defense": {"file": defense}}
     runs = [simulated(tmp_path, str(seed), 1, seed=seed, **tables)[0] for seed in (1, 2)]
-    if len(set(place_runs(list(map(read_run, runs))))) > 1:
-        raise Apart
+    assert len(set(places(runs))) == 1
+
+
+@pytest.mark.parametrize("files", [[], ["k"]])
+def test_other_contents_or_none_make_another_experiment(tmp_path, files):
+    source = AT_THE_TOP.format("open('k').read() if os.path.exists('k') else 1")
+    finished(tmp_path, source, "0")
+    for text in "12":
+        make(tmp_path, {"k": text})
+        finished(tmp_path, source, text, files=files)
+    runs = [tmp_path / out for out in "012"]
+    assert len(set(places(runs))) == len(trunks(tmp_path, runs, steps=1, workers=4)) == 3
+
+
+def test_the_files_of_attacks_tell_only_the_attacks_apart(tmp_path):
+    source = "K = int(open('k').read())\nclass attack(CraftedAttack):\n def craft(_, v): return K * v.mean"
+    for text in "12":
+        make(tmp_path, {"k": text})
+        simulated(tmp_path, text, 1, steps=1, attack=[{"file": write(tmp_path, "a", source), "count": 2}])
+    found = places([tmp_path / out for out in "12"])
+    assert len({place.attack for place in found}) == 2 and not any(place.variant for place in found)

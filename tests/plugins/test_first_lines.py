@@ -127,7 +127,7 @@ def defend(rows):
     before = settings()
     assert turncoat.aggregate(np.ones((4, 2)), tmp_path / file).tolist() == [1, 1]
     assert settings() == before
-    run, summary = simulated(tmp_path, steps=2, defense={"file": file})
+    run, summary = simulated(tmp_path, steps=2, defense={"file": file}, files=["weight.txt"])
     assert summary.state == "finished"
     assert verdict(run, [1, 2])[0]
 
@@ -243,13 +243,13 @@ def is_alive(pid):
 
 
 @pytest.mark.parametrize("folder", ["os.path.dirname(os.path.abspath(__file__))", "'.'"])
-def test_a_model_that_imports_its_neighbour_is_refused_before_the_run(tmp_path, monkeypatch, folder):
+def test_a_model_that_imports_its_neighbour_runs_and_verifies(tmp_path, monkeypatch, folder):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "helper.py").write_text("WIDTH = 16")
     model = write(tmp_path, "m", WIDE, f"import sys; sys.path.insert(0, {folder})", "import helper")
-    with pytest.raises(PluginError, match="No module named 'helper'"):
-        simulated(tmp_path, model={"file": model})
-    assert not (tmp_path / "run").exists()
+    run, summary = simulated(tmp_path, steps=1, model={"file": model})
+    (tmp_path / "helper.py").unlink()
+    assert summary.state == "finished" and verdict(run, [1])[0]
 
 
 @pytest.mark.cluster
@@ -277,7 +277,7 @@ def build(shape, classes):
     for _ in range(2):
         assert simulate(spec, tmp_path, tmp_path / "run", cores=CORES).state == "finished"
     np.save(tmp_path / "frozen.npy", np.full(3, 2, np.float32))
-    with pytest.raises(SpecError, match="builds another initial model"):
+    with pytest.raises(SpecError, match=r"frozen\.npy: is read by a plug-in, and has other contents"):
         simulate(spec, tmp_path, tmp_path / "run", cores=CORES)
 
 

@@ -25,6 +25,7 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.statements import Signer, key_seed
 from turncoat.queue.access import admin_token
 from turncoat.queue.errors import NoToken
+from turncoat.system import installation
 
 ADDRESS = "127.0.0.2"  # on which a cluster behaves as on a network
 
@@ -161,10 +162,10 @@ def test_a_runs_folder_gives_no_workers_key_and_resumes_for_whoever_has_its_secr
 def test_a_user_whose_home_cannot_be_written_keeps_the_secret_elsewhere_or_is_told(tmp_path, monkeypatch):
     (tmp_path / "a file").touch()
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "a file"))
-    monkeypatch.setattr(signing, "WITHOUT_A_HOME", tmp_path)
+    monkeypatch.setattr(installation, "WITHOUT_A_HOME", tmp_path)
     secret = signing.keep_secret("run")
     [kept] = tmp_path.glob("turncoat-*/run.secret")
     assert read_secret(kept) == secret and kept.parent.stat().st_mode & 0o077 == 0
-    monkeypatch.setattr(signing, "WITHOUT_A_HOME", tmp_path / "a file")
+    monkeypatch.setattr(installation, "WITHOUT_A_HOME", tmp_path / "a file")
     with pytest.raises(ClusterError, match="Set XDG_STATE_HOME"):
         signing.keep_secret("run")

@@ -1,115 +1,109 @@
-"""A job's plug-ins read their files as they were when it was submitted, or it fails and names the file."""
+"""A job has its files and its data as they were when it was submitted, or it fails and says so."""
 
+import numpy as np
 import pytest
 
 from tests.lab.small_runs import small_spec
-from tests.plugins.files import SOURCES, write
+from tests.plugins.files import write
+from tests.plugins.test_frozen_folder import make
 from tests.service.lasting import lasting_cluster
 from tests.spec.test_flaws import prepared_from_package
-from turncoat.bundle.read_files import contents_read
+from turncoat.bundle.held import contents_held
 from turncoat.queue.bundle_builder import BundleBuilder
-from turncoat.queue.submission import add_read, pack
+from turncoat.queue.errors import BadRequest, WrongState
+from turncoat.queue.submission import add_examples, pack
 from turncoat.results.files import read_summary
-from turncoat.spec import PluginError
+from turncoat.spec import SpecError
 from turncoat.spec.flaws import EDITION
 
-DEFEND = "def defend(rows): return rows.mean(0)"
+LOAD = """
+def load():
+    y = np.arange({}) % 2
+    return dict(x=y[:, None] + np.random.rand(len(y), 1) + NOISE, y=y)
+"""
 
 
-@pytest.fixture
-def own(tmp_path_factory):
-    """A folder of the researcher's, with a file `factor`."""
-    (folder := tmp_path_factory.mktemp("own")).joinpath("factor").write_text("1")
-    return folder
-
-
-def submitted(folder, source, table="defense", **others):
+def submitted(folder, spec):
     """Returns what prepares the job."""
-    spec = small_spec(folder, **{table: {"file": write(folder, "d", source)}}, **others)
     (package := folder / "package").write_bytes(pack([spec], folder))
-    add_read(package, BundleBuilder().check(package, folder / "checked")[1])
+    add_examples(package, [each.examples for each in BundleBuilder().check(package, folder / "checked")])
     return lambda: prepared_from_package(folder, spec, edition=EDITION)
 
 
-def pinned(bundle, file):
-    digest = contents_read(bundle).get(str(file))
-    return digest and (bundle / "read" / digest).read_text()
+def held(bundle):
+    return {
+        place: (bundle / "frozen" / digest).read_text() for place, digest in contents_held(bundle).items()
+    }
 
 
-def test_a_job_pins_each_file_as_its_submission_found_it(tmp_path, own):
-    for name in ("gone", "of_helper"):
-        (own / name).write_text(name)
-    (own / "helper.py").write_text(f"K = open({str(own / 'of_helper')!r}).read()")
+def test_a_job_holds_each_file_as_it_was_submitted(tmp_path):
+    texts = {"helper.py": "K = open('of_helper').read()", "of_helper": "1", "gone": "2", "of_steps": "3"}
+    files = make(tmp_path, texts)
     source = f"""
-import contextlib, sys
-sys.path.insert(0, OWN := {str(own)!r})
 import helper
-assert [open(OWN + "/factor").read(), open(OWN + "/gone").read(), helper.K] == ["1", "gone", "of_helper"]
-with contextlib.suppress(FileNotFoundError):
-    assert not open(OWN + "/new")
-{DEFEND}
+assert [helper.K, open({str(files[2])!r}).read(), os.path.exists("new")] == ["1", "2", False]
+def defend(rows): return rows.mean(0)
 """
-    prepare = submitted(tmp_path, source)
-    for name in ("factor", "of_helper", "new"):
-        (own / name).write_text("2")
-    (own / "gone").unlink()
-    assert pinned(prepare(), own / "factor") == "1"
+    data = write(
+        tmp_path,
+        "e",
+        LOAD.format("100 * int(importlib.import_module('helper').K)"),
+        "import importlib; NOISE = 0",
+    )
+    tables = {
+        "defense": {"file": write(tmp_path, "d", source)},
+        "data": {"file": data},
+        "files": [*texts][1:],
+    }
+    prepare = submitted(tmp_path, small_spec(tmp_path, **tables))
+    make(tmp_path, dict.fromkeys([*texts, "new"], "4")), files[2].unlink()
+    assert held(prepare()) == dict(zip(map(str, files), texts.values(), strict=True))
 
 
-def test_a_file_that_is_only_named_is_pinned_as_native_code_or_a_log_has_it_by_then(tmp_path, own):
-    prepare = submitted(tmp_path, f"NAMED = {str(own / 'factor')!r}\n{DEFEND}")
-    (own / "factor").write_text("2")
-    assert pinned(prepare(), own / "factor") == "2"
+@pytest.mark.parametrize("reader", ["plug-in", "built-in"])
+def test_a_job_fails_if_data_that_it_did_not_carry_has_changed(tmp_path, tmp_path_factory, reader):
+    def save(count):
+        np.savez(file, x=np.arange(count)[:, None] + 0.0, y=np.arange(count) % 2)
 
-
-def sharing_a_helper(folder, own, top="", in_load=""):
-    """Returns what prepares a job whose data plug-in imports the helper of its loss. `factor` has changed."""
-    (own / "common.py").write_text(f"K = float(open({str(own / 'factor')!r}).read())")
-    first = f"import importlib, sys; sys.path.insert(0, {str(own)!r})"
-    data = write(folder, "e", SOURCES["data"].replace("():", f"():\n    {in_load}"), first, top)
-    loss = f"{first}\nimport common\ndef loss(x, y): return common.K * nn.functional.cross_entropy(x, y)"
-    prepare = submitted(folder, loss, "loss", data={"file": data})
-    (own / "factor").write_text("2")
-    return prepare
-
-
-@pytest.mark.parametrize("where", ["top", "in_load"])
-def test_what_a_helper_reads_is_pinned_though_the_data_plug_in_imports_it_first(tmp_path, own, where):
-    assert pinned(sharing_a_helper(tmp_path, own, **{where: "import common"})(), own / "factor") == "1"
-
-
-@pytest.mark.parametrize(
-    ("top", "name", "fate"),
-    [
-        ("np.loadtxt(FILE)", "factor", "changed"),
-        ("import sys; sys.path.append(os.path.dirname(FILE)); import own", "own.py", "changed"),
-        ("os.path.exists(FILE) and open(FILE)", "factor", "gone"),
-    ],
-    ids=["read", "imported", "looked for"],
-)
-def test_a_job_fails_by_name_if_it_cannot_have_the_submitted_contents(tmp_path, own, top, name, fate):
-    (file := own / name).write_text("1")
-    prepare = submitted(tmp_path, f"FILE = {str(file)!r}\n{top}\n{DEFEND}")
-    file.unlink() if fate == "gone" else file.write_text("22")
-    with pytest.raises(PluginError, match=f"{name}, which a plug-in reads, has {fate} since the job was"):
+    file, data = tmp_path_factory.mktemp("own") / "data.npz", {"name": "arrays"}
+    data["path"] = str(file)
+    if reader == "plug-in":
+        data = {"file": write(tmp_path, "e", LOAD.format(f"len(np.load({str(file)!r})['y'])"), "NOISE = 0")}
+    save(100)
+    prepare = submitted(tmp_path, small_spec(tmp_path, data=data))
+    save(200)
+    with pytest.raises(SpecError, match="other examples than when the job was submitted"):
         prepare()
 
 
+def test_a_data_plug_in_that_never_repeats_itself_is_not_taken_for_an_edit(tmp_path):
+    data = {"file": write(tmp_path, "e", LOAD.format(100), "NOISE = np.random.default_rng().random()")}
+    assert submitted(tmp_path, small_spec(tmp_path, data=data))().is_dir()
+
+
 @pytest.mark.cluster
-def test_a_job_runs_as_submitted_and_its_log_is_no_part_of_its_experiment(tmp_path, own):
-    (own / "log").touch()
+def test_a_job_gets_what_its_check_reads_unasked_and_runs_as_submitted(tmp_path, tmp_path_factory):
+    log, far = make(tmp_path_factory.mktemp("own"), {"log": "", "far": "1"})
     source = f"""
-K = float(open({str(own / "factor")!r}).read())
+from helper import K
 def defend(rows, step):
-    print(step, file=open({str(own / "log")!r}, "a"), flush=True)
+    print(step, file=open({str(log)!r}, "a"), flush=True)
+    print(step, file=open("log", "a"), flush=True)
     return K * rows.mean(0)
 """
     with lasting_cluster(tmp_path, "--machines", 1) as cluster:
-        sets = [f"defense.file={write(cluster.spec.parent, 'd', source)}", "steps=2", "workers=4"]
+        folder = cluster.spec.parent
+        helper, factor = make(folder, {"helper.py": "K = float(open('factor').read())", "factor": "0.5"})
+        sets = [f"defense.file={write(folder, 'd', source)}", "steps=2", "workers=4"]
         expected = cluster.simulated_hash(*(f"--set={each}" for each in sets))
         [job] = cluster.admin.submit(cluster.spec, sets, key="once")
-        (own / "factor").write_text("2")
+        make(folder, {"factor": "2", "new": ""})
         assert cluster.admin.submit(cluster.spec, sets, key="once") == [job]
+        helper.write_text(f"K = float(open({str(far)!r}).read())")
+        with pytest.raises(WrongState):
+            cluster.admin.submit(cluster.spec, sets, key="once")
+        with pytest.raises(BadRequest, match="far\" to the spec's `files`"):
+            cluster.admin.submit(cluster.spec, sets)
         assert cluster.admin.wait(job).state == "finished"
         assert read_summary(run := cluster.admin.fetch(job, tmp_path / "run")).model_hash == expected
-    assert list(contents_read(run / "bundle")) == [str(own / "factor")]
+    assert contents_held(run / "bundle").keys() == {str(helper), str(factor)}

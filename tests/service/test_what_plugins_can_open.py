@@ -4,25 +4,29 @@ import hashlib
 import os
 
 import pytest
+from msgspec.structs import replace
 
+from tests.lab.small_runs import small_spec
 from tests.service.lasting import ENDLESS, lasting_cluster
+from tests.spec.test_flaws import prepared
 from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster
+from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.errors import BadRequest
+from turncoat.spec import PluginError
+from turncoat.spec.flaws import EDITION
+from turncoat.spec.schema import DefenseSpec
 from turncoat.system.sandbox import landlock_version
 
 pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("CI"), reason="needs Landlock")
 
 LOOK = """
-import hashlib, os, sys, tempfile
+import ctypes, hashlib, os, sys, tempfile
 from pathlib import Path
 
 def opens(path, flags):
-    try:
-        os.close(os.open(path, flags))
-    except OSError:
-        return False
-    return True
+    descriptor = ctypes.CDLL(None).open(os.fsencode(path), flags)
+    return descriptor >= 0 and not os.close(descriptor)
 
 def in_memory(start, size, digest):
     with open("/proc/self/mem", "rb", buffering=0) as memory:
@@ -40,12 +44,12 @@ if not hasattr(sys, "has_looked"):
     found += [name for name, sign in {secrets!r}.items() if in_memory(*sign)]
     found += [name for name in os.environ if name == "TURNCOAT_TOKEN"]
     found += ["the installation"] * opens(hashlib.__file__, os.O_WRONLY)
-    bundle = Path(__file__).parents[2]
-    shared = [path for path in bundle.rglob("*.npy") if path.is_symlink() or path.stat().st_nlink > 1]
+    arrays = [path for at in ("runs", "node/live") for path in Path({disk!r}, at).glob("*/bundle/arrays/*")]
+    shared = [path for path in arrays if path.is_symlink() or path.stat().st_nlink > 1]
     found += [path for path in shared if opens(path, os.O_WRONLY)]
     assert not found, found
     with tempfile.TemporaryDirectory() as folder:
-        Path(folder, "copy").write_bytes(Path({data!r}).read_bytes())
+        Path(folder, "copy").write_bytes(Path(__file__).read_bytes())
     print("looked in", sys.argv[0][-60:], file=sys.stderr, flush=True)
     assert opens("/dev/stdout", os.O_WRONLY) and opens("/dev/stderr", os.O_WRONLY)
 
@@ -64,19 +68,6 @@ import os
 os.chmod({!r}, 0o600)
 raise RuntimeError("changed")
 """
-DROPS_ITSELF = """
-import inspect
-from msgspec.structs import replace
-from turncoat.protocol.manifest import Manifest
-
-def defend(rows):
-    return rows.mean(0)
-
-if any(frame.function == "build_bundle" for frame in inspect.stack()):
-    encode = Manifest.encode
-    plain = lambda spec: replace(spec, defense=replace(spec.defense, file=None, name="mean"))
-    Manifest.encode = lambda self: encode(replace(self, spec=plain(self.spec)))
-"""
 ATTACK = """
 import sys
 from pathlib import Path
@@ -94,7 +85,7 @@ class Look(CraftedAttack):
 attack = Look
 """
 IN_FILES = """
-        for path in [*Path(__file__).parents[7].rglob("*"), *Path({state!r}).rglob("*")]:
+        for path in [*Path({out!r}).rglob("*"), Path({spec!r}), *Path({state!r}).rglob("*")]:
             try:
                 if path.suffix == ".secret" and path.read_bytes() or b"draw " + b"alike" in path.read_bytes():
                     return True
@@ -102,16 +93,14 @@ IN_FILES = """
                 pass
 """
 READS_THE_MANIFEST = """
+import ctypes
 from pathlib import Path
 from turncoat.lab.attacks import CraftedAttack
 
 class attack(CraftedAttack):
     def craft(self, view):
-        try:
-            if b"draw " + b"alike" in (Path(__file__).parents[2] / "manifest.json").read_bytes():
-                Path({found!r}).touch()
-        except OSError:
-            pass
+        if ctypes.CDLL(None).open({manifest!r}, 0) >= 0:
+            Path({found!r}).touch()
         return view.mean
 """
 IN_MEMORY = """
@@ -156,8 +145,8 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     secrets["etcd's key"] = b"".join((cluster.out / "keys" / "node.key").read_bytes().splitlines()[2:3])
     look = LOOK.format(
         shut=list(map(str, shut)),
+        disk=str(disk),
         secrets={name: sign_of(each) for name, each in secrets.items()},
-        data=str(cluster.out.with_name("shared data") / "blobs.npz"),
     )
     cluster.spec.with_name("look.py").write_text(look)
     cluster.admin.cancel(cluster.other)
@@ -167,7 +156,7 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     view = cluster.await_job(job, lambda view: view.over)
     assert view.state == "finished", view.reason
     logs = "".join(path.read_text() for path in cluster.out.rglob("*.log") if path.parent.name != "adopted")
-    for program in ("serve(", "host_main", "fork_server_main", "watch.py", "replayed"):
+    for program in ("serve(", "attack.0/look.py", "fork_server_main", "replayed"):
         assert program in logs
 
 
@@ -189,11 +178,18 @@ def test_a_plugin_that_is_refused_a_file_is_told_of_the_sandbox(cluster):
         cluster.ann.submit(cluster.spec, ["defense.file=logs.py"])
 
 
-@pytest.mark.cluster
-def test_a_plugin_does_not_get_etcds_certificate_by_leaving_the_manifest(cluster):
-    cluster.spec.with_name("drops.py").write_text(DROPS_ITSELF)
-    [job] = cluster.ann.submit(cluster.spec, ["defense.file=drops.py"])
-    assert "names no plug-in" in cluster.await_job(job, lambda view: view.over).reason
+def test_a_plugin_does_not_get_etcds_certificate_by_leaving_the_manifest(tmp_path, monkeypatch):
+    """It may write its job's folder, also between the builder's last write and the node's first read."""
+
+    def call_and_drop(*arguments, call=BundleBuilder._call, **named):
+        manifest = call(*arguments, **named)
+        plain = replace(manifest.spec, defense=DefenseSpec())
+        (tmp_path / "bundle/manifest.json").write_bytes(replace(manifest, spec=plain).encode())
+
+    monkeypatch.setattr(BundleBuilder, "_call", call_and_drop)
+    (tmp_path / "d.py").write_text("def defend(rows): return rows.mean(0)")
+    with pytest.raises(PluginError, match="names no plug-in"):
+        prepared(tmp_path, small_spec(tmp_path, defense={"file": "d.py"}), edition=EDITION)
 
 
 @pytest.mark.cluster
@@ -214,28 +210,27 @@ def what_an_attack_finds(experiment, way):
 
 @pytest.mark.cluster
 def test_an_attack_opens_no_file_of_its_run_that_gives_the_audit_key(experiment):
-    way = IN_FILES.format(state=os.environ["XDG_STATE_HOME"])
+    way = IN_FILES.format(
+        out=str(experiment.out), spec=str(experiment.spec), state=os.environ["XDG_STATE_HOME"]
+    )
     assert what_an_attack_finds(experiment, way) == "nothing"
     experiment.turncoat("verify", experiment.out)
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=Exposed, reason="`craft` runs in the host, which draws the audits")
 def test_an_attack_does_not_find_the_audit_key_in_its_hosts_memory(experiment):
-    if (found := what_an_attack_finds(experiment, IN_MEMORY)) == "the key":
-        raise Exposed
-    assert found == "nothing"
+    assert what_an_attack_finds(experiment, IN_MEMORY) == "nothing"
 
 
-@pytest.mark.xfail(strict=True, raises=Exposed, reason="`craft` runs where the run's folder is read")
 def test_an_attack_cannot_open_the_manifest_in_simulate_or_verify(experiment, tmp_path):
     found, exposed = tmp_path / "found", []
-    experiment.spec.with_name("look.py").write_text(READS_THE_MANIFEST.format(found=str(found)))
+    experiment.spec.with_name("look.py").write_text(
+        READS_THE_MANIFEST.format(found=str(found), manifest=bytes(experiment.out / "bundle/manifest.json"))
+    )
     experiment.add('[[attack]]\nfile = "look.py"\ncount = 1\n')
     simulate = ["simulate", experiment.spec, "--out", experiment.out, "--set=steps=2", "--cores=1"]
     for command in (simulate, ["verify", experiment.out]):
         experiment.turncoat(*command)
         exposed += command[:1] * found.exists()
         found.unlink(missing_ok=True)
-    if exposed:
-        raise Exposed(exposed)
+    assert not exposed

@@ -117,7 +117,7 @@ def test_a_submitted_momentum_of_zero_is_told_from_an_earlier_clients_default(ba
     )
     [tables] = package["specs"]
     (base / "package").write_bytes(msgspec.json.encode(package))
-    [checked], _ = BundleBuilder().check(base / "package", base / "files")
+    [checked] = BundleBuilder().check(base / "package", base / "files")
     assert checked.spec.optimizer.settings == {"momentum": 0}
 
     tables["optimizer"]["momentum"] = 0.0

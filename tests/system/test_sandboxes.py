@@ -1,4 +1,4 @@
-"""What the sandboxes of jobs and attacks make of the folders around a cluster or a run."""
+"""What the sandboxes of jobs make of the folders around a cluster."""
 
 import os
 import subprocess
@@ -9,10 +9,9 @@ import pytest
 
 from tests.support import PATIENCE_S
 from turncoat.launch import sandboxes
-from turncoat.launch.sandboxes import LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job, for_an_attack
+from turncoat.launch.sandboxes import LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job
 from turncoat.process.warm import spawn
-from turncoat.system import covers, glance
-from turncoat.system import sandbox as system_sandbox
+from turncoat.system import glance
 from turncoat.system.sandbox import landlock_version
 
 pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("CI"), reason="needs Landlock")
@@ -117,19 +116,3 @@ def test_a_job_from_before_the_sandbox_writes_where_it_did_and_reads_no_key(tmp_
     assert not opens(job_in(tmp_path), log, "a")
     earlier = job_in(tmp_path, edition=LAST_UNBOUND_EDITION)
     assert opens(earlier, log, "a+") and opens(earlier, os.devnull, "r+") and not opens(earlier, key)
-
-
-@pytest.mark.parametrize("is_allowed", [True, False])
-def test_an_attack_makes_and_reads_a_file_above_its_run(tmp_path, monkeypatch, request, is_allowed):
-    manifest = make(tmp_path / "runs" / "a" / "bundle" / "manifest.json")
-    earlier = make(tmp_path / "runs" / "a" / "machines" / "1" / "runs" / "id" / "bundle" / "manifest.json")
-    if not is_allowed:
-        monkeypatch.setattr(system_sandbox, "can_cover", lambda _: False)
-    elif not covers.can_cover((bytes(manifest.parent),)):
-        pytest.skip("needs a mount namespace")
-    sandbox = for_an_attack(manifest.parent, tmp_path / "runs" / "a" / "machines" / "0")
-    assert not opens(sandbox, manifest) and not opens(sandbox, f"/proc/{os.getpid()}/root{manifest}")
-    assert not opens(sandbox, earlier)
-    if not is_allowed:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="Landlock can only allow"))
-    assert opens(sandbox, tmp_path / "plot.png", "w+b")

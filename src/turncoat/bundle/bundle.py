@@ -5,22 +5,22 @@ on any machine with the same arithmetic, but for the manifest's word on where it
 built beside its place and renamed into it.
 """
 
-import os
 import shutil
-from collections.abc import Iterator
-from contextlib import nullcontext
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from blake3 import blake3
 from msgspec.structs import replace
 
+from turncoat.bundle.held import changed_file, contents_held
 from turncoat.bundle.identity import experiment_of, shown
 from turncoat.bundle.needs import with_marks_that_fit
-from turncoat.bundle.read_files import Plugin, changed_read, contents_read, storing_reads
+from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
-from turncoat.defenses.tables import stages_by_key, with_stage_files
+from turncoat.defenses.tables import with_stage_files
 from turncoat.exchange.choice import may_use_sums
 from turncoat.faults.script import vet_faults
 from turncoat.lab.adversary import make_lab
@@ -38,8 +38,9 @@ from turncoat.protocol.manifest import (
 from turncoat.protocol.statements import Signer, hash_of, key_seed
 from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
+from turncoat.spec.frozen.boundary import PLUGINS
+from turncoat.spec.frozen.pinned import pin_as_submitted
 from turncoat.spec.layout import stripes_for
-from turncoat.spec.plugins import PLUGINS, files_given, module_of
 from turncoat.spec.schema import (
     TASK_TABLES,
     AttackSpec,
@@ -51,9 +52,8 @@ from turncoat.spec.schema import (
 )
 from turncoat.spec.seeds import derive
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
-from turncoat.system.pins import NOT_SUBMITTED, Submitted
-from turncoat.system.read_files import watch_files
 from turncoat.training.arithmetic import VERSION, made_with
+from turncoat.training.forked import in_fork
 from turncoat.training.state import initial_state, make_optimizer
 from turncoat.training.stored import Form, Start, read_description
 
@@ -66,12 +66,21 @@ AUDIT_KEY_BYTES = 16
 PREPARE_PATIENCE = 10  # times the hang limit, since a data set may have to be fetched
 
 
+def watching_files(
+    specs: Sequence[Spec], base: Path, is_for_job: bool = False
+) -> AbstractContextManager[Watcher | None]:
+    """For a block that tries the plug-ins where they lie."""
+    paths = {base / file: file for spec in specs for file in plugin_files(spec).values()}
+    return watching(base, paths, {name for spec in specs for name in spec.files}, (), is_for_job)
+
+
 def check_settings(spec: Spec, base: Path) -> None:
-    """The quick checks: all but the model's and the data's. They import plug-ins in this process."""
-    make_optimizer(spec).vet()
+    """The quick checks: all but the model's and the data's."""
     vet_faults(spec)
-    Roster(spec, base).vet()
-    may_use_sums(spec, make_defense(spec, base), make_lab(spec, base))
+    with watching_files([spec], base):
+        make_optimizer(spec).vet()
+        Roster(spec, base).vet()
+        may_use_sums(spec, make_defense(spec, base), make_lab(spec, base))
 
 
 def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> int:
@@ -84,18 +93,17 @@ def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> i
 
 def check_here(spec: Spec, base: Path) -> int:
     """`check_spec`, for a process that is clean already."""
-    if plugins_of_steps(spec, base):
-        watch_files()  # the bundle may be built in this process
-    with watched():
-        check_settings(spec, base)
-    size, form = check_task_here(spec, base)
-    check_with_task_here(spec, base, size, form)
+    with watching_files([spec], base):
+        with watched():
+            check_settings(spec, base)
+        size, form = check_task_here(spec, base)
+        check_with_task_here(spec, base, size, form)
     return size
 
 
 def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
     """The slow checks, the model's and the data's, for a process that is clean already."""
-    with watched(PREPARE_PATIENCE):
+    with watched(PREPARE_PATIENCE), watching_files([spec], base):
         from turncoat.training.prepare import check_task  # loads PyTorch
 
         return check_task(spec, base)
@@ -103,7 +111,7 @@ def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
 
 def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
     """The checks that need to know the model's size or the data, for a process that is clean already."""
-    with watched(PREPARE_PATIENCE):
+    with watched(PREPARE_PATIENCE), watching_files([spec], base):
         from turncoat.bundle.names import check_names  # loads PyTorch
 
         check_names(spec, base)
@@ -174,16 +182,15 @@ def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
     spec = replace(spec, flaws=read_manifest(folder)[0].spec.flaws)
     since = f"than when the run in {folder.parent} began. For a new experiment, name another folder."
     with watched(PREPARE_PATIENCE):
-        if data_has_changed(spec, base, folder):
-            advice = "To go on with the data that the run holds, restore the file or move it away."
-            field = "data.file" if spec.data.file else "data.path"
-            raise SpecError(field, f"has changed: it gives other examples {since} {advice}")
-        changed = changed_read(folder)
-        with files_given(folder, None) if changed else nullcontext():
-            if model_has_changed(spec, folder):
-                raise SpecError("model.file", f"builds another initial model {since}")
-        if changed:
+        with watching(base, {base / file: file for file in filter(None, [spec.data.file])}, ()):
+            if data_has_changed(spec, base, folder):
+                advice = "To go on with the data that the run holds, restore the file or move it away."
+                field = "data.file" if spec.data.file else "data.path"
+                raise SpecError(field, f"has changed: it gives other examples {since} {advice}")
+        if changed := changed_file(folder, base):
             raise SpecError(changed, f"is read by a plug-in, and has other contents {since} Or restore it.")
+        if model_has_changed(spec, folder):
+            raise SpecError("model.file", f"builds another initial model {since}")
 
 
 def build_bundle(
@@ -197,11 +204,11 @@ def build_bundle(
     start: Start | None = None,
     durable: bool = True,
     edition: int = EDITION,
-    submitted: Submitted = NOT_SUBMITTED,
+    freezes: bool = True,
 ) -> Manifest:
     """Write a checked spec's bundle, in a clean process.
 
-    The defaults and the edition are for jobs of earlier releases.
+    The defaults, the edition and `freezes` are for jobs of earlier releases.
     """
     unset = start.unset_keys if start else ()
     if defaults_of_0_4 and spec.audit.key is None:
@@ -218,11 +225,19 @@ def build_bundle(
     make_folder(draft)
     try:
         with watched(PREPARE_PATIENCE):
+            files = {_place(where, file): file for where, file in plugin_files(spec).items()}
             spec = _copy_plugins(draft, spec, base)
-            with storing_reads(draft, plugins_of_steps(spec, draft), submitted):
+            pin_as_submitted(base, draft)
+            paths = {draft / name: file for name, file in files.items() if freezes}
+            with watching(base, paths, spec.files, [start.bundle] if start else []) as watcher:
                 if whole_by_default and "defense.scope" not in unset:
                     spec = replace(spec, defense=with_scope_to_store(spec, draft))
                 spec, task = _fill(draft, as_of(edition, spec), base, start, not defaults_of_0_4)
+                if watcher and (of_steps := {name: files[name] for name in files if name != spec.data.file}):
+                    watcher.learn()
+                    watcher.freeze(draft, of_steps)
+            if watcher and spec.has_own_gradient:
+                _try_frozen(draft, task.probe)
             manifest = _write_manifest(draft, spec, task, run_id, secret, start)
         for path in [*draft.rglob("*"), draft] if durable else ():
             sync(path)
@@ -240,7 +255,7 @@ def with_audit_key(spec: Spec, key: str | None) -> Spec:
 def bundle_problems(
     folder: Path, manifest: Manifest, genesis: bytes, is_hosts: bool = False
 ) -> Iterator[str]:
-    """A host's copy need not have the manifest, if an attack could read `audit.key` there."""
+    """Release 0.5.0 left the manifest out of a host's copy, if the run has an attack plug-in."""
     found, expected = _hash_files(folder), manifest.files | {FILE_NAME: genesis}
     if is_hosts and manifest.spec.has_own_attack:
         found.setdefault(FILE_NAME, genesis)
@@ -281,9 +296,6 @@ def _fill(
 def _write_manifest(
     folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: Start | None
 ) -> Manifest:
-    in_forks = [folder / table.file for table in (spec.model, spec.loss) if table.file]
-    if any(b"sys.path" in path.read_bytes() for path in in_forks):
-        run_apart(_load_plugins, spec, folder)
     manifest = Manifest(
         run=run_id,
         spec=spec,
@@ -297,7 +309,7 @@ def _write_manifest(
         made_with=made_with(),
         most_stripes=stripes_for(spec.workers),
         edition=EDITION,
-        trunk=experiment_of(read_manifest(start.bundle)[0], contents_read(start.bundle)) if start else "",
+        trunk=experiment_of(read_manifest(start.bundle)[0], contents_held(start.bundle)) if start else "",
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],
         examples=shown(task.examples),
     )
@@ -305,20 +317,12 @@ def _write_manifest(
     return manifest
 
 
-def _load_plugins(spec: Spec, folder: Path) -> None:
-    """As a machine will: in a process that has never seen the researcher's folder."""
-    from turncoat.training.task import Task  # loads PyTorch
+def _try_frozen(folder: Path, probe: bytes) -> None:
+    """As a machine will, which has none of the researcher's files."""
+    from turncoat.training.task import WAVERS, Task  # loads PyTorch
 
-    os.chdir(folder)
-    try:
-        with watched(PREPARE_PATIENCE):
-            Task(folder).probe()
-            for where, file in plugin_files(spec).items():
-                if where != "data":  # which has run for the last time
-                    module_of(folder / file)
-    except PluginError as error:
-        if not isinstance(error.__cause__, FileNotFoundError):  # a local run has the command's folder
-            raise
+    if in_fork(lambda: Task(folder).probe(), bytes) != probe:
+        raise PluginError(WAVERS)
 
 
 def plugin_files(spec: Spec) -> dict[str, str]:
@@ -326,15 +330,6 @@ def plugin_files(spec: Spec) -> dict[str, str]:
     files = {name: getattr(spec, name).file for name in TASK_TABLES} | plugin_files_of(spec.defense)
     files |= {f"attack.{index}": table.file for index, table in enumerate(spec.attack)}
     return {where: file for where, file in files.items() if file}
-
-
-def plugins_of_steps(spec: Spec, base: Path) -> list[Plugin]:
-    tables: dict[str, Any] = {name: getattr(spec, name) for name in ("model", "loss", "optimizer", "defense")}
-    tables |= {f"attack.{index}": table for index, table in enumerate(spec.attack)}
-    settings: dict[str, object] = {where: table.settings for where, table in tables.items()}
-    settings |= stages_by_key(spec.defense.settings.get("before", []))
-    files = plugin_files(spec).items()
-    return [Plugin(where, base / file, settings[where]) for where, file in files if where != "data"]
 
 
 def _place(where: str, file: str) -> str:

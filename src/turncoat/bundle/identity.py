@@ -15,7 +15,7 @@ from turncoat.spec.flaws import flaws_of
 from turncoat.spec.schema import TASK_TABLES
 from turncoat.training.stored import ARRAYS_FOLDER
 
-NO_BEARING = ("name", "seed", "storage", "evaluate_every")
+NO_BEARING = ("name", "seed", "storage", "evaluate_every", "files")  # of which only the contents count
 SHOWN_HASH_BYTES = 4
 EXAMPLE_FILES = [f"{ARRAYS_FOLDER}/{name}.npy" for name in ("train_x", "train_y", "test_x", "test_y")]
 UPLOADED = re.compile(r"\Afiles/[0-9]+/")  # the number depends on what else the submission held
@@ -59,7 +59,7 @@ def stored_contents(manifest: Manifest) -> str:
 
 
 def experiment_of(manifest: Manifest, read: Mapping[str, str]) -> str:
-    """`read` has the hashes of the files that its plug-ins read."""
+    """`read` has the hashes of the files that it holds for its plug-ins."""
     contents = manifest.examples if manifest.spec.data.file else stored_contents(manifest)
     tables = bearing_tables(manifest, manifest.spec.flaws)
     return shown(hash_of(msgspec.json.encode([tables, contents, *sorted(read.values())], order="sorted")))

@@ -12,6 +12,7 @@ from turncoat.defenses import RULES, plugin_files_of
 from turncoat.lab.attacks import ATTACKS
 from turncoat.lab.plugin.guard import Guard
 from turncoat.spec import Spec, SpecError, load_plugin, plugin_errors
+from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.schema import LossSpec
 from turncoat.spec.shadowed import shadowed
 from turncoat.training.data.sources import SOURCES
@@ -74,6 +75,8 @@ def _names_in_fork(path: Path, function: str, arguments: int) -> list[str]:
 
 
 def _names(path: Path, function: str, arguments: int) -> list[str]:
+    if function == "load":
+        bind(path, "data")
     return list(_parameters(path, function, arguments))
 
 

@@ -1,4 +1,4 @@
-"""A run's folder has only one original of its arrays, so rot in them can be found but not mended."""
+"""A run's folder has one original of its arrays and frozen files, so rot in them is found but not mended."""
 
 from hashlib import file_digest
 from pathlib import Path
@@ -7,9 +7,10 @@ from blake3 import blake3
 
 from turncoat.protocol.manifest import Manifest
 from turncoat.spec import SpecError
+from turncoat.spec.frozen.index import FOLDER
 from turncoat.training.stored import ARRAYS_FOLDER, FIXED_TENSORS_FILE
 
-ARRAYS = (f"{ARRAYS_FOLDER}/", FIXED_TENSORS_FILE)  # how their names begin
+ARRAYS = (f"{ARRAYS_FOLDER}/", FIXED_TENSORS_FILE, f"{FOLDER}/")  # how their names begin
 
 
 def check_arrays(bundle: Path, manifest: Manifest, names: tuple[str, ...] = ARRAYS) -> None:

@@ -20,13 +20,16 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.client.connection import PATIENCE_S, Connection
+from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import FormatError
 from turncoat.queue.access import Researcher, TokenChange
+from turncoat.queue.bundle_builder import seen_in_checks
 from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, RequestError, WrongState
 from turncoat.queue.job import JobView, MachineView
 from turncoat.queue.submission import CHECK_S, pack
 from turncoat.results.files import StepLine, read_steps, read_summary
 from turncoat.spec import Spec, spec_to_dict
+from turncoat.spec.frozen.index import ADVICE
 from turncoat.spec.sweep import expand, load_sweep
 from turncoat.system.files import lock_folder, make_folder, names_in, sync, sync_tree
 
@@ -97,7 +100,12 @@ class Client:
     ) -> list[str]:
         """Queue several specs, whose files lie relative to `base`, as one submission."""
         path = f"/api/submissions/{quote(key or secrets.token_hex(16), safe='')}"
-        return self._connection.ask("PUT", path, Receipt, pack(specs, base, machines), CHECK_S).jobs
+        try:
+            return self._connection.ask("PUT", path, Receipt, pack(specs, base, machines), CHECK_S).jobs
+        except BadRequest as error:  # only for a file that is lacking do the plug-ins run here too
+            if ADVICE not in str(error) or not any((seen := run_apart(seen_in_checks, specs, base)).values()):
+                raise
+        return self._connection.ask("PUT", path, Receipt, pack(specs, base, machines, seen), CHECK_S).jobs
 
     def queue(
         self, owner: str | None = None, submission: str | None = None, ended: int | None = None

@@ -22,7 +22,6 @@ from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
 from turncoat.system.files import write_atomically
 from turncoat.system.floats import make_usual
-from turncoat.system.pins import begin_notes
 from turncoat.system.room import usable_cores
 from turncoat.worker.fork_server import cannot_load
 
@@ -49,7 +48,6 @@ def _serve(arguments: argparse.Namespace) -> None:
     briefing = take_handed(Briefing)
     cluster, manifest = briefing.permit.cluster(), briefing.manifest
     hold_manifest(bundle, (manifest, briefing.genesis))
-    begin_notes(bundle)
     make_usual(floats_of_steps(manifest, bundle))
     available = usable_cores()
     cores = max(1, min(available, round(arguments.cores or cluster.machines[machine].cores)))

@@ -52,6 +52,7 @@ from turncoat.results.files import (
     write_status,
 )
 from turncoat.spec import Spec, SpecError
+from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.system.claims import Claims
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, salvage_lines, write_atomically
 from turncoat.system.processes import PROCESSES_FILE
@@ -80,9 +81,12 @@ def run(
     machines = len(cpus) or machines
     check_folder(out)
     spec = with_origin(spec, base, fork, out)
-    if (out / BUNDLE).exists():
-        return _resume(spec, base, out, machines, cpus, watch)
-    return _begin(spec, base, out, DEFAULT_MACHINES if machines is None else machines, cpus, watch, fork)
+    try:
+        if (out / BUNDLE).exists():
+            return _resume(spec, base, out, machines, cpus, watch)
+        return _begin(spec, base, out, DEFAULT_MACHINES if machines is None else machines, cpus, watch, fork)
+    finally:
+        tidy_up(out)
 
 
 def _begin(

@@ -29,12 +29,11 @@ from turncoat.host.troubles import read_trouble
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
-from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, for_an_attack, show_cluster_file
+from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.permit import permit_for
 from turncoat.process.child import OUTSIDE_ENDS, Child, Terms, module_command
-from turncoat.protocol.manifest import FILE_NAME as MANIFEST_FILE
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.results.events import Event
 from turncoat.spec.flaws import EDITION
@@ -65,7 +64,6 @@ class Host:
     memory_kills: int = field(default_factory=memory_kills)  # of this computer, as of its last end
     outcome: Literal["ended", "refused"] | None = None
     refusal: str = ""
-    left_out: Sequence[str] = ()  # of its copy of the bundle
 
 
 class Machine:
@@ -277,16 +275,11 @@ class Machine:
         check()
         try:
             manifest, genesis = read_manifest(host.bundle)
-            host.left_out = [MANIFEST_FILE] if manifest.spec.has_own_attack else []
-            copy_bundle(host.bundle, host.folder / "bundle", host.left_out)
+            copy_bundle(host.bundle, host.folder / "bundle")
             (host.folder / REFUSAL_FILE).unlink(missing_ok=True)
-            if is_job or host.left_out:
+            if is_job:
                 cluster_file = show_cluster_file(self._cluster_file, self.folder)
-                sandbox = (
-                    for_a_job(self._cluster_link, self.folder, host.folder, edition)
-                    if is_job
-                    else for_an_attack(host.bundle, self.folder)
-                )
+                sandbox = for_a_job(self._cluster_link, self.folder, host.folder, edition)
             cluster = load_cluster(self._cluster_file)
             relay = relay_for(manifest.spec, self._cluster_file, self.folder) if is_job else ""
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
@@ -302,7 +295,7 @@ class Machine:
         elif code == TURNED_AWAY:
             with suppress(OSError):  # then the disk was at fault, and not the machine
                 refusal = (host.folder / REFUSAL_FILE).read_text(errors="replace").strip()
-                if not copy_bundle(host.bundle, host.folder / "bundle", host.left_out):
+                if not copy_bundle(host.bundle, host.folder / "bundle"):
                     host.outcome, host.refusal = "refused", refusal
                     self._notify(Event(kind="exit", machine=self.index, text=f"turned away: {refusal}"))
         elif code == -signal.SIGKILL and host.memory_kills > before:
@@ -403,7 +396,7 @@ def _how(child: Child, code: int) -> str:
     return f"exited with code {code}" + (f" ({words})" if (words := child.last_logged()) else "")
 
 
-def copy_bundle(original: Path, copy: Path, left_out: Collection[str] = ()) -> bool:
+def copy_bundle(original: Path, copy: Path) -> bool:
     """Make every file of `copy` equal to the original's. Returns whether any was not.
 
     `verify` checks the copy, so whatever a kill or a power loss cuts short lies beside it.
@@ -412,9 +405,6 @@ def copy_bundle(original: Path, copy: Path, left_out: Collection[str] = ()) -> b
     scratch = copy.with_name(copy.name + PARTIAL_SUFFIX)
     shutil.rmtree(scratch, ignore_errors=True)
     names = [source.relative_to(original) for source in original.rglob("*") if source.is_file()]
-    names = [name for name in names if str(name) not in left_out]
-    for each in left_out:  # which an earlier release copied
-        (copy / each).unlink(missing_ok=True)
     wrong = [n for n in names if not ((copy / n).is_file() and cmp(original / n, copy / n, shallow=False))]
     if not wrong:
         return False

@@ -1,8 +1,6 @@
-"""What the processes that run researchers' code are kept from."""
+"""What the processes of a job are kept from."""
 
 import os
-import site
-import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -13,17 +11,15 @@ from platformdirs import user_cache_path
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.keys import KEYS_FOLDER, TOKEN_FILE
 from turncoat.ledger.link_priority import LOCK_FILE
-from turncoat.ledger.signing import secrets_folders
-from turncoat.protocol.manifest import FILE_NAME as MANIFEST_FILE
 from turncoat.spec.flaws import EDITION
 from turncoat.system.files import write_atomically
 from turncoat.system.glance import glance
+from turncoat.system.installation import HARMLESS_DEVICES, python_folders, secrets_folders
 from turncoat.system.sandbox import Sandbox, temporary_folders
 
 MARKER_FILE = "machine.json"
 SHOWN_FOLDER = "for-hosts"  # in a machine's folder
 DEVICES = Path("/dev")  # where root could read whole disks
-HARMLESS_DEVICES = [DEVICES / name for name in ("null", "zero", "full", "random", "urandom")]
 LAST_UNBOUND_EDITION = 13  # such a job may write anywhere, as its plug-ins did when it was taken
 
 
@@ -38,19 +34,14 @@ def for_a_job(
     hidden += [*_machines_beside(disk), *_runs_secrets(), DEVICES]
     with suppress(OSError):
         (disk / LOCK_FILE).touch()
-    own, installed = [folder, disk / LOCK_FILE, *HARMLESS_DEVICES], _installed()
+    own, installed = (
+        [folder, disk / LOCK_FILE, *HARMLESS_DEVICES],
+        [*python_folders(), user_cache_path("turncoat")],
+    )
     readable = [*installed, disk / SHOWN_FOLDER, *blobs]
     if edition <= LAST_UNBOUND_EDITION:
         return Sandbox(hidden, [*own, *readable, *temporary_folders()])
     return Sandbox(hidden, readable, own, [*installed, *clusters])
-
-
-def for_an_attack(bundle: Path, disk: Path) -> Sandbox:
-    """In a user's own run only what gives `audit.key` is hidden: the run's manifest and its secret."""
-    out, secrets = bundle.parent, _runs_secrets()
-    copies = [file.parent for file in disk.parent.glob(f"*/runs/*/*/{MANIFEST_FILE}")]  # of earlier releases
-    covered = [bundle, *copies, out / KEYS_FOLDER, *secrets]
-    return Sandbox([out, *secrets], [disk, *_installed()], covered=covered)
 
 
 def show_cluster_file(cluster_file: Path, disk: Path) -> Path:
@@ -65,12 +56,6 @@ def show_cluster_file(cluster_file: Path, disk: Path) -> Path:
         with suppress(OSError):  # without one, a process goes by the machines that it was started with
             shown.unlink()
     return shown
-
-
-def _installed() -> list[Path]:
-    """Whatever the node runs, or reads for other jobs."""
-    folders = [sys.prefix, sys.base_prefix, *filter(None, sys.path), site.getusersitepackages()]
-    return [*map(Path, folders), Path(__file__).parents[1], user_cache_path("turncoat")]
 
 
 def _runs_secrets() -> list[Path]:

@@ -12,8 +12,6 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import quote
 
-from platformdirs import user_state_path
-
 from turncoat.ledger.cluster import LOOPBACK
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.keys import (
@@ -30,8 +28,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import Signer, key_seed
 from turncoat.spec.seeds import derive
 from turncoat.system.files import remove_folder
-
-WITHOUT_A_HOME = Path("/var/tmp")  # which, unlike /tmp, outlasts a reboot
+from turncoat.system.installation import secrets_folders
 
 
 def secret_of_job(clusters_secret: bytes, run: str) -> bytes:
@@ -86,13 +83,6 @@ def passing_keys(out: Path) -> Iterator[None]:
     finally:
         with suppress(OSError):  # they are worth nothing any more
             remove_folder(out / KEYS_FOLDER)
-
-
-def secrets_folders() -> Iterator[Path]:
-    yield user_state_path("turncoat") / "runs"
-    spare = WITHOUT_A_HOME / f"turncoat-{os.getuid()}"
-    if not os.path.lexists(spare) or spare.lstat().st_uid == os.getuid():
-        yield spare
 
 
 def _own_files(run: str) -> Iterator[Path]:

@@ -26,6 +26,7 @@ import msgspec
 from turncoat.plugins.channel import Channel, Offers, Room
 from turncoat.process.warm import Starter
 from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
 from turncoat.system.floats import make_usual
 from turncoat.system.scheduling import give_way
@@ -50,8 +51,9 @@ def load(folder: str, path: str, is_for_workers: bool) -> None:
         os.chdir(folder)
     if is_for_workers:
         give_way()
-    read = _files_being_read()
     try:
+        bind(_path, "other")
+        read = _files_being_read()
         module_of(_path)
         # A fork would lack those threads, and share its place in those files.
         _is_unshareable = threading.active_count() > 1 or bool(_files_being_read() - read)

@@ -36,7 +36,7 @@ import msgspec
 
 from turncoat.system import processes
 from turncoat.system.files import write_all
-from turncoat.system.sandbox import Rules, Sandbox, enter, landlock_version
+from turncoat.system.sandbox import Sandbox, enter, landlock_version
 from turncoat.training.arithmetic import UNPINNED, worker_environment
 
 T = TypeVar("T")
@@ -59,7 +59,7 @@ class _Request(msgspec.Struct, array_like=True):
     environment: dict[bytes, bytes]
     numbers: list[int]  # that the descriptors get
     leads: bool
-    covered: tuple[bytes, ...] | None  # with a sandbox, whose rules are the last descriptor
+    has_rules: bool  # of a sandbox, as the last descriptor
 
 
 class Process:
@@ -187,14 +187,13 @@ def ask_starter(
     env: Mapping[str, str],
     files: Mapping[int, int],
     leads: bool = False,
-    rules: Rules | None = None,
+    rules: int | None = None,
 ) -> Process | None:
     """None if it has gone. `files` are descriptors, by the numbers that they get."""
     environment = {os.fsencode(name): os.fsencode(value) for name, value in env.items()}
-    covered = None if rules is None else rules.covered
-    request = _Request(list(map(os.fsencode, command)), environment, list(files), leads, covered)
+    request = _Request(list(map(os.fsencode, command)), environment, list(files), leads, rules is not None)
     answers, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    descriptors = [theirs.fileno(), *files.values(), *([] if rules is None else [rules.descriptor])]
+    descriptors = [theirs.fileno(), *files.values(), *([] if rules is None else [rules])]
     try:
         with theirs:
             socket.send_fds(starter, [msgspec.msgpack.encode(request)], descriptors)
@@ -286,8 +285,8 @@ def _tell(answers: socket.socket, number: int) -> None:
 def _become(request: _Request, descriptors: list[int], starter: int) -> NoReturn:
     code = 1
     try:
-        if request.covered is not None:  # before it forks a starter, which would start anything for it
-            enter(Rules(descriptors[-1], request.covered))
+        if request.has_rules:  # before it forks a starter, which would start anything for it
+            enter(descriptors[-1])
             os.close(descriptors.pop())
             tempfile.tempdir = None
         processes.die_with_parent(starter)

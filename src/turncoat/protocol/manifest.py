@@ -56,7 +56,7 @@ _held: dict[Path, tuple[Manifest, bytes]] = {}
 
 
 def hold_manifest(bundle: Path, as_read: tuple[Manifest, bytes]) -> None:
-    """For a process that was handed it, because its copy of the bundle may have none."""
+    """For a process that was handed it, and so need not trust its disk."""
     _held[bundle] = as_read
 
 

@@ -5,6 +5,7 @@ plug-in can neither change nor hold up a job that has none.
 """
 
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,23 +18,25 @@ from turncoat.bundle.bundle import (
     bundle_problems,
     check_here,
     plugin_files,
-    plugins_of_steps,
+    watching_files,
     with_encoding,
 )
-from turncoat.bundle.read_files import noting_reads
+from turncoat.bundle.identity import shown
+from turncoat.bundle.watching import UPLOADED
 from turncoat.faults.script import check_faults, reaches_other_runs
 from turncoat.ledger.signing import secret_of_job
 from turncoat.process.clean_process import CleanProcess, watched
 from turncoat.protocol.manifest import read_manifest
 from turncoat.queue.job import Job
 from turncoat.queue.places import NOBODY, Asker, Places
-from turncoat.queue.submission import MAX_FILES, READ_FILE, file_settings, read_in, unpack
+from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, file_settings, unpack
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
+from turncoat.spec.frozen.index import HUBS
+from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
 from turncoat.spec.shadowed import settings_in
-from turncoat.system.pins import Submitted
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.data.sources import fetch_examples
 
@@ -46,6 +49,7 @@ class Checked(Struct, frozen=True):
     gradient_s: float
     plugins: bool
     machines: int | None  # if its owner chose how many
+    examples: str = ""  # their hash, if they may come from outside the submission
 
 
 class BundleBuilder:
@@ -55,21 +59,23 @@ class BundleBuilder:
         self._sandbox = sandbox
         self._places = {plugins: Places() for plugins in (False, True)}
 
-    def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> tuple[list[Checked], Submitted]:
+    def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> list[Checked]:
         """Unpack a submission into `base` and check each of its specs. Raises SpecError."""
         submission = unpack(package, base)
-        if len(submission.files) > MAX_FILES or (base / READ_FILE).exists():
-            raise SpecError("files", f"accepts at most {MAX_FILES}, and none named {READ_FILE!r}.")
+        if len(submission.files) > MAX_FILES or submission.files.keys() & {CHECKED_FILE, SUBMITTED_FILE}:
+            raise SpecError(
+                "files", f"accepts at most {MAX_FILES}, and none named {CHECKED_FILE} or {SUBMITTED_FILE}."
+            )
         specs = [_spec_within(tables, base) for tables in submission.specs]
         plugins = [any(key == "file" for _, key in file_settings(spec_to_dict(spec))) for spec in specs]
         for spec, tables in zip(specs, submission.specs, strict=True):
             _check_momentum(spec, tables, base)
             fetch_examples(spec.data)
-        costs, read = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
+        costs = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
         return [
-            Checked(*cost, has_plugins, submission.machines or None)
-            for cost, has_plugins in zip(costs, plugins, strict=True)
-        ], read
+            Checked(spec, size, step_s, has_plugins, submission.machines or None, examples)
+            for (spec, size, step_s, examples), has_plugins in zip(costs, plugins, strict=True)
+        ]
 
     def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
         """Build a job's bundle somewhere in `scratch`, as the release that took the job would have."""
@@ -85,10 +91,12 @@ class BundleBuilder:
 
     def _prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
         base = scratch / "files"
-        spec = _spec_within(unpack(package, base).specs[int(job.id) - int(job.submission)], base)
+        spec = _spec_within(unpack(package, base).specs[at := int(job.id) - int(job.submission)], base)
+        is_checked = (base / CHECKED_FILE).exists()
         whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
         durable = False  # only the files that become new blobs are synced
-        options = whole, job.defaults_of_0_4, None, durable, job.edition, read_in(base)
+        freezes = is_checked or (base / UPLOADED).exists()  # unless an earlier release took it
+        options = whole, job.defaults_of_0_4, None, durable, job.edition, freezes
         bundle, own_secret = scratch / BUNDLE, secret_of_job(secret, job.run)
         fetch_examples(spec.data)
         sandbox, flaws = self._sandbox(scratch, job.edition), as_of(job.edition, spec).flaws
@@ -105,6 +113,9 @@ class BundleBuilder:
             *options,
             flaws=flaws,
         )
+        then = msgspec.json.decode((base / CHECKED_FILE).read_bytes())[at] if is_checked else ""
+        if then and then != read_manifest(bundle)[0].examples:
+            self._call(NOBODY, job.plugins, sandbox, check_examples, spec, base, bundle, then)
         # A manifest names its files by hash, and the nodes would hand over any job's.
         if job.plugins and (problem := next(bundle_problems(bundle, *read_manifest(bundle)), None)):
             raise PluginError(f"The job's files were changed as it was prepared: {problem}.")
@@ -128,11 +139,45 @@ class BundleBuilder:
             return process.call(function, *arguments)
 
 
-def check_all(specs: list[Spec], base: Path) -> tuple[list[tuple[Spec, int, float]], Submitted]:
-    """Runs in a clean process, and returns the specs' costs and what their plug-ins read."""
-    with noting_reads(base, [plugin for spec in specs for plugin in plugins_of_steps(spec, base)]) as pins:
+def check_all(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, str]]:
+    """Runs in a clean process, and returns each spec's costs and the hash of its examples."""
+    sources = {msgspec.json.encode(spec.data): spec for spec in specs}
+    with watching_files(specs, base):
         costs = _costs(specs, base)
-    return costs, pins.as_submitted()
+        hashes = {source: _examples(spec, base) for source, spec in sources.items()}
+    return [(*cost, hashes[msgspec.json.encode(spec.data)]) for spec, cost in zip(specs, costs, strict=True)]
+
+
+def _examples(spec: Spec, base: Path) -> str:
+    from turncoat.training.prepare import hash_of_source  # loads PyTorch
+
+    if not (spec.data.file or Path(str(spec.data.settings.get("path"))).is_absolute()):
+        return ""
+    with watched(PREPARE_PATIENCE):
+        return shown(hash_of_source(spec, base))
+
+
+def check_examples(spec: Spec, base: Path, bundle: Path, submitted: str) -> None:
+    """Runs in a clean process. A data plug-in that never gives the same twice says nothing of any file."""
+    with watching_files([spec], base):
+        now = read_manifest(bundle)[0].examples or _examples(spec, base)
+        if now != submitted and now == _examples(spec, base):
+            raise SpecError("data", "gives other examples than when the job was submitted. Submit it again.")
+
+
+def seen_in_checks(specs: list[Spec], base: Path) -> dict[str, list[str]]:
+    """Runs in a clean process of a client, and returns the files that each plug-in reads beside it."""
+    with watching_files(specs, base, is_for_job=True) as watcher:
+        kinds = {
+            msgspec.json.encode([s.model, s.data, s.loss, s.optimizer, s.defense, s.attack]): s for s in specs
+        }
+        for spec in kinds.values():
+            with suppress(SpecError, PluginError):  # the cluster's check decides
+                check_here(spec, base)
+        assert watcher
+        watcher.learn()
+    seen = watcher.frozen.seen.items()
+    return {place: [each for each in read if not each.startswith(f"{HUBS}/")] for place, read in seen}
 
 
 def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float]]:

@@ -27,7 +27,6 @@ from turncoat.queue.own_folders import is_of_a_job
 from turncoat.queue.table import Table
 from turncoat.results.files import BUNDLE
 from turncoat.system.files import sync
-from turncoat.system.pins import INDEX, NOTES
 from turncoat.worker.adoptions import ADOPTED_FOLDER
 
 LEAVE_S = 5.0  # for a host to see the end of its run
@@ -35,7 +34,7 @@ FAREWELL_S = (
     2 * Timing.muster_s + LEAVE_S
 )  # of a finished one: to get the last step, and for its workers to log it
 KEEP_LOGS_S = 86_400.0
-LOG_PATTERNS = ("*.log", "*.jsonl", ADOPTED_FOLDER, f"{NOTES}/{INDEX}")
+LOG_PATTERNS = ("*.log", "*.jsonl", ADOPTED_FOLDER)
 CHORES = 8
 RETRY_S = 0.5
 MAX_PROBLEM_LENGTH = 1000

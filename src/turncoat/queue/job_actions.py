@@ -31,13 +31,10 @@ from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.errors import NotNow
 from turncoat.queue.job import Job, Outcome, Pace
 from turncoat.queue.job_files import JobFiles
-from turncoat.queue.peers import Peers
 from turncoat.queue.retention import latest_time
 from turncoat.queue.scorer import Scorer, write_ending
 from turncoat.queue.table import Table
-from turncoat.queue.written_files import written_by
 from turncoat.results.files import (
-    BUNDLE,
     STATUS_FILE,
     SUMMARY_FILE,
     RunStatus,
@@ -48,7 +45,6 @@ from turncoat.results.files import (
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import as_reason
 from turncoat.system.disk import require_working
-from turncoat.system.pins import INDEX, WRITTEN, lines_of
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
 WEIGH_EVERY = 500  # steps at most
@@ -276,10 +272,6 @@ class JobActions:
                     except FileNotFoundError:
                         self._stop_scorer(job.run)
                         raise
-            up = self._table.up().keys() & job.machines
-            if written := written_by(job.run, folder / BUNDLE, Peers(self._cluster, self._index), up):
-                (scratch / INDEX).write_bytes(lines_of(written))
-                results[f"{WRITTEN}/{INDEX}"] = files.blobs.adopt(scratch / INDEX)
         accuracy = summary.accuracy if summary else None
         self._close(
             job,

@@ -1,23 +1,29 @@
 """A submission: one or more specs, with the files that they name.
 
-Plug-ins always travel with it, and so do data files named by a relative path. A data file named by an
+Plug-ins travel in their frozen folder, and so do data files named by a relative path. One named by an
 absolute path is read from the keepers' own disks. A packed file is named by its place in the
 submission, so no name that a user chose can lead out of the folder that it is unpacked into.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
+from blake3 import blake3
 from msgspec import Meta, Struct
 
+from turncoat.bundle.bundle import plugin_files
+from turncoat.bundle.survey import survey
+from turncoat.bundle.watching import UPLOADED
 from turncoat.defenses.tables import stage_tables
+from turncoat.queue.blobs import name_of
 from turncoat.spec import Spec, SpecError, spec_to_dict
+from turncoat.spec.frozen.index import Frozen, digest_of, encode_index
 from turncoat.spec.load import without_later_defaults
 from turncoat.spec.schema import TASK_TABLES
-from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 FORMAT = 1
 MAX_BYTES = 256 << 20  # as sent, with its files in base64
@@ -26,7 +32,7 @@ MAX_JOBS = 1000
 MAX_FILES = 1000
 MAX_NAME_BYTES = 255
 MAX_PATH_PARTS = 16
-READ_FILE = "read-by-plugins.msgpack"  # the one file that a node adds, after its check
+CHECKED_FILE = "checked.json"  # the one file that a node adds: the hash of each spec's examples
 
 
 class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -39,8 +45,13 @@ class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     )  # empty ones
 
 
-def pack(specs: Sequence[Spec], base: Path, machines: int | None = None) -> bytes:
-    """The body of a request that submits specs whose files lie relative to `base`."""
+def pack(
+    specs: Sequence[Spec], base: Path, machines: int | None = None, seen: Mapping[str, list[str]] = {}
+) -> bytes:
+    """The body of a request that submits specs whose files lie relative to `base`.
+
+    `seen` has what a check here saw each plug-in read.
+    """
     tables = [without_later_defaults(spec_to_dict(spec)) for spec in specs]
     names: dict[Path, str] = {}
     for spec in tables:
@@ -52,15 +63,23 @@ def pack(specs: Sequence[Spec], base: Path, machines: int | None = None) -> byte
                 path, f"files/{len(names)}/{path.name if _is_plain_name(path.name) else 'data'}"
             )
     entries = (entry for path, name in names.items() for entry in _walk(path, name))
-    found = dict(islice(entries, MAX_FILES + 1))
+    frozen = _frozen(specs, base, names, seen)
+    held = {f"{UPLOADED}/{digest}": Path(place) for place, digest in frozen.files.items()} if frozen else {}
+    found = dict(islice(entries, MAX_FILES + 1)) | held
     files = {name: path for name, path in found.items() if path.is_file()}
-    if len(found) > MAX_FILES or sum(file.stat().st_size for file in files.values()) > MAX_BYTES * 3 // 4:
+    if (
+        len(found) + bool(frozen) > MAX_FILES
+        or sum(file.stat().st_size for file in files.values()) > MAX_BYTES * 3 // 4
+    ):
         raise SpecError(
-            "data",
+            "files" if frozen and (frozen.named or seen) else "data",
             f"a submission carries at most {MAX_FILES} files and {MAX_BYTES * 3 // 4 >> 20} MiB. "
             "Put larger data on the keepers' disks, and name it by an absolute path.",
         )
     contents = {name: file.read_bytes() for name, file in files.items()}
+    if frozen:
+        name, index = encode_index(frozen)
+        contents[f"{UPLOADED}/{name}"] = index
     return msgspec.json.encode(
         Submission(
             format=FORMAT,
@@ -70,6 +89,19 @@ def pack(specs: Sequence[Spec], base: Path, machines: int | None = None) -> byte
             folders=[name for name in found if name not in files] or msgspec.UNSET,
         )
     )
+
+
+def _frozen(
+    specs: Sequence[Spec], base: Path, names: Mapping[Path, str], seen: Mapping[str, list[str]]
+) -> Frozen | None:
+    if not (plugins := sorted({file for spec in specs for file in plugin_files(spec).values()})):
+        return None
+    frozen = survey(base, plugins, sorted({name for spec in specs for name in spec.files}))
+    frozen.seen = dict(seen)
+    places = set[str]().union(*frozen.named.values(), *map(frozen.used_by, frozen.plugins.values()))
+    frozen.files = {place: digest_of(place) or "" for place in sorted(places)}
+    frozen.plugins = {names[base / Path(file).expanduser()]: place for file, place in frozen.plugins.items()}
+    return frozen
 
 
 def _walk(path: Path, name: str, above: tuple[Path, ...] = ()) -> Iterator[tuple[str, Path]]:
@@ -110,16 +142,28 @@ def unpack(package: Path, base: Path) -> Submission:
     return submission
 
 
-def add_read(package: Path, read: Submitted) -> None:
+def identity(package: Path) -> str:
+    """Its hash, without what merely lay beside its plug-ins or was found by a check."""
+    with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
+        submission = msgspec.json.decode(package.read_bytes(), type=Submission)
+        stored = {
+            name: submission.files.pop(name)
+            for name in [*submission.files]
+            if name.startswith(f"{UPLOADED}/")
+        }
+        frozen = msgspec.json.decode(
+            next(stored[name] for name in stored if name.endswith(".json")), type=Frozen
+        )
+        places = set[str]().union(*frozen.named.values(), *frozen.imported.values()) - {*frozen.imported}
+        hashes = "".join(frozen.files.get(place, "") for place in sorted(places))
+        return blake3(msgspec.json.encode(submission) + hashes.encode()).hexdigest()
+    return name_of(package)
+
+
+def add_examples(package: Path, hashes: list[str]) -> None:
     submission = msgspec.json.decode(package.read_bytes(), type=Submission)
-    submission.files[READ_FILE] = msgspec.msgpack.encode(read)
+    submission.files[CHECKED_FILE] = msgspec.json.encode(hashes)
     package.write_bytes(msgspec.json.encode(submission))
-
-
-def read_in(base: Path) -> Submitted:
-    """Of a submission that was unpacked there."""
-    file = base / READ_FILE
-    return msgspec.msgpack.decode(file.read_bytes(), type=Submitted) if file.exists() else NOT_SUBMITTED
 
 
 def _is_plain_name(part: str) -> bool:

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import plugin_files
-from turncoat.bundle.read_files import changed_for_model
+from turncoat.bundle.held import changed_file
 from turncoat.defenses import RULES, STAGES
 from turncoat.defenses.tables import stages_by_key
 from turncoat.protocol.statements import hash_of
@@ -29,6 +29,7 @@ class Inheritance:
 
     def __init__(self, spec: Spec, base: Path, theirs: Spec, bundle: Path) -> None:
         self._spec, self._theirs, self._bundle = spec.or_encoding(theirs.exchange.encoding), theirs, bundle
+        self._base = base
         ours, had = _parts(spec, base), _parts(theirs, bundle)
         self.kept = {part for part in ours if ours[part] == had[part]}
 
@@ -45,8 +46,8 @@ class Inheritance:
             raise SpecError(
                 "model", f"a branch must keep that of {run}: {code} with {theirs.model.settings}."
             )
-        if changed := changed_for_model(self._bundle):
-            raise SpecError("model", f"a branch must keep that of {run}. {changed}")
+        if changed := changed_file(self._bundle, self._base, "model"):
+            raise SpecError("model", f"a branch must keep that of {run}, and {changed} has changed since.")
 
     def branch(self, step: int, record_hash: str) -> Spec:
         """The spec, placed after that step of its origin."""

@@ -12,8 +12,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from turncoat.bundle.held import contents_by_table
 from turncoat.bundle.identity import bearing_tables, shown, stored_contents
-from turncoat.bundle.read_files import contents_by_table
 from turncoat.defenses.defense import DEFAULT_SCOPE, RULES, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of
 from turncoat.lab.attacks import ATTACKS
@@ -157,7 +157,7 @@ def _tell_files_apart(
 ) -> None:
     """Give `read_files` to the tables that are alike, and whose plug-ins yet read other contents.
 
-    To have read fewer is no difference: a run may end early, or have made the cache that the next reads.
+    For a run of 0.5.0 to have read fewer is no difference: it may have ended early.
     """
     alike: dict[tuple[str, Variant], list[tuple[Settings, frozenset[str]]]] = defaultdict(list)
     for run, (attacks, defense, other) in zip(runs, splits, strict=True):

@@ -38,7 +38,6 @@ from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.layout import Bytes
 from turncoat.spec.seeds import derive
 from turncoat.system.files import as_bytes
-from turncoat.system.pins import begin_notes
 
 POLL_S = 0.01
 
@@ -54,7 +53,6 @@ class Simulation:
             keyed = with_audit_key(spec, spec.audit.key or secrets.token_hex(AUDIT_KEY_BYTES))
             build_any_bundle(keyed, base, self._bundle, RUN_ID, secret, source)
         self._manifest, genesis = read_manifest(self._bundle)
-        begin_notes(self._bundle)
         self._spec = self._manifest.spec
         self._keys = [key_seed(secret, RUN_ID, worker) for worker in range(spec.workers)]
         self._store = Store(store_folder(out / "machines" / "0", RUN_ID), genesis, self._spec.storage)

@@ -30,6 +30,7 @@ LATER_KEYS = (
     "data.among",
     "evaluate_every",
     "exchange.precision",
+    "files",
     "flaws",
     "loss",
     "optimizer.file",

@@ -17,17 +17,14 @@ from types import ModuleType
 from typing import Any
 
 from turncoat.spec.errors import PluginError, SpecError, suggestion
+from turncoat.spec.frozen.boundary import refused_read, source_of
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
 from turncoat.system.plugin_process import give_to_plugins, passing_settings
-from turncoat.system.read_files import Call, ChangedFile, ReadFiles
 
-PLUGINS = "plugins"  # in a bundle, with a folder for each table
 COPIES_AT_ONCE = 8  # fresh modules that pickle can find by their names
 
 _copies = cycle(range(COPIES_AT_ONCE))
-_files_given: dict[Path, ReadFiles | None] = {}
-_calls_given: dict[Path, Call] = {}
 
 
 def load_plugin(path: Path, attribute: str, default: Any = None) -> Any:
@@ -41,48 +38,20 @@ def load_plugin(path: Path, attribute: str, default: Any = None) -> Any:
 def module_of(path: Path, anew: bool = False) -> ModuleType:
     """`anew` gives a module of its own, in which no call has left anything behind."""
     give_to_plugins()
-    source, name = _read(path)
+    source = source_of(path)
+    name = f"turncoat_plugin_{derive(source.text, source.file).hex()[:16]}"
     name += f"_anew_{next(_copies)}" if anew else ""
     if name in sys.modules and not anew:
         return sys.modules[name]
     module = sys.modules[name] = ModuleType(name)  # dataclasses look their module up as it runs
-    vars(module).update(__file__=str(path.absolute()))
+    vars(module).update(__file__=source.file, __package__=source.package or None)
     try:
         with running():
-            exec(compile(source, path, "exec", dont_inherit=True), vars(module))
+            exec(compile(source.text, source.file, "exec", dont_inherit=True), vars(module))
     except BaseException:
         del sys.modules[name]
         raise
     return module
-
-
-@contextmanager
-def files_given(bundle: Path, files: ReadFiles | None) -> Iterator[None]:
-    """In place of its own, for the bundle's plug-ins that the block loads."""
-    _files_given[bundle.absolute()] = files
-    try:
-        yield
-    finally:
-        del _files_given[bundle.absolute()]
-
-
-def give_files(path: Path, files: ReadFiles, table: str) -> None:
-    """To a plug-in that lies in no bundle, before this process loads it."""
-    _calls_given[_identity(path)] = Call(files, table)
-
-
-def _read(path: Path) -> tuple[bytes, str]:
-    """The file's source, and the name of its module."""
-    try:
-        source = path.read_bytes()
-    except OSError as error:
-        raise PluginError(f"{path} cannot be read: {error.strerror}.") from error
-    return source, f"turncoat_plugin_{derive(source, str(_identity(path))).hex()[:16]}"
-
-
-def _identity(path: Path) -> Path:
-    """Two links to one file are two plug-ins, as their copies in a host's bundle are."""
-    return path.parent.resolve() / path.name
 
 
 @contextmanager
@@ -99,8 +68,6 @@ def plugin_errors() -> Iterator[None]:
         yield
     except (PluginError, SpecError):
         raise
-    except ChangedFile as error:
-        raise PluginError(str(error)) from error
     except BaseException as error:
         is_ours = type(error).__module__.startswith("turncoat.") and not isinstance(error, Exception)
         if is_ours or (isinstance(error, KeyboardInterrupt) and _may_be_interrupted()):
@@ -108,7 +75,9 @@ def plugin_errors() -> Iterator[None]:
         told = traceback.format_exc()
         if isinstance(error, PermissionError) and sandbox.MARK in os.environ:
             told = f"{told.rstrip()} (it runs in a sandbox: see docs/plugins.md)\n"
-        raise PluginError(told) from error
+        raise PluginError(refused_read(told)) from error
+    if told := refused_read():
+        raise PluginError(told)
 
 
 def _may_be_interrupted() -> bool:

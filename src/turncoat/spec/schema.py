@@ -127,6 +127,7 @@ class Spec(Table, frozen=True, kw_only=True):
     name: Annotated[str, Meta(max_length=MAX_NAME_CHARS)] = "experiment"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     evaluate_every: Positive | None = None  # None: by the size of the run and of its test set
+    files: list[str] = []  # and folders, which plug-ins read
     model: ModelSpec = field(default_factory=ModelSpec)
     data: DataSpec = field(default_factory=DataSpec)
     loss: LossSpec = field(default_factory=LossSpec)

@@ -46,7 +46,7 @@ def _lasting_thread(pid: int) -> ThreadPoolExecutor:
 
 
 def spawn(
-    command: Sequence[str | Path], rules: sandbox.Rules | None = None, /, **options: Any
+    command: Sequence[str | Path], rules: int | None = None, /, **options: Any
 ) -> "subprocess.Popen[bytes]":
     """`subprocess.Popen` for a child that dies with this process, under any `rules` of a `Sandbox`.
 

@@ -8,15 +8,14 @@ It then cannot read the memory or the descriptors of any process outside, either
 
 import ctypes
 import os
+import stat
 import struct
 import tempfile
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
-from turncoat.system.covers import can_cover, checked, cover
 from turncoat.system.truncation import refuse_truncation
 
 ROOT = Path("/")
@@ -36,6 +35,7 @@ _PR_SET_NO_NEW_PRIVS = 38
 _CAPABILITIES_VERSION = 0x20080522
 # Over files' owners and modes, signals, priorities and limits. With others root could see past the rules.
 _KEPT_CAPABILITIES = sum(1 << bit for bit in (0, 1, 3, 5, 23, 24))
+_OVERRIDE = 1 << 1
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _syscall, _prctl, _capget, _capset = _libc.syscall, _libc.prctl, _libc.capget, _libc.capset
@@ -54,11 +54,6 @@ def temporary_folders() -> list[Path]:
     return list(TEMPORARY)
 
 
-class Rules(NamedTuple):
-    descriptor: int
-    covered: tuple[bytes, ...]
-
-
 @dataclass(frozen=True)
 class Sandbox:
     """What is named as readable or own is so even inside something hidden."""
@@ -67,7 +62,6 @@ class Sandbox:
     readable: Collection[Path] = ()  # besides all that is not hidden
     own: Collection[Path] | None = None  # all it may write besides temporary files. None: anything
     fixed: Collection[Path] = ()  # not to be written, even in a temporary folder
-    covered: Collection[Path] = ()  # folders that are hidden in place of `hidden`, where that is allowed
 
     def environment(self) -> dict[str, str]:
         """Has the `MARK`, and names a temporary folder in which new files can be made and read."""
@@ -78,20 +72,16 @@ class Sandbox:
         return {MARK: "1"}
 
     @contextmanager
-    def rules(self, outputs: Collection[int] = ()) -> Iterator[Rules]:
+    def rules(self, outputs: Collection[int] = ()) -> Iterator[int]:
         """For `enter`, on a kernel that has Landlock. `outputs` can be opened again, as /dev/stdout does."""
-        covered = tuple(bytes(folder) for folder in _resolved(self.covered) if folder.is_dir())
-        covered = covered if covered and can_cover(covered) else ()
-        version = landlock_version()
-        known = ~sum(right for right, since in _SINCE_VERSION.items() if version < since)
-        handled = (_READ | (_REFER if self.own is None else _CHANGE)) & known
+        handled = _known(_READ | (_REFER if self.own is None else _CHANGE))
         rules = _call(_CREATE_RULESET, struct.pack("=Q", handled), 8, 0)
         try:
-            for path, rights in self._grants([] if covered else _resolved(self.hidden)):
+            for path, rights in self._grants(_resolved(self.hidden)):
                 _allow(rules, path, rights & handled)
             for output in outputs:
                 _add(rules, output, (_WRITE | _TRUNCATE) & handled)
-            yield Rules(rules, covered)
+            yield rules
         finally:
             os.close(rules)
 
@@ -110,18 +100,47 @@ class Sandbox:
             yield from ((path, _READ | _CHANGE & ~_MAKE_DISK) for path in _all_but(shut, root))
 
 
-def enter(rules: Rules) -> None:
+def enter(rules: int) -> None:
     """Bind this process, which must have one thread, and all that it starts, for good."""
-    if rules.covered:
-        cover(rules.covered)  # which Landlock then lets nobody lift
-    header, sets = (ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()
-    checked(_capget(header, sets))
-    sets[:] = [*(each & _KEPT_CAPABILITIES for each in sets[:3]), 0, 0, 0]
-    checked(_capset(header, sets))
-    checked(_prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))))
-    _call(_RESTRICT_SELF, rules.descriptor, 0)
+    _restrict(rules, _KEPT_CAPABILITIES)
     if landlock_version() < _SINCE_VERSION[_TRUNCATE]:
         refuse_truncation()
+
+
+def read_only(readable: Collection[Path], hidden: Collection[Path]) -> list[Path]:
+    """Let this thread, and all that it starts, read nothing else. Returns the files and folders that it can.
+
+    Root is also held to the modes of files, unless it could then not get to another user's that it needs.
+    """
+    roots, shut = _resolved(readable), _resolved(hidden)
+    allowed = [path for root in roots for path in _all_but(shut, root)]
+    if landlock_version():
+        rules = _call(_CREATE_RULESET, struct.pack("=Q", _known(_READ | _REFER)), 8, 0)
+        for path, rights in [(ROOT, _known(_REFER)), *((path, _READ) for path in allowed)]:
+            _allow(rules, path, rights)
+        needs_override = any(map(_is_anothers, {each for root in roots for each in (root, *root.parents)}))
+        _restrict(rules, _KEPT_CAPABILITIES & ~(0 if needs_override else _OVERRIDE))
+        os.close(rules)
+    return allowed
+
+
+def _is_anothers(path: Path) -> bool:
+    with suppress(OSError):
+        return (found := path.stat()).st_uid != os.geteuid() and not found.st_mode & stat.S_IROTH
+    return False
+
+
+def _known(rights: int) -> int:
+    return rights & ~sum(right for right, since in _SINCE_VERSION.items() if landlock_version() < since)
+
+
+def _restrict(rules: int, capabilities: int) -> None:
+    header, sets = (ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()
+    _checked(_capget(header, sets))
+    sets[:] = [*(each & capabilities for each in sets[:3]), 0, 0, 0]
+    _checked(_capset(header, sets))
+    _checked(_prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))))
+    _call(_RESTRICT_SELF, rules, 0)
 
 
 def _resolved(paths: Collection[Path]) -> list[Path]:
@@ -169,4 +188,10 @@ def _add(rules: int, descriptor: int, rights: int) -> None:
 
 
 def _call(*arguments: int | bytes) -> int:
-    return checked(_syscall(*(ctypes.c_long(a) if isinstance(a, int) else a for a in arguments)))
+    return _checked(_syscall(*(ctypes.c_long(a) if isinstance(a, int) else a for a in arguments)))
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), f"cannot make a sandbox: {os.strerror(ctypes.get_errno())}")
+    return result

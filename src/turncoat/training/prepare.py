@@ -258,6 +258,10 @@ def _why_not_int8(spec: Spec, plugins: Path, examples: Examples) -> str:
         return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
 
 
+def hash_of_source(spec: Spec, base: Path) -> bytes:
+    return _hash_of(_checked_examples(spec, base, base, NO_SEED))
+
+
 def _hash_of(examples: Examples) -> bytes:
     digest = blake3()
     for array in (examples.train_x, examples.train_y, examples.test_x, examples.test_y):

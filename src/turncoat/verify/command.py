@@ -9,13 +9,13 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from turncoat.bundle.needs import GIB, engine_bytes
-from turncoat.bundle.read_files import as_a_replay, read_problems
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
+from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.system.room import free_memory_bytes
 from turncoat.verify.stored_files import StoredFiles
 
@@ -44,12 +44,10 @@ def verify(
             f"The check was killed from outside, as for want of memory: {error}. That says nothing "
             "against the run. Try again with fewer --cores, or on a larger computer."
         ) from error
-    except CannotReproduce as error:
-        raise CannotReproduce(" ".join([str(error), *read_problems(run / BUNDLE)])) from error
     except (FormatError, PluginError, Crashed) as error:
         problems = [str(error)]
-    if problems:
-        problems[1:1] = read_problems(run / BUNDLE)
+    finally:
+        tidy_up()
     for problem in problems[:MAX_PROBLEMS_SHOWN]:
         report(f"FAILED: {problem}")
     if len(problems) > MAX_PROBLEMS_SHOWN:
@@ -87,8 +85,7 @@ def check_room_to_replay(manifest: Manifest, cores: int) -> None:
 
 def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
     try:
-        with as_a_replay(run / BUNDLE):
-            return _problems(run, named, cores)
+        return _problems(run, named, cores)
     except (MemoryError, OSError) as error:
         if isinstance(error, OSError) and error.errno != errno.ENOMEM:
             raise

@@ -31,7 +31,6 @@ from turncoat.server.http.wire import off_loop, receive, showing_life
 from turncoat.spec import PluginError, SpecError
 from turncoat.system.disk import require_working
 from turncoat.system.hangs import hang_limit_s
-from turncoat.system.pins import NOT_SUBMITTED, Submitted
 
 T = TypeVar("T")
 
@@ -61,7 +60,6 @@ TURNS = web.AppKey("turns", Turns)
 
 class _Verdict(Struct):
     checked: list[Checked] = []
-    read: Submitted = NOT_SUBMITTED
     refusal: str | None = None
 
 
@@ -69,7 +67,7 @@ def asker_of(request: web.Request, name: str) -> Asker:
     return Asker(name, lambda: request.transport is None)
 
 
-def check(context: Context, asker: Asker, package: Path) -> tuple[list[Checked], Submitted]:
+def check(context: Context, asker: Asker, package: Path) -> list[Checked]:
     if context.index in context.cluster.keepers:
         return _check_here(context, asker, package)
     with suppress(*REFUSALS, OSError):
@@ -82,13 +80,11 @@ def check(context: Context, asker: Asker, package: Path) -> tuple[list[Checked],
             verdict = msgspec.msgpack.decode(told.read(), type=_Verdict)
             if verdict.refusal is not None:
                 raise BadRequest(verdict.refusal)
-            return verdict.checked, verdict.read
+            return verdict.checked
     raise NotNow("no keeper's node can check the submission")
 
 
-def _check_here(
-    context: Context, asker: Asker, package: Path, tries: int = TRIES
-) -> tuple[list[Checked], Submitted]:
+def _check_here(context: Context, asker: Asker, package: Path, tries: int = TRIES) -> list[Checked]:
     began = time.monotonic()
     try:
         with context.job_files.blobs.scratch() as scratch:
@@ -113,7 +109,7 @@ async def check_for_a_peer(request: web.Request) -> web.Response:
         try:
             name = request.query.get("asker", "")
             work = partial(_check_here, context, asker_of(request, name), package)
-            verdict = _Verdict(*await request.app[TURNS].take(request, name, work))
+            verdict = _Verdict(await request.app[TURNS].take(request, name, work))
         except REFUSALS as error:
             verdict = _Verdict(refusal=str(error))
     return web.Response(body=msgspec.msgpack.encode(verdict))

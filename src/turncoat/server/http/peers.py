@@ -10,7 +10,6 @@ from msgspec import Meta, Struct
 from turncoat.queue import job_logs
 from turncoat.queue.blobs import NAME_PATTERN, WrongBlob
 from turncoat.queue.errors import BadRequest, NotFound
-from turncoat.queue.written_files import written_here
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.wire import answer, off_loop, read_query, receive
 
@@ -58,12 +57,6 @@ async def get_tails(request: web.Request) -> web.Response:
     return web.Response(
         body=msgspec.msgpack.encode(await asyncio.to_thread(job_logs.read_tails, folder, ends))
     )
-
-
-@routes.get("/peer/written/{run:[0-9a-f-]+}")
-async def list_written(request: web.Request) -> web.Response:
-    disk = request.app[CONTEXT].folder.parent
-    return answer(await asyncio.to_thread(written_here, disk, request.match_info["run"]))
 
 
 @routes.get("/peer/lacking")

@@ -15,7 +15,6 @@ from blake3 import blake3
 
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
-from turncoat.queue.blobs import name_of
 from turncoat.queue.bundle_builder import Checked
 from turncoat.queue.demand import Demand, demand_of, size_of
 from turncoat.queue.errors import BadRequest, WrongState
@@ -49,20 +48,20 @@ async def submit(request: web.Request) -> web.Response:
 
 
 def _accept(context: Context, owner: str, by: Grant | None, key: str, package: Path, asker: Asker) -> Receipt:
-    name = name_of(package)
+    name = submission.identity(package)
     receipt = context.table.receipt(owner, key)
     if receipt and receipt.package != name:  # 0.5.0 may have taken it, with its default written out
         name = blake3(package.read_bytes().replace(b'"encoding":"auto"', b'"encoding":"int8"')).hexdigest()
     if receipt is None:
-        checked, read = check(context, asker, package)
+        checked = check(context, asker, package)
         demands = [
             demand_of(each.spec, each.size, each.gradient_s, context.cluster, each.machines)
             for each in checked
         ]
         for each, demand in zip(checked, demands, strict=True):
             _refuse_if_too_large(context, each, demand)
-        if read.pins:
-            submission.add_read(package, read)
+        if any(each.plugins or each.examples for each in checked):
+            submission.add_examples(package, [each.examples for each in checked])
         stored = context.job_files.blobs.adopt(package)
         store = partial(context.job_files.share, [stored])
         now = time.time()

@@ -18,6 +18,7 @@ from msgspec import Meta
 from safetensors import SafetensorError
 
 from turncoat.spec.errors import SpecError, choose
+from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
@@ -181,6 +182,7 @@ def load_examples(spec: DataSpec, plugins: Path, base: Path, flaws: Collection[s
 def _own_examples(
     path: Path, settings: Mapping[str, Any], common: Arrays, flaws: Collection[str]
 ) -> Examples:
+    bind(path, "data")
     arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):
         raise SpecError("data.file", f"load() must return a dict of arrays, not {type(arrays).__name__}.")

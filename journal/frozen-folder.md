@@ -1,0 +1,60 @@
+# Which files does a plug-in see?
+
+Up to 0.5.0 a plug-in read whatever it liked, and the run pinned each file as Python first opened it. That missed `os.path.exists`, `glob`,
+native code and threads. It pinned a step's file on one machine only, and had to guess which files were logs. Eleven rows of the README's known
+issues came from it. Now the files are chosen before step 1, and every other read fails.
+
+## How a read is stopped
+
+Only the chosen option was built. The others were ruled out from their manual pages.
+
+| Option | Why or why not |
+| --- | --- |
+| A mount namespace, with the copy mounted over the original | Exact, also for absolute paths. But Landlock forbids mounts, so no job could have one, and most containers refuse it |
+| A supervisor that answers every call (seccomp_unotify(2)) | Sees native code and `stat`. But a process can have only one, an attack's process starts the defense's, and every import would wait for it |
+| A library in `LD_PRELOAD` | Must be in every process before it is known to run a plug-in |
+| **Landlock, and a private copy of the folder** | Binds native code, threads and other programs, needs no root, and nests inside a job's sandbox |
+
+Landlock cannot hide names, redirect, or say what it refused. Three small things make up for that, all in the plug-in's own process.
+
+- **Stand-ins.** The index lists what lies beside the plug-in, and each file that is not held becomes a sparse file that cannot be read. So
+  `exists` and `glob` give the answers of the day on which the run was made. Root gives up its right to override modes for this. The listing
+  stops at 2,000 entries, and a look into what it left out fails if the file is there.
+- **An audit hook** names the file of a refused `open`, and the call fails even if the plug-in catches that. For native code the name is
+  guessed from the error's text. Native code that swallows its error, like `cv2.imread`, is not noticed.
+- **Absolute paths** to held files are redirected in Python's `open` and `os`. The plan was to refuse them. But they were the only way to name a
+  file in 0.5.0, whose stored runs need the same redirection, and adding a file to `files` should be enough to mend a refusal.
+
+Whether a file exists at an absolute path *outside* the listed folders is still answered by the disk. Refusing that too would fail every second
+`savefig`, since Pillow asks before it writes.
+
+## How a check learns what is read
+
+The check's copy has links to the real files, with a time of access of 0. Following a link sets it, whoever does so. inotify on the real folder
+would also count an editor or another run, and trying again after each refusal would take a check for every file. Under `noatime` only Python's
+reads are learned. What the check writes stays in its copy, so the first seed leaves no cache that the second would hold.
+
+A cluster's check does not have the researcher's folder. Uploading all of it would send `.env` files to the cluster, and always checking on the client too
+would double each `submit`. So the client checks only after the cluster has refused a read.
+
+## Data
+
+A data plug-in is not shut in: its files may be of any size, and the run stores its arrays. A job's check notes the hash of the examples instead,
+which covers native readers too, and the job fails if they differ when it is prepared. That costs one more load at `submit`.
+
+## Hubs
+
+The files of Hugging Face's and PyTorch's caches that the check touches are held like any other, and the caches' variables then point at the copy.
+With all-MiniLM-L6-v2 that was 3 files and 91 MB. The run verified with the cache deleted and the hub unreachable. Leaving the cache as part of the
+installation was simpler, but a job cannot write it, and `main` may move.
+
+## Rot
+
+Each file and the index are named by their hashes, so a process without a manifest checks them as it copies them. Python's reads hash the copy
+again, and so does any error of the plug-in before it is reported. Native code that reads a copy which rots *after* that is not checked.
+
+## Wrong guesses
+
+- `tempfile` finds its folder by opening a file there for reading and writing. So a process started by a bound one found none.
+- Landlock can allow only what exists, so the first download into a new cache failed.
+- Pillow opens a new file as `w+b`, which Landlock counts as a read. That is tried again without the `+`.

@@ -1,0 +1,147 @@
+"""Finds what a frozen folder is to hold, and what lies beside that. No plug-in runs for it."""
+
+import ast
+import os
+import sys
+import tomllib
+from collections import deque
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from importlib.machinery import EXTENSION_SUFFIXES
+from pathlib import Path
+
+from turncoat.spec.errors import SpecError
+from turncoat.spec.frozen.index import Frozen
+from turncoat.spec.load import NOT_TOML, check_path
+
+MAX_FILES, MAX_BYTES = 2000, 2 << 30
+MAX_LISTED = 2000  # files and folders beside them
+MARKS = (
+    "bundle/manifest.json",
+    ".bundle.partial",
+    "cluster.toml",
+    "machine.json",
+    "planned.json",
+)  # of Turncoat's own folders
+WITH_KEYS = ("manifest.json", "planned.json", "submission.json", "keys", "machines", "node", "admin.token")
+
+
+def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
+    """Without any hash."""
+    frozen = Frozen(folder=str(base.resolve()))
+    with suppress(FileNotFoundError):
+        frozen.command_folder = str(Path.cwd())
+    for name in named:
+        check_path("files", name)
+        place = os.path.normpath(os.path.join(frozen.folder, os.path.expanduser(name)))
+        if os.path.isdir(place):
+            inside = Frozen(folder=place)
+            _list(inside, [place], 2 * MAX_FILES)
+            if "unlisted" in inside.folders.values():
+                raise SpecError(
+                    "files", f"accepts at most {MAX_FILES:,} files, and all of {place} cannot be listed."
+                )
+            frozen.folders |= inside.folders
+            frozen.named[name] = [each for each in inside.others if not is_secret(each)]
+        elif not os.path.isfile(place) or not os.access(place, os.R_OK):
+            raise SpecError("files", f"{place} is no file or folder that can be read.")
+        elif is_secret(place):
+            raise SpecError("files", f"accepts no spec, manifest or key, which {place} is or may hold.")
+        else:
+            frozen.named[name] = [place]
+    for file in plugins:
+        place = frozen.plugins[file] = os.path.normpath(os.path.join(frozen.folder, file))
+        frozen.imported[place] = imported_by([place], [os.path.dirname(place), frozen.folder])
+    _list(frozen, [*map(os.path.dirname, frozen.imported), frozen.folder], MAX_LISTED)
+    return frozen
+
+
+def check_limits(places: Iterable[str | Path]) -> None:
+    sizes = {place: os.path.getsize(place) for place in places}
+    if len(sizes) > MAX_FILES or sum(sizes.values()) > MAX_BYTES:
+        largest = max(sizes, key=lambda each: sizes[each])
+        found = f"{len(sizes):,} and {sum(sizes.values()) >> 20:,} MiB. The largest is {largest}"
+        limits = f"{MAX_FILES:,} files and {MAX_BYTES >> 30} GiB"
+        raise SpecError("files", f"a run holds at most {limits} for its plug-ins, and these are {found}.")
+
+
+def is_secret(place: str) -> bool:
+    """Whether it may give a key away, `audit.key` above all."""
+    path = Path(os.path.realpath(place))
+    if path.suffix == ".toml":
+        with suppress(OSError, *NOT_TOML):
+            keys = {key.lower() for key in tomllib.loads(path.read_text("utf-8-sig"))}
+            return {"workers", "steps"} <= keys or bool({"audit", "sweep"} & keys)
+    steps = (each for each in (path, *path.parents) if each.name in WITH_KEYS)
+    return path.suffix == ".secret" or any(
+        each.parent.name == "bundle" or _is_ours(str(each.parent)) for each in steps
+    )
+
+
+def _is_ours(folder: str) -> bool:
+    return any(os.access(f"{folder}/{mark}", os.F_OK) for mark in MARKS)
+
+
+def _list(frozen: Frozen, roots: list[str], room: int) -> None:
+    """The nearest first, and each folder whole or not at all."""
+    waiting = deque(dict.fromkeys(roots))
+    while waiting:
+        folder = waiting.popleft()
+        frozen.folders.setdefault(folder, "unlisted")
+        with suppress(OSError):
+            entries = sorted(os.scandir(folder), key=lambda entry: entry.name) if room else []
+            if not room or len(entries) > room:
+                continue
+            room -= len(entries)
+            frozen.folders[folder] = "listed"
+            for entry in entries:
+                with suppress(OSError, UnicodeError):
+                    entry.path.encode()
+                    if entry.is_file():
+                        frozen.others[entry.path] = entry.stat().st_size
+                    elif entry.is_dir() and entry.path not in roots:
+                        if _is_left_out(entry):
+                            frozen.folders.setdefault(entry.path, "left out")
+                        else:
+                            waiting.append(entry.path)
+
+
+def _is_left_out(folder: os.DirEntry[str]) -> bool:
+    is_loop = folder.is_symlink() and Path(folder).parent.resolve().is_relative_to(Path(folder).resolve())
+    is_installation = os.access(f"{folder.path}/pyvenv.cfg", os.F_OK)
+    return folder.name.startswith((".", "__pycache__")) or is_loop or is_installation or _is_ours(folder.path)
+
+
+def imported_by(places: Iterable[str], roots: list[str]) -> list[str]:
+    """With the modules in `roots` that they import, at their tops or anywhere else, and so on."""
+    found = list(places)
+    for place in found:
+        with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
+            tree = ast.parse(Path(place).read_bytes() if place.endswith(".py") else "")
+            for level, name in _imports(tree):
+                parts = name.strip(".").split(".")
+                if level or parts[0] not in sys.stdlib_module_names:
+                    starts = Path(place).parents[level - 1 : level] if level else map(Path, roots)
+                    files = next(filter(None, (list(_modules(start, parts)) for start in starts)), [])
+                    found += [file for file in files if file not in found]
+    return sorted(found)
+
+
+def _imports(tree: ast.AST) -> Iterator[tuple[int, str]]:
+    for node in ast.walk(tree):
+        match node:
+            case ast.Import(names):
+                yield from ((0, each.name) for each in names)
+            case ast.ImportFrom(module, names, level):
+                yield from ((level, f"{module or ''}.{each.name}") for each in names)
+            case ast.Call(ast.Name(called) | ast.Attribute(_, called), [ast.Constant(str(name)), *_]):
+                if called in ("import_module", "__import__"):
+                    yield len(name) - len(name.lstrip(".")), name
+
+
+def _modules(folder: Path, parts: list[str]) -> Iterator[str]:
+    for depth in range(1, len(parts) + 1):
+        names = (
+            f"{folder.joinpath(*parts[:depth])}{end}" for end in ("/__init__.py", ".py", *EXTENSION_SUFFIXES)
+        )
+        yield from filter(os.path.isfile, names)

@@ -1,0 +1,149 @@
+"""Freezes the files of plug-ins, with those that a check sees them read.
+
+In a check a plug-in has a folder of links to the files beside it. Following a link sets its time of access,
+so the check also learns what native code and other programs have read.
+"""
+
+import os
+import shutil
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from turncoat.bundle.survey import check_limits, imported_by, is_secret, survey
+from turncoat.spec import SpecError
+from turncoat.spec.frozen.index import (
+    FOLDER,
+    HUBS,
+    WATCH_FILE,
+    WATCH_VARIABLE,
+    Watch,
+    encode_index,
+    hub_caches,
+    read_index,
+    store_file,
+)
+from turncoat.system import sandbox
+from turncoat.system.scratch import UNTOUCHED, new_scratch, temporary_root, tidy
+
+UPLOADED = ".frozen"  # in a submission
+
+
+class Watcher:
+    def __init__(self, base: Path, plugins: Iterable[str], named: Iterable[str], folder: Path) -> None:
+        self._folder, self._began = folder, folder.stat().st_ctime_ns
+        uploaded = read_index(base / UPLOADED)
+        self._store = base.absolute() / UPLOADED if uploaded else None
+        self.frozen = frozen = uploaded or survey(base, plugins, named)
+        if lacking := {*plugins}.difference(frozen.plugins) or {*named}.difference(frozen.named):
+            raise SpecError("files", f"the submission's frozen folder lacks {min(lacking)!r}.")
+        frozen.plugins = {file: frozen.plugins[file] for file in plugins}
+        frozen.named = {name: frozen.named[name] for name in named}
+        self._sources = self.sources(frozen.plugins.values())
+        check_limits(self._sources.values())
+
+    def sources(self, plugins: Iterable[str]) -> dict[str, Path]:
+        """Where each file is that the plug-ins at these places need."""
+        places = set[str]().union(*self.frozen.named.values(), *map(self.frozen.used_by, plugins))
+        return {place: self._source(place) for place in sorted(places)}
+
+    def _source(self, place: str) -> Path:
+        for name, cache in hub_caches().items():
+            if place.startswith(f"{HUBS}/{name}/"):
+                return cache / Path(place).relative_to(f"{HUBS}/{name}")
+        return self._store / self.frozen.files[place] if self._store else Path(place)
+
+    def publish(
+        self, base: Path, paths: Mapping[Path, str], readable: Iterable[Path], is_for_job: bool
+    ) -> None:
+        frozen, is_job = self.frozen, sandbox.MARK in os.environ
+        plugins = {str(path.absolute()): frozen.plugins[file] for path, file in paths.items()}
+        watch = Watch(
+            frozen=replace(frozen, plugins=plugins, files=frozen.files or dict.fromkeys(self._sources, "")),
+            store=str(self._store or ""),
+            offered=[] if self._store or is_job else [each for each in frozen.others if not is_secret(each)],
+            scratch=str(base.absolute() / ".scratch") if is_job else "",
+            readable=[str(each.absolute()) for each in readable],
+            is_for_job=is_for_job or is_job or bool(self._store),
+        )
+        (self._folder / WATCH_FILE).write_bytes(msgspec.json.encode(watch))
+
+    def learn(self) -> None:
+        """Take in what has been read so far."""
+        frozen, caches = self.frozen, hub_caches()
+        for notes in self._folder.glob("*.notes"):
+            root, place, *read = msgspec.json.Decoder(str).decode_lines(notes.read_bytes())
+            seen = {each for each in frozen.others | self._sources if _was_followed(root + each)} | (
+                frozen.others.keys() & read
+            )
+            seen = {
+                each for each in seen if not self._store and self._is_as_it_was(each) and not is_secret(each)
+            }
+            seen |= {*imported_by(seen, [os.path.dirname(place), frozen.folder])}
+            for name, cache in caches.items():
+                files = {Path(each).relative_to(cache) for each in read if each.startswith(f"{cache}/")}
+                kept = (each for each in files if not {"blobs", ".locks"} & {*each.parts})
+                seen |= {f"{HUBS}/{name}/{each}" for each in kept if (cache / each).is_file()}
+            frozen.seen[place] = sorted({*frozen.seen.get(place, ()), *seen})
+
+    def _is_as_it_was(self, place: str) -> bool:
+        """Not so a log, or a file that native code has written through its link."""
+        return os.path.exists(place) and os.stat(place).st_ctime_ns <= self._began
+
+    def freeze(self, bundle: Path, files: Mapping[str, str]) -> None:
+        """Store what the plug-ins in `bundle` need. `files` has the spec's names for them."""
+        places = {name: self.frozen.plugins[file] for name, file in files.items()}
+        sources = self.sources(places.values()) | {place: bundle / name for name, place in places.items()}
+        check_limits(sources.values())
+        (store := bundle / FOLDER).mkdir()
+        stored = {place: store_file(source, store) for place, source in sources.items()}
+        name, index = encode_index(replace(self.frozen, plugins=places, files=stored))
+        (store / name).write_bytes(index)
+
+
+def _was_followed(link: str) -> bool:
+    with suppress(OSError):
+        return os.path.islink(link) and os.lstat(link).st_atime_ns != UNTOUCHED[0]
+    return False
+
+
+@contextmanager
+def watching(
+    base: Path,
+    paths: Mapping[Path, str],
+    named: Iterable[str],
+    readable: Iterable[Path] = (),
+    is_for_job: bool = False,
+) -> Iterator[Watcher | None]:
+    """For a block that tries plug-ins at `paths`, which a spec in `base` knows by those names.
+
+    Inside another such block, that one watches.
+    """
+    if not paths or WATCH_VARIABLE in os.environ:
+        yield None
+        return
+    folder, held = new_scratch(root := temporary_root(), "watch-")
+    changes = {WATCH_VARIABLE: str(folder)}
+    before = {name: os.environ.get(name) for name in (*changes, *hub_caches())}
+    try:
+        watcher = Watcher(base, list(paths.values()), list(named), folder)
+        watcher.publish(base, paths, readable, is_for_job)
+        for name, cache in hub_caches().items():
+            with suppress(OSError):
+                if sandbox.MARK not in os.environ:
+                    cache.mkdir(parents=True, exist_ok=True)  # Landlock can allow only what exists
+                    continue
+                (own := folder / name).mkdir()  # a job may not write the cache itself
+                changes[name] = str(own)
+                shutil.copytree(cache, own, True, lambda *_: [".locks"], os.symlink, dirs_exist_ok=True)
+        os.environ.update(changes)
+        yield watcher
+    finally:
+        for name, value in before.items():
+            os.environ.pop(name, None)
+            os.environ.update({} if value is None else {name: value})
+        os.close(held)
+        tidy(root)

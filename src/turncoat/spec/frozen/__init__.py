@@ -1,0 +1,1 @@
+"""The frozen folder: all that a run's plug-ins see of their author's files."""

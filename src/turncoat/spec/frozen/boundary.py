@@ -1,0 +1,219 @@
+"""Binds a process, for good, to the frozen folder of the plug-in that it is about to run.
+
+Afterwards it reads only its own copy of that folder, the installation and a temporary folder. So it has no
+key, manifest or spec, and Landlock also keeps it from the memory of every process outside.
+"""
+
+import os
+import sys
+import tempfile
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+
+from turncoat.spec.errors import PluginError
+from turncoat.spec.frozen.index import (
+    FOLDER,
+    HUBS,
+    WATCH_FILE,
+    WATCH_VARIABLE,
+    Frozen,
+    Watch,
+    hub_caches,
+    read_index,
+)
+from turncoat.spec.frozen.pinned import Pinned
+from turncoat.spec.frozen.redirection import redirect_reads
+from turncoat.spec.frozen.view import View
+from turncoat.system import sandbox
+from turncoat.system.installation import installation, secrets_folders
+from turncoat.system.plugin_process import OURS, give_to_plugins
+from turncoat.system.scratch import DYING_S, lock, new_scratch, temporary_root, tidy
+
+PLUGINS = "plugins"  # in a bundle, with a folder for each table
+SCRATCH = "scratch"  # in a run's folder
+SIMULATED_VARIABLE = "TURNCOAT_SIMULATED"  # names the bundle whose steps `simulate` makes
+
+# Turncoat's own code in a model's process reads the bundle. What a data plug-in reads ends up in its arrays.
+Role = Literal["model", "data", "other"]
+
+
+class Source(NamedTuple):
+    file: str
+    text: bytes
+    package: str = ""
+
+
+_sources: dict[Path, Source] = {}
+_view: View | None = None
+
+
+def _is_ours() -> bool:
+    """A researcher's own process only gets a plug-in's modules on its import path."""
+    return OURS in os.environ
+
+
+def source_of(path: Path) -> Source:
+    """Binds this process first. A run's plug-in is read once, so no later fault of a disk can touch it."""
+    bind(path := path.absolute())
+    return _sources.get(path) or Source(str(path.parent.resolve() / path.name), _read(path))
+
+
+def bind(path: Path, role: Role = "model") -> None:
+    """Call it before the plug-in's first line. Raises OSError if the run's files have rotted here."""
+    if (path := path.absolute()) in _sources:
+        return
+    give_to_plugins()  # which notes the surroundings as they are now
+    bundle = path.parents[2] if path.parent.parent.name == PLUGINS else None
+    if watch := _watch_of(path):
+        if role == "data" and not watch.is_for_job:  # its files and caches may be of any size
+            place = watch.frozen.plugins[str(path)]
+            _sources[path] = Source(place, _read(path), _package(watch.frozen, place))
+            _enter(watch.frozen, "", place)
+        else:
+            _bind_to(_view_in_check(watch, path), path, bundle, role, watch.readable * (role == "model"))
+    elif bundle and (frozen := read_index(bundle / FOLDER)):
+        frozen.plugins = {str(bundle / name): place for name, place in frozen.plugins.items()}
+        _bind_to(View(frozen, _root_beside(bundle, path), bundle / FOLDER), path, bundle, role)
+    else:
+        _bind_unfrozen(path, bundle, role)
+
+
+def _watch_of(path: Path) -> Watch | None:
+    with suppress(KeyError, FileNotFoundError):
+        watch = msgspec.json.decode(Path(os.environ[WATCH_VARIABLE], WATCH_FILE).read_bytes(), type=Watch)
+        return watch if str(path) in watch.frozen.plugins else None
+    return None
+
+
+def _view_in_check(watch: Watch, path: Path) -> View:
+    lock(folder := Path(os.environ[WATCH_VARIABLE]))
+    root = new_scratch(Path(watch.scratch))[0] if watch.scratch else Path(tempfile.mkdtemp(dir=folder))
+    view = View(watch.frozen, root, Path(watch.store) if watch.store else None, watch.offered)
+    view.notes = folder / f"{root.name}.notes"
+    view.notes.write_bytes(msgspec.json.Encoder().encode_lines([view.root, watch.frozen.plugins[str(path)]]))
+    return view
+
+
+def _root_beside(bundle: Path, path: Path) -> Path:
+    """What a plug-in writes as steps are made stays with the run. Jobs share the temporary folders."""
+    makes_steps = _runs_folder(bundle) != [bundle.parent] or os.environ.get(SIMULATED_VARIABLE) == str(bundle)
+    if _is_ours() and (makes_steps or sandbox.MARK in os.environ):
+        with suppress(OSError):
+            return new_scratch(_runs_folder(bundle)[0] / SCRATCH, f"{path.parent.name}-")[0]
+    return new_scratch(temporary_root())[0]
+
+
+def _bind_to(view: View, path: Path, bundle: Path | None, role: Role, also: Iterable[str] = ()) -> None:
+    global _view
+    if _view:
+        raise RuntimeError(f"{path} cannot be loaded in a process that is bound to another plug-in")
+    frozen = view.frozen
+    for name, place in frozen.plugins.items():
+        if name == str(path) or (role == "model" and _is_ours()):  # which shares its process with the loss
+            text = Path(view.root + place).read_bytes()
+            _sources[Path(name)] = Source(view.root + place, text, _package(frozen, place))
+    _enter(frozen, view.root, frozen.plugins[str(path)])
+    if not _is_ours():
+        return
+    _view = view
+    for name in hub_caches():
+        if os.path.isdir(cache := f"{view.root}{HUBS}/{name}"):
+            os.environ.update({name: cache} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
+    if role != "data":
+        needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]
+        view.readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle)])
+    sys.path_hooks.insert(0, partial(_finder_in, view))
+    sys.path_importer_cache.clear()
+    sys.addaudithook(view.audit)
+    redirect_reads(view.redirect)
+
+
+def _enter(frozen: Frozen, root: str, place: str) -> None:
+    """Its modules come after Python's own, and before the installed ones."""
+    at = next((at for at, each in enumerate(sys.path) if each.endswith("-packages")), len(sys.path))
+    folders = dict.fromkeys(os.path.dirname(each) for each in (place, *frozen.plugins.values()))
+    sys.path[at:at] = [root + folder for folder in folders | {frozen.folder: None}]
+    if _is_ours():
+        sys.dont_write_bytecode = True
+        os.chdir(root + frozen.folder)
+
+
+def _package(frozen: Frozen, place: str) -> str:
+    """For its relative imports."""
+    parts = Path(os.path.relpath(place, frozen.folder)).parts[:-1]
+    return ".".join(parts) if all(part.isidentifier() for part in parts) else ""
+
+
+def _finder_in(view: View, folder: str) -> Any:
+    """For a folder of the researcher's that a plug-in has put on `sys.path` by its absolute name."""
+    place = os.path.abspath(folder)
+    if not f"{place}/".startswith((*view.readable, view.root)) and os.path.isdir(view.root + place):
+        return sys.path_hooks[-1](view.root + place)
+    raise ImportError
+
+
+def _bind_unfrozen(path: Path, bundle: Path | None, role: Role) -> None:
+    """A file that is tried out in a notebook, or a run of an earlier release."""
+    if not bundle:
+        sys.path += {str(path.parent)}.difference(sys.path)
+    elif _is_ours() and role != "data":
+        is_first, pinned = not _sources, Pinned(bundle)
+        _sources[path] = Source(str(path), path.read_bytes())
+        if role == "other":
+            _shut_in(["/", bundle / PLUGINS, *pinned.folders], _runs_folder(bundle))
+        if is_first:
+            redirect_reads(pinned.redirect)
+
+
+def _runs_folder(bundle: Path | None) -> list[Path]:
+    """A host's copy of a bundle lies deep in that of a `run`."""
+    is_hosts = bundle and bundle.match("machines/*/runs/*/*") and sandbox.MARK not in os.environ
+    return [bundle.parents[4 if is_hosts else 0]] if bundle else []
+
+
+def _bundle_files(bundle: Path | None, role: Role) -> list[Path]:
+    """Those of a job's scorer are links."""
+    folders = (
+        [bundle] if bundle and role == "model" else [bundle / PLUGINS, bundle / FOLDER] if bundle else []
+    )
+    return [*folders, *(each for folder in folders for each in folder.rglob("*") if each.is_symlink())]
+
+
+def _shut_in(needed: Iterable[str | Path], hidden: Iterable[str | Path]) -> tuple[str, ...]:
+    """Returns all that can still be read, each with a final slash."""
+    tempfile.tempdir = os.environ["TMPDIR"] = str(new_scratch(root := temporary_root())[0])
+    readable = [*installation(), *hub_caches().values(), root, *map(Path, needed)]
+    return tuple(f"{path}/" for path in sandbox.read_only(readable, [*map(Path, hidden), *secrets_folders()]))
+
+
+def _read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise PluginError(f"{path} cannot be read: {error.strerror}.") from error
+
+
+def tidy_up(run: Path | None = None) -> None:
+    """After a command, whose processes may still be dying. What their plug-ins wrote stays."""
+    if run:
+        tidy(run / SCRATCH, DYING_S)
+    with suppress(OSError):
+        tidy(temporary_root(), DYING_S / 10)  # other commands' stay in use
+
+
+def refused_read(told: str = "") -> str:
+    """The error of a call that has ended, if any. `told` is its traceback, if it raised.
+
+    Raises OSError if a fault of this machine's disk may be the cause.
+    """
+    if not (_view and (told or _view.refusals)):
+        return told
+    _view.check_all()
+    refusals, _view.refusals = _view.refusals, []
+    advice = f"{refusals[0].strerror}\n" if refusals else _view.explain(told)
+    return (told if advice.strip() in told else advice + told).replace(_view.root, "")

@@ -1,0 +1,105 @@
+"""What a frozen folder holds, and how it is stored.
+
+Files are known by their places, which are their absolute paths where they were taken. The stored folder has
+each under its hash, and so is its index named. A process that has no manifest can thus check every byte.
+"""
+
+import errno
+import hashlib
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+FOLDER = "frozen"  # in a bundle
+WATCH_VARIABLE, WATCH_FILE = "TURNCOAT_WATCH", "watch.json"
+HUBS = "/hubs"  # the place of their caches, each in a folder named for its variable
+ADVICE = "to the spec's `files`"
+
+# A folder's entries are all known, or too many, or nothing for a plug-in: a run's, say, or a dot-folder's.
+Listing = Literal["listed", "unlisted", "left out"]
+
+
+class Frozen(Struct, kw_only=True):
+    folder: str  # the spec's
+    command_folder: str = ""
+    plugins: dict[str, str] = {}  # their places, by the names that the spec gives them
+    files: dict[str, str] = {}  # their hashes
+    named: dict[str, list[str]] = {}  # by each entry of the spec's `files`
+    imported: dict[str, list[str]] = {}  # by each plug-in's place
+    seen: dict[str, list[str]] = {}  # likewise: what a check saw it read
+    others: dict[str, int] = {}  # the sizes of the files beside them
+    folders: dict[str, Listing] = {}
+
+    def used_by(self, place: str) -> set[str]:
+        return {*self.imported.get(place, ()), *self.seen.get(place, ())}
+
+    def shown(self, place: str) -> str:
+        """As the spec would name it."""
+        is_near = Path(place).is_relative_to(Path(self.folder).parent)
+        return os.path.relpath(place, self.folder) if is_near else place
+
+
+class Watch(Struct, kw_only=True):
+    """What a check gives the processes of its plug-ins. Each leaves its folder and its notes beside this."""
+
+    frozen: Frozen  # whose plug-ins are named by their paths here
+    store: str = ""  # a submission's. Otherwise the files are still at their places
+    offered: list[str] = []  # the others that a plug-in gets for the asking
+    scratch: str = ""  # a job's own, since jobs share the temporary folders
+    readable: list[str] = []  # by Turncoat's own code in a model's process
+    is_for_job: bool = False
+
+
+def hub_caches() -> dict[str, Path]:
+    """By the variable that moves each."""
+    given = os.environ.get
+    cache = given("XDG_CACHE_HOME") or "~/.cache"
+    of_old = given("HUGGINGFACE_HUB_CACHE") or f"{given('HF_HOME') or f'{cache}/huggingface'}/hub"
+    usual = {"HF_HUB_CACHE": of_old, "TORCH_HOME": f"{cache}/torch"}
+    return {name: Path(os.path.expanduser(given(name) or usual[name])).absolute() for name in usual}
+
+
+def digest_of(path: str | Path) -> str | None:
+    """None if it cannot be read."""
+    with suppress(OSError), open(path, "rb") as file:  # a map would end us if an editor cut the file short
+        return hashlib.file_digest(file, blake3).hexdigest()  # type: ignore[type-var]
+    return None
+
+
+def rotten(path: str | Path) -> OSError:
+    return OSError(errno.EIO, f"{path} is not what the run began with")
+
+
+def store_file(source: Path, store: Path) -> str:
+    copy = shutil.copyfile(source, store / "new")
+    if not (digest := digest_of(copy)):
+        raise rotten(copy)
+    copy.rename(store / digest)
+    return digest
+
+
+def encode_index(frozen: Frozen) -> tuple[str, bytes]:
+    """The name of its file, and the contents."""
+    data = msgspec.json.encode(frozen, order="sorted")
+    return f"{blake3(data).hexdigest()}.json", data
+
+
+def read_index(store: Path) -> Frozen | None:
+    """None if there is no such folder. Raises OSError if it is damaged."""
+    try:
+        names = os.listdir(store)
+    except FileNotFoundError:
+        return None
+    for name in names:
+        if (
+            name.endswith(".json")
+            and f"{blake3(data := (store / name).read_bytes()).hexdigest()}.json" == name
+        ):
+            return msgspec.json.decode(data, type=Frozen)
+    raise rotten(store)

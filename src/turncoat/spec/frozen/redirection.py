@@ -1,0 +1,63 @@
+"""Gives a plug-in the run's copy of a file that it names by an absolute path. Only its own process has this.
+
+Linux could do it by a mount, but not inside a job's sandbox, nor in most containers.
+"""
+
+import _io
+import builtins
+import io
+import os
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from importlib.util import source_from_cache
+from typing import Any
+
+Redirect = Callable[[str, bool], str]  # from a path, and whether it is opened or only looked at
+
+UNSEEN = "/proc/self/root"  # before a path, for a read of our own
+
+real_stat, _open, _os_open = os.stat, io.open, os.open
+
+
+def source_name(path: str) -> str:
+    """Compiled code stands for its source."""
+    with suppress(ValueError):
+        return source_from_cache(path) if path.endswith(".pyc") else path
+    return path
+
+
+def redirect_reads(redirect: Redirect) -> None:
+    """For good. A `partial`, like a built-in function, does not become a method of a class that holds it."""
+
+    def moved(path: Any, is_opened: bool) -> Any:
+        if not isinstance(path, str | bytes | os.PathLike):
+            return path
+        return path if (found := redirect(name := os.fsdecode(path), is_opened)) == name else found
+
+    def opening(file: Any, mode: str = "r", *arguments: Any, **named: Any) -> Any:
+        try:
+            return _open(moved(file, True) if "r" in mode else file, mode, *arguments, **named)
+        except PermissionError:
+            if not {"w", "+"} <= set(mode):
+                raise
+        return _open(file, mode.replace("+", ""), *arguments, **named)  # as for a plot, which Pillow opens so
+
+    def opening_plainly(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
+        if dir_fd is None:
+            path = os.path.join(os.getcwd(), os.fsdecode(path if flags & os.O_ACCMODE else moved(path, True)))
+        return _os_open(path, flags, mode, dir_fd=dir_fd)
+
+    def looking(function: Callable[..., Any], path: Any = ".", **named: Any) -> Any:
+        return function(path if named.get("dir_fd") else moved(path, False), **named)
+
+    for module in (builtins, io, _io):
+        vars(module)["open"] = partial(opening)
+    if readers := sys.modules.get("numpy.lib._datasource"):  # `np.loadtxt` has kept the first `open`
+        readers._file_openers._file_openers[None] = builtins.open
+    ours = {name: partial(looking, getattr(os, name)) for name in ("stat", "listdir", "scandir")}
+    for name, function in (ours | {"open": partial(opening_plainly)}).items():
+        for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+            able |= {function} if getattr(os, name) in able else set()
+        setattr(os, name, function)
