@@ -107,7 +107,7 @@ class Attacker(Conduct):
             return None
         is_own = worker_calls.has_own_input(guard)
         told_truth = is_own and witness.finds_truth()
-        if guard.is_due(told_truth) or is_own:  # nobody else computes it before it commits
+        if guard.is_due(told_truth):
             guard.repeat(
                 lambda anew: worker_calls.write_input(guard, job, turn, anew) and hash_of(job.out),
                 hash_of(job.out),

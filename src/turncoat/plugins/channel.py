@@ -13,7 +13,7 @@ import socket
 import struct
 import sys
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -26,8 +26,15 @@ Offers = Mapping[str, Callable[..., Any]]
 
 MISUSE = ValueError, TypeError, IndexError  # of what is offered, which the caller may catch
 _CALL, _RETURN, _RAISE = range(3)
-_ARRAY, _LENT, _TENSOR, _RANGE = range(4)  # extensions of MessagePack
+_ARRAY, _LENT, _SHOWN, _TENSOR, _RANGE = range(5)  # extensions of MessagePack
 _PLACE = struct.Struct("=QQ")
+
+
+class Shown(NamedTuple):
+    """A file in memory that both sides have mapped read-only."""
+
+    descriptor: int
+    memory: NDArray[np.uint8]
 
 
 class Room:
@@ -39,7 +46,7 @@ class Room:
             fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
         self.file = os.fdopen(descriptor, "r+b", buffering=0)
         self._memory: mmap.mmap | bytes = b""
-        self.used = 0
+        self.used = self.kept = 0  # bytes, and those of them that outlast a message
 
     def at(self, offset: int, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         if offset + math.prod(shape) * np.dtype(dtype).itemsize >= len(self._memory):
@@ -57,17 +64,36 @@ class Room:
 class Channel:
     """One end, for one thread at a time. It raises `EOFError` once the other has gone."""
 
-    def __init__(self, sock: socket.socket, outgoing: Room, incoming: Room) -> None:
-        self.socket, self._outgoing, self._incoming = sock, outgoing, incoming
-        self._lent: dict[int, tuple[int, NDArray[Any]]] = {}
+    def __init__(self, sock: socket.socket, outgoing: Room, incoming: Room, shown: Shown | None) -> None:
+        self.socket, self._outgoing, self._incoming, self._shown = sock, outgoing, incoming, shown
+        self._kept: dict[object, tuple[int, NDArray[Any]]] = {}
+        self._placed: dict[int, tuple[int, int, NDArray[Any]]] = {}  # by identity, for the next message
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self._pack)
         self._decoder = msgspec.msgpack.Decoder(ext_hook=self._unpack)
 
     def lend(self, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         """An array for the next message, which is not copied. The other side has it until it answers."""
         offset, array = self._outgoing.take(shape, dtype)
-        self._lent[id(array)] = offset, array
+        self._placed[id(array)] = _LENT, offset, array
         return array
+
+    def board(self, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+        """As `lend`, but both sides keep it. The same arguments give the same array."""
+        if (key := (shape, dtype)) not in self._kept:
+            self._kept[key] = self._outgoing.take(shape, dtype)
+            self._outgoing.kept = self._outgoing.used
+        offset, array = self._kept[key]
+        self._placed[id(array)] = _LENT, offset, array
+        return array
+
+    def point_to(self, array: object) -> bool:
+        """Whether it lies in what is shown. The next message then has it read-only, without a copy."""
+        if not (self._shown and isinstance(array, np.ndarray) and array.flags.contiguous):
+            return False
+        offset = array.ctypes.data - self._shown.memory.ctypes.data
+        if is_inside := 0 <= offset < len(self._shown.memory):
+            self._placed[id(array)] = _SHOWN, offset, array
+        return bool(is_inside)
 
     def ask(self, name: str, *arguments: object, offers: Offers | None = None) -> Any:
         """Call what the other side offers by this name. Meanwhile it may call these `offers`."""
@@ -108,8 +134,8 @@ class Channel:
             body = self._encoder.encode(message)
             offset, room = self._outgoing.take((len(body),), np.uint8)
         finally:
-            self._outgoing.used = 0
-            self._lent.clear()
+            self._outgoing.used = self._outgoing.kept
+            self._placed.clear()
         room.data[:] = body
         try:
             self.socket.send(_PLACE.pack(offset, len(body)))
@@ -128,13 +154,15 @@ class Channel:
             return value.item()
         if isinstance(value, range):
             return msgspec.msgpack.Ext(_RANGE, msgspec.msgpack.encode((value.start, value.stop)))
-        kind = _LENT if id(value) in self._lent else _ARRAY
+        kind = _ARRAY
         if (torch := sys.modules.get("torch")) and torch.is_tensor(value):
             kind, value = _TENSOR, value.detach().numpy()
         if not isinstance(value, np.ndarray) or value.dtype.kind not in "biuf":
             raise TypeError(f"a {type(value).__name__} cannot pass between a plug-in and Turncoat")
-        offset, room = self._lent.get(id(value)) or self._outgoing.take(value.shape, value.dtype)
-        if room is not value:
+        if id(value) in self._placed:
+            kind, offset, _ = self._placed[id(value)]
+        else:
+            offset, room = self._outgoing.take(value.shape, value.dtype)
             room[...] = value
         return msgspec.msgpack.Ext(kind, msgspec.msgpack.encode((offset, value.shape, value.dtype.str)))
 
@@ -142,6 +170,9 @@ class Channel:
         fields = msgspec.msgpack.decode(data)
         if kind == _RANGE:
             return range(*fields)
+        if kind == _SHOWN and self._shown:
+            offset, shape, dtype = fields
+            return np.frombuffer(self._shown.memory, dtype, math.prod(shape), offset).reshape(shape)
         array = self._incoming.at(*fields)
         if kind == _TENSOR:
             import torch

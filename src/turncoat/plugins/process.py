@@ -20,9 +20,10 @@ from pathlib import Path
 from typing import IO, Any, TypeVar
 
 import msgspec
+import numpy as np
 
 from turncoat.plugins import server
-from turncoat.plugins.channel import Channel, Offers, Room
+from turncoat.plugins.channel import Channel, Offers, Room, Shown
 from turncoat.process.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
 from turncoat.spec.errors import PluginError
 from turncoat.system import floats
@@ -51,6 +52,7 @@ _starters: dict[str, socket.socket] = {}
 _lock = threading.Lock()
 _under_way: set[object] = set()
 _patience = 1.0
+_shown: Shown | None = None
 
 
 class Died(BaseException):
@@ -81,6 +83,12 @@ def never_answered(error: str) -> bool:
     return HUNG in error or DIED in error
 
 
+def show(descriptor: int, memory: memoryview) -> None:
+    """Let the servers of this process and its forks map this read-only file, which has no secret."""
+    global _shown
+    _shown = Shown(descriptor, np.frombuffer(memory, np.uint8))
+
+
 def set_patience(times: float) -> None:
     """Give this process's calls so many times the hang limit."""
     global _patience
@@ -106,7 +114,7 @@ class Server(Channel):
 
     def __init__(self, loader: "_Loader") -> None:
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        super().__init__(ours, Room(), Room())
+        super().__init__(ours, Room(), Room(), _shown)
         self._name, self._last_words = loader.name, _nameless_file()
         files = theirs, self._outgoing.file, self._incoming.file, self._last_words
         with theirs:
@@ -170,14 +178,11 @@ class _Loader:
             self._is_ready = True
 
     def fork(self, descriptors: list[int]) -> Process:
-        files = dict(zip(server.DESCRIPTORS, descriptors, strict=True))
-        return _fork(
-            self._requests,
-            f"from {server.__name__} import serve; serve({floats.usual!r})",
-            self.name,
-            {},
-            files,
+        files = dict(
+            zip(server.DESCRIPTORS, descriptors + ([_shown.descriptor] if _shown else []), strict=False)
         )
+        program = f"from {server.__name__} import serve; serve({floats.usual!r}, {bool(_shown)})"
+        return _fork(self._requests, program, self.name, {}, files)
 
 
 class Plugin:

@@ -9,6 +9,7 @@ import faulthandler
 import fcntl
 import gc
 import importlib
+import mmap
 import os
 import signal
 import socket
@@ -22,8 +23,9 @@ from types import ModuleType
 from typing import Any
 
 import msgspec
+import numpy as np
 
-from turncoat.plugins.channel import Channel, Offers, Room
+from turncoat.plugins.channel import Channel, Offers, Room, Shown
 from turncoat.process.warm import Starter
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.frozen.boundary import bind
@@ -32,7 +34,7 @@ from turncoat.system.floats import make_usual
 from turncoat.system.scheduling import give_way
 from turncoat.training.randomness import seed_globals
 
-SOCKET, INCOMING, OUTGOING, LAST_WORDS = DESCRIPTORS = range(900, 904)  # above those of a plug-in's own files
+SOCKET, INCOMING, OUTGOING, LAST_WORDS, SHOWN = DESCRIPTORS = range(900, 905)  # above a plug-in's own files
 READY = b"ready"
 WHERE = signal.SIGUSR2  # has a process write its stack among its last words
 
@@ -68,12 +70,15 @@ def load(folder: str, path: str, is_for_workers: bool) -> None:
     Starter(sock).serve()
 
 
-def serve(callers_floats: bytes) -> None:
+def serve(callers_floats: bytes, shows: bool) -> None:
     """A server's program."""
     global _caller, _pid
     if callers_floats:
         make_usual(callers_floats)
-    _caller, _pid = _Server(_settle(*DESCRIPTORS), Room(OUTGOING), Room(INCOMING)), os.getpid()
+    sock = _settle(*DESCRIPTORS[: None if shows else -1])
+    memory = np.frombuffer(mmap.mmap(SHOWN, 0, prot=mmap.PROT_READ), np.uint8) if shows else None
+    shown = None if memory is None else Shown(SHOWN, memory)
+    _caller, _pid = _Server(sock, Room(OUTGOING), Room(INCOMING), shown), os.getpid()
     with suppress(EOFError):
         _caller.serve({"handle": _handle})
 

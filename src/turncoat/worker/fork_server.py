@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, NoReturn
 import msgspec
 
 from turncoat.defenses import make_defense, plugin_files_of
-from turncoat.plugins.process import plugin_at
+from turncoat.plugins.process import plugin_at, show
 from turncoat.spec import PluginError
 from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
@@ -73,6 +73,7 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
         return
     conduct = partial(_conduct, make_conduct, task, bundle)
     kit = Kit(task, defense, ArenaView(plan.arena), plan.outboxes, conduct)
+    show(plan.arena, kit.arena.memory)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.collect()
     gc.freeze()  # or the children's collections would copy every page of objects that they share

@@ -84,11 +84,13 @@ class Guard:
 
     def repeat(self, again: Callable[[bool], object], first: object) -> None:
         """Insist that `again(anew)` gives `first`. Only a new copy shows a top level that draws at random."""
-        if again(bool(self._kept) or max(self._calls.values(), default=0) <= max(FIRST_REPEATED)) == first:
-            return
+        if again(bool(self._kept) or max(self._calls.values(), default=0) <= max(FIRST_REPEATED)) != first:
+            raise self.wavers()
+
+    def wavers(self) -> PluginError:
         if self._kept:
-            raise self._keeps_state(self._kept)
-        raise PluginError(
+            return self._keeps_state(self._kept)
+        return PluginError(
             f'The attack "{self.name}" {NOT_REPEATABLE}: two calls with the same arguments gave '
             "different results. Draw random numbers from the seed that it is given."
         )

@@ -1,7 +1,7 @@
 """Builds a researcher's attack in its own process, describes it, and calls its hooks."""
 
 from collections.abc import Callable
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from types import SimpleNamespace
 from typing import Any, cast, get_args
 
@@ -13,7 +13,7 @@ from turncoat.lab.attacks.base import DECLINE, Attack, CraftedAttack, Turn
 from turncoat.lab.attacks.encoded import clear_padding
 from turncoat.lab.attacks.solo import write_scaled
 from turncoat.lab.attacks.view import SealedView, View, asked_of_view
-from turncoat.lab.plugin.job import Job
+from turncoat.lab.plugin.job import Job, Task
 from turncoat.lab.plugin.view import shown
 from turncoat.plugins import server
 from turncoat.protocol.statements import NOTHING, Kind, Signed, Signer, Statement
@@ -134,12 +134,26 @@ def remember(attack: CraftedAttack, told: dict[str, Any]) -> None:
     attack.remember(shown(told))
 
 
-def write_input(attack: Attack, told: dict[str, Any], turn: dict[str, Any]) -> Bytes | None:
-    job = Job.of(**told)
-    answer: object = attack.write_input(job, Turn(**turn))
-    if answer is DECLINE:
-        write_scaled(job, 1.0)
-    return None if answer is None else job.out
+def write_input(attack: Attack, told: list[Any], out: Bytes, turn: dict[str, Any]) -> tuple[bool, bool]:
+    """Whether it has written, and whether a second call does the same."""
+    task = Task(*told)
+
+    def has_written(out: Bytes) -> bool:
+        answer: object = attack.write_input(job := Job.of(task, out), Turn(**turn))
+        if answer is DECLINE:
+            write_scaled(job, 1.0)
+        return answer is not None
+
+    first, again = has_written(out), _room_for(len(out))
+    if not first:
+        return False, True
+    again[:] = out  # as it would find its outbox
+    return True, has_written(again) and np.array_equal(out.view(np.uint32), again.view(np.uint32))
+
+
+@cache
+def _room_for(size: int) -> Bytes:
+    return np.empty(size, np.uint8)
 
 
 def audit(attack: Attack, turn: dict[str, Any], committed: bytes) -> bytes | None:

@@ -5,15 +5,18 @@ from dataclasses import fields
 from typing import Any
 
 import msgspec
+import numpy as np
 
-from turncoat.lab.attacks.base import Batch, CraftedAttack, Tamper, Turn
+from turncoat.defenses.pieces import Array
+from turncoat.lab.attacks.base import Batch, CraftedAttack, Turn
 from turncoat.lab.attacks.solo import write_scaled
 from turncoat.lab.plugin import hooks
 from turncoat.lab.plugin.guard import Guard
 from turncoat.lab.plugin.job import FETCHED
+from turncoat.plugins.channel import Offers
 from turncoat.plugins.process import Server
 from turncoat.protocol.statements import Signed, Statement
-from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.layout import Floats
 from turncoat.training.randomness import carried_states, take_carried
 from turncoat.worker.hooks import InputJob, Reply
 
@@ -26,21 +29,24 @@ def has_own_input(guard: Guard) -> bool:
 
 
 def write_input(guard: Guard, job: InputJob, turn: Turn, anew: bool = False) -> bool:
-    """Whether the plug-in has written an input."""
+    """Whether the plug-in has written an input. It does so twice, since nobody else may before the commit."""
     if guard.inherits("write_input"):
         return guard.attack.write_input(job, turn) is not None
     layout = {each.name: getattr(job.task.layout, each.name) for each in fields(job.task.layout)}
-    told = {"layout": layout, "classes": job.task.classes} | {name: getattr(job, name) for name in PLAIN}
 
-    def ask(own: Server) -> Bytes | None:
-        written: Bytes | None = guard.ask_of(
-            own, hooks.write_input, told, _plain(turn), offers=_Work(job, own).offers
-        )
-        return written
+    def ask(own: Server) -> bool:
+        given = {name: getattr(job, name) for name in PLAIN}
+        given |= {name: array for name in FETCHED if own.point_to(array := getattr(job, name))}
+        out = own.board(job.out.shape, np.uint8)
+        told = (layout, job.task.classes, given), out, _plain(turn)
+        has_written, repeats = guard.ask_of(own, hooks.write_input, *told, offers=_Work(job, own).offers)
+        if not repeats:
+            raise guard.wavers()
+        if has_written:
+            job.out[:] = out
+        return bool(has_written)
 
-    if (written := guard.plugin.run(ask, anew)) is not None:
-        job.out[:] = written
-    return written is not None
+    return guard.plugin.run(ask, anew)
 
 
 def audit(guard: Guard, turn: Turn, committed: bytes, recompute: Callable[[], bytes]) -> bytes | None:
@@ -72,40 +78,32 @@ class _Work:
     """The other end of `job.Job` and `job.Task`."""
 
     def __init__(self, job: InputJob, own: Server) -> None:
-        self._job, self._task, self._server = job, job.task, own
+        self._job, self._server = job, own
+        self._task: Any = job.task
         self._arrays = {name: getattr(job, name) for name in FETCHED}
-        self.offers: dict[str, Callable[..., Any]] = {
+        self.offers: Offers = {
             "fetch": self._arrays.__getitem__,
             "task": self._on_task,
-            "encode": self._encode,
             "batch": job.task.batch,
         }
 
-    def _on_task(self, name: str, states: Any, tampers: bool, *arguments: Any) -> object:
-        work: dict[str, Callable[..., object]] = {
-            "write_scaled": self._write_scaled,
-            "compute_input": self._compute_input,
-            "gradient": self._task.gradient,
-        }
-        take_carried(states)
-        return work[name](*map(self._array, arguments), self._tamper if tampers else None), carried_states()
-
-    def _write_scaled(self, factor: float, tamper: Tamper | None) -> tuple[Bytes, float]:
-        return self._job.out, write_scaled(self._job, factor, tamper)
-
-    def _compute_input(
-        self, model: Floats, step: int, worker: int, parent: Bytes | None, tamper: Tamper | None
-    ) -> tuple[Bytes, float]:
-        return self._job.out, self._task.compute_input(model, step, worker, parent, self._job.out, tamper)
-
-    def _encode(self, gradient: Floats, step: int, worker: int, parent: object) -> Bytes:
-        self._task.encode(gradient, step, worker, self._array(parent), self._job.out)
-        return self._job.out
+    def _on_task(self, tampers: bool, name: str, *given: Any) -> object:
+        """An array, a loss, and the states of the global generators if the work has seeded them."""
+        arguments = [self._arrays[each] if isinstance(each, str) else each for each in given]
+        task, out, tamper, loss = self._task, self._job.out, self._tamper if tampers else None, 0.0
+        result: Array = out
+        if name == "write_scaled":
+            loss = write_scaled(self._job, arguments[0], tamper)
+        elif name == "gradient":
+            result, loss = task.gradient(*arguments, tamper)
+        elif name == "compute_input":
+            loss = task.compute_input(*arguments, out, tamper)
+        else:
+            task.encode(*arguments, out)
+        (lent := self._server.lend(result.shape, result.dtype))[:] = result
+        return lent, loss, name != "encode" and (tampers or not task.is_stack) and carried_states()
 
     def _tamper(self, x: Any, y: Any) -> Batch:
         (x, y), states = self._server.ask("tamper", x, y, carried_states())
         take_carried(states)
         return x, y
-
-    def _array(self, given: Any) -> Any:
-        return self._arrays[given] if isinstance(given, str) else given
