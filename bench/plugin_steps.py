@@ -46,7 +46,7 @@ def timed(case: str, steps: int) -> str:
             f"{scratch}/run",
         ]
         began = time.time()
-        subprocess.run([*command, *(f"--set={each}" for each in sets)], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*command, *(f"--set={each}" for each in sets)], check=True, capture_output=True)
         lines = [json.loads(line) for line in Path(scratch, "run", "steps.jsonl").read_text().splitlines()]
     step_s = statistics.median(b["time"] - a["time"] for a, b in pairwise(lines[WARM_STEPS:]))
     first_s, model = lines[0]["time"] - began, lines[-1]["model_hash"][:8]
