@@ -39,6 +39,18 @@ def test_the_checks_of_a_sweep_and_of_a_submission_carry_nothing_from_one_model_
     assert [run.summary.state for run in experiment.sweep(tmp_path / "out", CORES)] == ["finished"] * 2
 
 
+def test_more_seeds_of_a_submission_load_its_model_no_more_often(tmp_path):
+    log, loads = tmp_path / "loads", []
+    model = {"file": write(tmp_path, "m", MODEL, f"print(file=open({str(log)!r}, 'a'))")}
+    for seeds in (1, 3):
+        run_apart(
+            check_all, [small_spec(tmp_path, model=model, seed=seed) for seed in range(seeds)], tmp_path
+        )
+        loads.append(log.read_text())
+        log.unlink()
+    assert loads[0] == loads[1]
+
+
 def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path):
     log = tmp_path / "builds"
     source = MODEL.replace("    return", f"    print(os.getpid(), file=open({str(log)!r}, 'a'))\n    return")

@@ -11,6 +11,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING, Any, TypeVar
 
+import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
@@ -91,14 +92,22 @@ def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> i
     return (process.call if process else run_apart)(check_here, spec, base)
 
 
-def check_here(spec: Spec, base: Path) -> int:
-    """`check_spec`, for a process that is clean already."""
+def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form]] | None = None) -> int:
+    """`check_spec`, for a process that is clean already. Specs that share `tasks` have each tried once."""
+    tasks = {} if tasks is None else tasks
     with watching_files([spec], base):
         with watched():
             check_settings(spec, base)
-        size, form = check_task_here(spec, base)
-        check_with_task_here(spec, base, size, form)
-    return size
+        if (task := task_of(spec)) not in tasks:
+            tasks[task] = check_task_here(spec, base)
+        check_with_task_here(spec, base, *tasks[task])
+    return tasks[task][0]
+
+
+def task_of(spec: Spec) -> bytes:
+    """All that `check_task_here` reads, but for the seed."""
+    optimizer = spec.optimizer if spec.optimizer.file else None
+    return msgspec.json.encode((spec.model, spec.data, spec.loss, optimizer, spec.workers, spec.flaws))
 
 
 def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:

@@ -39,6 +39,7 @@ from turncoat.spec.load import check_path
 from turncoat.spec.shadowed import settings_in
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.data.sources import fetch_examples
+from turncoat.training.stored import Form
 
 T = TypeVar("T")
 
@@ -184,13 +185,13 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float]]:
     """Each spec with its encoding, its parameter count, and the time of a gradient."""
     from turncoat.training.cost import gradient_s  # loads PyTorch
 
-    costs, times_s = [], {}
+    costs, times_s, tasks = [], {}, dict[bytes, tuple[int, Form]]()
     for spec in specs:
         try:
             check_faults(spec)
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
-            size = check_here(spec, base)
+            size = check_here(spec, base, tasks)
             if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
                 with watched(PREPARE_PATIENCE):
                     times_s[kind] = gradient_s(spec, base, size)

@@ -14,7 +14,6 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import (
@@ -24,6 +23,7 @@ from turncoat.bundle.bundle import (
     check_task_here,
     check_with_task_here,
     open_bundle,
+    task_of,
     with_encoding,
 )
 from turncoat.bundle.needs import check_folder, estimate
@@ -138,7 +138,7 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
                     else:
                         process.call(check_sources_here, cell.spec, base, bundle)
                     continue
-                if (task := _task_of(cell)) not in tasks:
+                if (task := task_of(cell.spec)) not in tasks:
                     tasks[task] = process.call(check_task_here, cell.spec, base)
                 process.call(check_with_task_here, cell.spec, base, *tasks[task])
                 sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]
@@ -156,13 +156,6 @@ def _check_out(out: Path) -> None:
 
 def _folder_of(cell: Cell, out: Path) -> Path:
     return out / RUNS / cell.key
-
-
-def _task_of(cell: Cell) -> bytes:
-    """All that `check_task_here` reads, but for the seed."""
-    spec = cell.spec
-    optimizer = spec.optimizer if spec.optimizer.file else None
-    return msgspec.json.encode((spec.model, spec.data, spec.loss, optimizer, spec.workers))
 
 
 @contextmanager
