@@ -7,6 +7,8 @@ from tests.plugins.files import SOURCES, write
 from turncoat import Experiment, PluginError
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.queue.bundle_builder import check_all
+from turncoat.system.files import salvage_lines
+from turncoat.worker.adoptions import REJOINS_FILE, Rejoin, begin_logs, log_rejoin
 
 MODEL = SOURCES["model"]
 ALONE = "import colorsys; assert vars(colorsys).setdefault('owner', __file__) == __file__, 'it has company'"
@@ -21,6 +23,14 @@ def test_a_model_is_loaded_in_no_process_that_applies_the_steps(experiment):
     experiment.run(*flags, "--set=steps=3", "--machines=1")
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags, "--set=steps=3")
     assert verdict(experiment.out, [1, 2, 3])[0]
+    rejoins = salvage_lines(next(experiment.out.rglob(REJOINS_FILE)), Rejoin)
+    assert {each.worker for each in rejoins} >= set(range(8))  # which workers write though they are bound
+
+
+def test_a_rejoin_is_logged_after_a_torn_line(tmp_path):
+    (tmp_path / REJOINS_FILE).write_bytes(b'{"step":1}\n{"st')
+    begin_logs(tmp_path), log_rejoin(tmp_path, Rejoin(2, 3))
+    assert salvage_lines(tmp_path / REJOINS_FILE, Rejoin) == [Rejoin(1), Rejoin(2, 3)]
 
 
 def test_a_branch_has_neither_its_origins_model_nor_its_data(tmp_path):

@@ -72,7 +72,7 @@ from turncoat.protocol.timing import Timing
 from turncoat.spec.errors import as_reason
 from turncoat.system.disk import names_disk_error, require_working
 from turncoat.system.scheduling import confine_threads
-from turncoat.worker.adoptions import ADOPTED_FOLDER, Rejoin, log_rejoin
+from turncoat.worker.adoptions import ADOPTED_FOLDER, Rejoin, begin_logs, log_rejoin
 from turncoat.worker.arena import Arena, free_outbox
 from turncoat.worker.frames import Plan, Start
 from turncoat.worker.hooks import Lab, Phase, PhaseHook, Roles, Sent
@@ -130,7 +130,7 @@ class RealPorts:
         )
         checks = Checks(layout, asyncio.get_running_loop())
         self.fork_server = fork_server = ForkServer(config.fork_server_command, plan, leave)
-        (config.folder / ADOPTED_FOLDER).mkdir(parents=True, exist_ok=True)
+        begin_logs(config.folder / ADOPTED_FOLDER)
         if config.home:  # only now, or the workers would inherit it
             confine_threads(config.home)
         self.host_workers = Workers(

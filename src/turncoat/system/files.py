@@ -140,6 +140,14 @@ def append_line(path: Path, line: bytes) -> None:
         file.write((b"\n" if torn else b"") + line + b"\n")
 
 
+def end_torn_line(path: Path) -> None:
+    """For a log whose writers may not read it."""
+    with suppress(OSError), path.open("r+b") as file:
+        file.seek(-1, os.SEEK_END)
+        if file.read() != b"\n":
+            file.write(b"\n")
+
+
 def salvage_lines(path: Path, cls: type[T]) -> list[T]:
     """What can be read of a log that `append_line` wrote. It may be missing, or have torn lines."""
     items = []

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from turncoat.system.files import append_line
+from turncoat.system.files import end_torn_line
 
 HEADER = b"turncoat adopted 1\n"
 PREFIX_BYTES = 8
@@ -37,8 +37,15 @@ class Rejoin(Struct, frozen=True):
 
 
 def log_rejoin(folder: Path, rejoin: Rejoin) -> None:
-    with contextlib.suppress(OSError):
-        append_line(folder / REJOINS_FILE, msgspec.json.encode(rejoin))
+    """It only writes, since a worker that is bound to a model's files may not read there."""
+    with contextlib.suppress(OSError), (folder / REJOINS_FILE).open("ab", buffering=0) as file:
+        file.write(msgspec.json.encode(rejoin) + b"\n")
+
+
+def begin_logs(folder: Path) -> None:
+    """For a host, as it starts."""
+    folder.mkdir(parents=True, exist_ok=True)
+    end_torn_line(folder / REJOINS_FILE)
 
 
 class AdoptionLog:
