@@ -42,7 +42,8 @@ def test_a_branch_has_neither_its_origins_model_nor_its_data(tmp_path):
 
 def test_the_checks_of_a_sweep_and_of_a_submission_carry_nothing_from_one_model_to_the_next(tmp_path):
     small_spec(tmp_path)
-    files = [write(tmp_path, name, MODEL, ALONE) for name in ("first", "second")]
+    (tmp_path / "beside.txt").touch()  # which every trial must find
+    files = [write(tmp_path, name, MODEL, ALONE, "open('beside.txt')") for name in ("first", "second")]
     data, sweep = {"name": "arrays", "path": "data.npz"}, {"model.file": files}
     experiment = Experiment(tmp_path, workers=4, steps=1, data=data, model={"file": files[0]}, sweep=sweep)
     run_apart(check_all, experiment.specs, tmp_path)

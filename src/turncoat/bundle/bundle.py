@@ -131,7 +131,7 @@ def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
 
 def with_encoding(spec: Spec, base: Path) -> Spec:
     """A checked spec with the encoding that its bundle will have, for a process that is clean already."""
-    with watched(PREPARE_PATIENCE):
+    with watched(PREPARE_PATIENCE), watching_files([spec], base):
         from turncoat.training.prepare import encoding_of  # loads PyTorch
 
         return spec.or_encoding(encoding_of(spec, base))
