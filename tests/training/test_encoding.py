@@ -137,7 +137,7 @@ def test_the_choice_holds_in_an_extension_and_in_a_branch_on_other_data(tmp_path
 def test_a_job_is_sized_and_prepared_with_the_choice_unless_0_5_took_it(tmp_path, edition, encoding):
     bundle = prepared(tmp_path, wide(tmp_path).spec, defaults_of_0_4=True, edition=edition)
     assert read_manifest(bundle)[0].spec.exchange.encoding == encoding
-    [checked], _ = BundleBuilder().check(tmp_path / "package", tmp_path / "checked")
+    [checked] = BundleBuilder().check(tmp_path / "package", tmp_path / "checked")
     assert checked.spec.exchange.encoding == "float32"
 
 
