@@ -28,6 +28,8 @@ Landlock cannot hide names, redirect, or say what it refused. Three small things
 Whether a file exists at an absolute path *outside* the listed folders is still answered by the disk. Refusing that too would fail every second
 `savefig`, since Pillow asks before it writes.
 
+A small simulation with two plug-ins took 4.2 s on one core of a busy machine, and 6.0 to 6.4 s with 1,900 files beside it.
+
 ## How a check learns what is read
 
 The check's copy has links to the real files, with a time of access of 0. Following a link sets it, whoever does so. inotify on the real folder

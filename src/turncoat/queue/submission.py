@@ -19,7 +19,6 @@ from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.survey import survey
 from turncoat.bundle.watching import UPLOADED
 from turncoat.defenses.tables import stage_tables
-from turncoat.queue.blobs import name_of
 from turncoat.spec import Spec, SpecError, spec_to_dict
 from turncoat.spec.frozen.index import Frozen, digest_of, encode_index
 from turncoat.spec.load import without_later_defaults
@@ -142,10 +141,10 @@ def unpack(package: Path, base: Path) -> Submission:
     return submission
 
 
-def identity(package: Path) -> str:
+def identity(body: bytes) -> str:
     """Its hash, without what merely lay beside its plug-ins or was found by a check."""
     with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
-        submission = msgspec.json.decode(package.read_bytes(), type=Submission)
+        submission = msgspec.json.decode(body, type=Submission)
         stored = {
             name: submission.files.pop(name)
             for name in [*submission.files]
@@ -157,7 +156,7 @@ def identity(package: Path) -> str:
         places = set[str]().union(*frozen.named.values(), *frozen.imported.values()) - {*frozen.imported}
         hashes = "".join(frozen.files.get(place, "") for place in sorted(places))
         return blake3(msgspec.json.encode(submission) + hashes.encode()).hexdigest()
-    return name_of(package)
+    return blake3(body).hexdigest()
 
 
 def add_examples(package: Path, hashes: list[str]) -> None:

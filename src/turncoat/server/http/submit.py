@@ -11,7 +11,6 @@ from functools import partial
 from pathlib import Path
 
 from aiohttp import web
-from blake3 import blake3
 
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
@@ -48,10 +47,10 @@ async def submit(request: web.Request) -> web.Response:
 
 
 def _accept(context: Context, owner: str, by: Grant | None, key: str, package: Path, asker: Asker) -> Receipt:
-    name = submission.identity(package)
+    name = submission.identity(package.read_bytes())
     receipt = context.table.receipt(owner, key)
     if receipt and receipt.package != name:  # 0.5.0 may have taken it, with its default written out
-        name = blake3(package.read_bytes().replace(b'"encoding":"auto"', b'"encoding":"int8"')).hexdigest()
+        name = submission.identity(package.read_bytes().replace(b'"encoding":"auto"', b'"encoding":"int8"'))
     if receipt is None:
         checked = check(context, asker, package)
         demands = [
