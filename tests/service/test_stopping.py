@@ -22,13 +22,13 @@ from turncoat.server.http import server
 from turncoat.worker.fork_server import READY
 
 GATED = """
-import inspect, pathlib, time
+import pathlib, sys, time
 
 def defend(rows, f):
     return rows.mean(0)
 
 gate = pathlib.Path({gate!r})
-if any(frame.function == "build_bundle" for frame in inspect.stack()) and not gate.exists():
+if ".bundle.partial" in sys.argv[0] and not gate.exists():
     gate.touch()
     time.sleep(600)
 """
