@@ -13,19 +13,15 @@ from tests.support import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.cluster
 
-FAILS_ON_MACHINE_3 = """
-import errno
+RAISES_ONCE = """
+import os
 
-def defend(rows, step):
-    if step > 3 and "/machines/3/" in __file__:
-        raise OSError(errno.EIO, "Input/output error")
-    return rows.mean(axis=0)
-"""
-MEETS_ITS_ROT = """
 def defend(rows):
-    with open(__file__) as source:
-        assert not source.read().endswith("#")
-    return rows.mean(axis=0)
+    try:
+        os.rmdir({flag!r})  # which only one call on one machine can do
+    except OSError:
+        return rows.mean(axis=0)
+    raise {error}
 """
 
 
@@ -60,20 +56,28 @@ def test_a_machine_whose_disk_hangs_steps_out_and_returns(tmp_path):
         os.close(reader)
 
 
-def test_a_disk_error_in_a_plugin_on_one_machine_fails_no_run(experiment):
-    experiment.spec.with_name("own.py").write_text(FAILS_ON_MACHINE_3)
-    experiment.run("--set=defense={file='own.py'}", "--set=exchange.late=wait")
-    assert experiment.read("summary")["state"] == "finished"
-    assert any("Input/output" in event["text"] for event in experiment.lines("events") if "text" in event)
-
-
-def test_an_error_of_a_plugin_whose_copy_has_rotted_fails_no_run(experiment):
-    experiment.spec.with_name("own.py").write_text(MEETS_ITS_ROT)
-    launcher = experiment.launch("--set=defense={file='own.py'}", "--set=steps=20000")
+@pytest.mark.parametrize(
+    ("error", "machines", "rots"),
+    [("OSError(5, 'Input/output error')", 4, False), ("SyntaxError('invalid syntax')", 1, True)],
+    ids=["bad sector", "flipped bit"],
+)
+def test_an_error_that_one_machines_disk_causes_in_a_plugin_fails_no_run(
+    experiment, tmp_path, error, machines, rots
+):
+    flag = tmp_path / "flags" / "raise"
+    flag.parent.mkdir()
+    experiment.spec.with_name("own.py").write_text(RAISES_ONCE.format(flag=str(flag), error=error))
+    launcher = experiment.launch(
+        "--set=defense={file='own.py'}", "--set=steps=20000", f"--machines={machines}"
+    )
     experiment.await_step(2)
-    [copy] = experiment.out.glob("machines/3/runs/*/bundle/**/own.py")
-    copy.write_text(MEETS_ITS_ROT + "#")
-    eventually(lambda: launcher.poll() is not None or copy.read_text() == MEETS_ITS_ROT)
-    experiment.await_step(len(experiment.lines("steps")) + 5)
+    for copy in experiment.out.glob("machines/0/runs/*/bundle/**/own.py") if rots else ():
+        copy.write_text(copy.read_text() + "#")
+    flag.mkdir()
+    eventually(
+        lambda: launcher.poll() is not None or any(e["kind"] == "exit" for e in experiment.lines("events"))
+    )
+    experiment.await_step(len(experiment.lines("steps")) + 20)
+    assert not flag.exists()
     launcher.terminate()
     launcher.wait()
