@@ -47,11 +47,19 @@ Turncoat's own code still runs beside the model: an owner combines its slice, an
 
 Python seeds `random` anew in every fork, so `in_fork` puts that state back. Else a data plug-in would draw other examples than in stored runs.
 
+## What it costs
+
+Three turns each of `simulate` on three cores of a busy machine. A small model plug-in that is scored at every step made 41 to 47 steps a second
+with 0.5.0, and 51 to 59 now. The whole command, of ten steps, took 4.7 to 5.2 s, and 5.2 to 6.3 s. A small built-in model made 56 to 76 steps a second, and 73 to 95.
+
+One `simulate` runs a model's top level, and so its imports, in eight processes, where 0.5.0 imported in two. With a package that takes seconds to import, a start is
+that much slower. A sweep or a submission checks each task once. The forks that list a file's parameters and that try the encoding could join the first check's.
+
 ## Stored runs
 
 Up to 0.4.0 a plug-in's floating-point mode spread to all code in its processes. A spec does not show whether a plug-in flushes, so this is no
 flaw in `spec/flaws.py`: `task.json` has `contains_floats`. Without it, the plug-ins' processes are asked for their mode, which then becomes the usual one
-(`worker/old_floats.py`).
+(`old_floats.py`, in `worker` and `lab`).
 
 Patches spread likewise (the flaw `shared_patches`), and that cannot be had again with separate processes. It matters only where one plug-in
 patched what another called.
