@@ -1,6 +1,5 @@
 """The README's known issues that no other file shows. Each test states what should hold, and fails today."""
 
-import colorsys
 import os
 import subprocess
 import sys
@@ -11,7 +10,6 @@ import turncoat
 from tests import wavering
 from tests.cli.test_promises import plug_in
 from tests.service.lasting import lasting_cluster
-from tests.support import eventually
 from turncoat.bundle.needs import store_bytes
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.system.sandbox import landlock_version
@@ -23,16 +21,6 @@ import numpy as np
 
 def defend(rows, state):
     state["history"] = np.arange(100_000)
-    return rows.mean(0)
-"""
-FREEZING = """
-import contextlib, ctypes, os
-
-def defend(rows, step):
-    with contextlib.suppress(FileExistsError):
-        if step == 2:
-            os.mkdir(FLAG)
-            ctypes.PyDLL(None).sleep(10)
     return rows.mean(0)
 """
 DELETING = """
@@ -70,14 +58,13 @@ def test_an_input_that_a_model_gets_wrong_twice_alike_is_never_committed(experim
     holds(turncoat.Run(experiment.out).verify([2]))
 
 
-@known("only the assignments in a plug-in's own file are seen")
-def test_a_patch_that_a_plug_in_makes_by_a_call_reaches_no_other(tmp_path, monkeypatch):
-    monkeypatch.setattr(colorsys, "ONE_THIRD", 0.0)
-    source = "import colorsys\n{}\ndef defend(rows):\n    return rows[0] * colorsys.ONE_THIRD"
-    for name, line in (("patching", "vars(colorsys).update(ONE_THIRD=1)"), ("other", "")):
-        (tmp_path / f"{name}.py").write_text(source.format(line))
-        result = turncoat.aggregate([[1.0]] * 4, tmp_path / f"{name}.py")
-    holds(not result.any())
+@known("away from its own folder a plug-in asks the disk")
+def test_a_run_verifies_after_a_file_that_its_defense_looks_for_has_appeared(experiment, tmp_path_factory):
+    flag = tmp_path_factory.mktemp("elsewhere") / "flag"
+    source = f"import os\ndef defend(rows):\n    return rows.mean(0) * (1 + os.path.exists({str(flag)!r}))"
+    experiment.simulated_hash(plug_in(experiment, "defense", source), "--set=steps=1")
+    flag.touch()
+    holds(turncoat.Run(experiment.out.with_name("simulated")).verify([1]))
 
 
 @known("a rule of Landlock holds its file")
@@ -120,28 +107,3 @@ def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
         assert cluster.admin.wait(job).state == "finished"
     logs = cluster.out.rglob("adopted/*.log")
     holds(len({log.stem for log in logs if last_adopted(log) == 10}) == 6)
-
-
-@pytest.mark.cluster
-@known("a host times its plug-ins on its own loop, which needs the GIL")
-def test_a_defense_that_holds_the_gil_beyond_the_limit_fails_the_run(experiment, tmp_path):
-    experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "3"
-    defense = plug_in(experiment, "defense", FREEZING.replace("FLAG", repr(str(tmp_path / "flag"))))
-    run = experiment.launch(defense, "--set=steps=2", "--machines=1")
-    eventually(lambda: run.poll() is not None)
-    assert (tmp_path / "flag").exists()
-    holds(len(experiment.lines("steps")) == 1 and "hangs" in experiment.read("summary")["reason"])
-
-
-@pytest.mark.cluster
-@known("a host's heartbeats need the GIL")
-def test_a_defense_that_holds_the_gil_for_seconds_goes_on(experiment, tmp_path):
-    def leaders():
-        return sum(event["kind"] == "leader" for event in experiment.lines("events"))
-
-    source = FREEZING.replace("mkdir(FLAG)", f"makedirs({str(tmp_path / 'flag')!r}, exist_ok=True)")
-    run = experiment.launch(plug_in(experiment, "defense", source), "--set=steps=2", "--machines=4")
-    eventually((tmp_path / "flag").exists)
-    before = leaders()
-    eventually(lambda: run.poll() is not None or leaders() > before + 1)
-    holds(run.poll() == 0)

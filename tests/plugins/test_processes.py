@@ -194,21 +194,23 @@ def test_a_subclass_of_a_tuned_attack_tries_a_defense_plug_in_as_the_built_in_on
     assert own.tobytes() == built_in.tobytes()
 
 
-def holding_the_gil(experiment, condition):
-    body = f"if step == 2 and {condition}: ctypes.PyDLL(None).sleep(5)"
+def holding_the_gil(experiment):
+    body = "if step == 2: ctypes.PyDLL(None).sleep(5)"
     return plug_in(
-        experiment, "defense", f"{ONCE}import ctypes\ndef defend(rows, step):\n    {body}\n    return rows[0]"
+        experiment, "defense", f"import ctypes\ndef defend(rows, step):\n    {body}\n    return rows[0]"
     )
 
 
 @pytest.mark.cluster
 def test_a_defense_that_holds_the_gil_beyond_the_limit_fails_the_run(experiment):
     experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "3"
-    experiment.run(holding_the_gil(experiment, "True"), "--set=steps=2", "--machines=1", code=1)
+    experiment.run(holding_the_gil(experiment), "--set=steps=2", "--machines=1", code=1)
     assert len(experiment.lines("steps")) == 1 and "own.py hung" in experiment.read("summary")["reason"]
 
 
 @pytest.mark.cluster
 def test_a_defense_that_holds_the_gil_for_seconds_goes_on(experiment):
-    experiment.run(holding_the_gil(experiment, "True"), "--set=steps=2", "--machines=4")
-    assert len(experiment.lines("steps")) == 2
+    experiment.run(holding_the_gil(experiment), "--set=steps=2", "--machines=4")
+    first_commit = experiment.lines("steps")[0]["time"]
+    leaders = [each for each in experiment.lines("events") if each["kind"] == "leader"]
+    assert len(experiment.lines("steps")) == 2 and sum(each["time"] > first_commit for each in leaders) <= 1
