@@ -18,6 +18,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [step-order](step-order.md) | In which order should a step's work get the cores, and how can that be measured? |
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |
 | [early-seal](early-seal.md) | Must a seal wait for the last commit? |
+| [next-step](next-step.md) | How is the next step to run, on one computer and on many? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
 | [slice-owners](slice-owners.md) | What can an owner check when pieces do not travel? |
 | **Training** | |
