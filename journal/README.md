@@ -19,6 +19,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |
 | [early-seal](early-seal.md) | Must a seal wait for the last commit? |
 | [next-step](next-step.md) | How is the next step to run, on one computer and on many? |
+| [group-sums](group-sums.md) | How can sums be short, within 0.1% and checked by algebra? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
 | [slice-owners](slice-owners.md) | What can an owner check when pieces do not travel? |
 | **Training** | |
@@ -30,6 +31,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [rarely-wrong-plugins](rarely-wrong-plugins.md) | How does a model that is wrong once in a thousand calls convict nobody? |
 | [true-endings](true-endings.md) | When has a run finished, and who decides? |
 | [rounding](rounding.md) | How are inputs rounded to 8 bits, cheaply and without bias? |
+| [encoding](encoding.md) | When do 8 bits change a result, and how does a run know? |
 | **Defenses and attacks** | |
 | [defense-kernels](defense-kernels.md) | How is each rule fast, with the same bits on every processor? |
 | [defense-plugins](defense-plugins.md) | Which scope does a plug-in mean, and where does a defense's state live? |
