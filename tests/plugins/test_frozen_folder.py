@@ -112,20 +112,20 @@ def test_a_run_verifies_and_goes_on_whatever_becomes_of_the_files(experiment):
     assert not (experiment.out / "scratch").exists()
 
 
-READS = {
-    "relative": "np.loadtxt('sub/k')",
-    "absolute": "open(FOLDER + '/sub/k').read()",
-    "looked for": "(HERE / 'sub/k').read_text() if (HERE / 'sub/k').exists() else 1",
+READS = {  # by names that are computed, or the files would be held unasked
+    "relative": "np.loadtxt('SUB/k'.lower())",
+    "absolute": "open(FOLDER + '/SUB/k'.lower()).read()",
+    "looked for": "(HERE / 'SUB/k'.lower()).read_text() if (HERE / 'SUB/k'.lower()).exists() else 1",
     "globbed": "sum(float(each.read_text()) for each in HERE.rglob('k'))",
     "caught": "caught()",
     "thread": "ThreadPoolExecutor(1).submit(caught).result()",
-    "native": NATIVE.format("sub/k.safetensors"),
+    "native": NATIVE.replace("{!r}", "'SUB/k.safetensors'.lower()"),
 }
 HELPERS = """
 from concurrent.futures import ThreadPoolExecutor
 def caught():
     try:
-        return open("sub/k").read()
+        return open("SUB/k".lower()).read()
     except Exception:
         return 1
 """

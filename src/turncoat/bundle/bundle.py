@@ -235,7 +235,7 @@ def build_bundle(
     try:
         with watched(PREPARE_PATIENCE):
             files = {_place(where, file): file for where, file in plugin_files(spec).items()}
-            spec = _copy_plugins(draft, spec, base)
+            spec = _copy_plugins(draft, given := spec, base)
             pin_as_submitted(base, draft)
             paths = {draft / name: file for name, file in files.items() if freezes}
             with watching(base, paths, spec.files, [start.bundle] if start else []) as watcher:
@@ -244,7 +244,7 @@ def build_bundle(
                 spec, task = _fill(draft, as_of(edition, spec), base, start, not defaults_of_0_4)
                 if watcher and (of_steps := {name: files[name] for name in files if name != spec.data.file}):
                     watcher.learn()
-                    watcher.freeze(draft, of_steps)
+                    watcher.freeze(draft, of_steps, given)
             if watcher and spec.has_own_gradient:
                 _try_frozen(draft, task.probe)
             manifest = _write_manifest(draft, spec, task, run_id, secret, start)

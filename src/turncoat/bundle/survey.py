@@ -23,6 +23,7 @@ MARKS = (
     "machine.json",
     "planned.json",
 )  # of Turncoat's own folders
+OF_TOOLS = ("__pycache__", ".git", ".hg", ".svn", ".ipynb_checkpoints", ".tox", ".cache", ".ssh")
 WITH_KEYS = ("manifest.json", "planned.json", "submission.json", "keys", "machines", "node", "admin.token")
 
 
@@ -53,6 +54,9 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
         place = frozen.plugins[file] = os.path.normpath(os.path.join(frozen.folder, file))
         frozen.imported[place] = imported_by([place], [os.path.dirname(place), frozen.folder])
     _list(frozen, [*map(os.path.dirname, frozen.imported), frozen.folder], MAX_LISTED)
+    known = sorted({*frozen.others}.union(*frozen.named.values()))
+    frozen.programs = [each for each in known if os.access(each, os.X_OK)]
+    frozen.secrets = [*filter(is_secret, frozen.others)]
     return frozen
 
 
@@ -108,8 +112,8 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
 
 def _is_left_out(folder: os.DirEntry[str]) -> bool:
     is_loop = folder.is_symlink() and Path(folder).parent.resolve().is_relative_to(Path(folder).resolve())
-    is_installation = os.access(f"{folder.path}/pyvenv.cfg", os.F_OK)
-    return folder.name.startswith((".", "__pycache__")) or is_loop or is_installation or _is_ours(folder.path)
+    is_a_tools = any(os.access(f"{folder.path}/{mark}", os.F_OK) for mark in ("pyvenv.cfg", "CACHEDIR.TAG"))
+    return folder.name in OF_TOOLS or is_loop or is_a_tools or _is_ours(folder.path)
 
 
 def imported_by(places: Iterable[str], roots: list[str]) -> list[str]:

@@ -8,19 +8,22 @@ import os
 import shutil
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import check_limits, imported_by, is_secret, survey
-from turncoat.spec import SpecError
+from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.index import (
     FOLDER,
     HUBS,
     WATCH_FILE,
     WATCH_VARIABLE,
     Watch,
+    after_data,
     encode_index,
     hub_caches,
     read_index,
@@ -64,12 +67,27 @@ class Watcher:
         watch = Watch(
             frozen=replace(frozen, plugins=plugins, files=frozen.files or dict.fromkeys(self._sources, "")),
             store=str(self._store or ""),
-            offered=[] if self._store or is_job else [each for each in frozen.others if not is_secret(each)],
+            offered=[] if self._store or is_job else [*frozen.others.keys() - frozen.secrets],
             scratch=str(base.absolute() / ".scratch") if is_job else "",
             readable=[str(each.absolute()) for each in readable],
             is_for_job=is_for_job or is_job or bool(self._store),
         )
-        (self._folder / WATCH_FILE).write_bytes(msgspec.json.encode(watch))
+        (draft := self._folder / "draft").write_bytes(msgspec.json.encode(watch))
+        draft.rename(self._folder / WATCH_FILE)
+
+    def look_again(self) -> None:
+        """What a data plug-in has just written counts as if it had been there."""
+        if not self._store:
+            self.learn()
+            frozen, now = (
+                self.frozen,
+                survey(Path(self.frozen.folder), self.frozen.plugins, self.frozen.named),
+            )
+            frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
+            frozen.programs, frozen.secrets = now.programs, now.secrets
+            self._sources = self.sources(frozen.plugins.values())
+            self._folder.touch()
+            self._began = self._folder.stat().st_ctime_ns
 
     def learn(self) -> None:
         """Take in what has been read so far."""
@@ -93,8 +111,10 @@ class Watcher:
         """Not so a log, or a file that native code has written through its link."""
         return os.path.exists(place) and os.stat(place).st_ctime_ns <= self._began
 
-    def freeze(self, bundle: Path, files: Mapping[str, str]) -> None:
+    def freeze(self, bundle: Path, files: Mapping[str, str], spec: Spec) -> None:
         """Store what the plug-ins in `bundle` need. `files` has the spec's names for them."""
+        if not self._store:
+            hold_mentioned(self.frozen, spec)
         places = {name: self.frozen.plugins[file] for name, file in files.items()}
         sources = self.sources(places.values()) | {place: bundle / name for name, place in places.items()}
         check_limits(sources.values())
@@ -130,7 +150,8 @@ def watching(
     before = {name: os.environ.get(name) for name in (*changes, *hub_caches())}
     try:
         watcher = Watcher(base, list(paths.values()), list(named), folder)
-        watcher.publish(base, paths, readable, is_for_job)
+        (publish := partial(watcher.publish, base, paths, readable, is_for_job))()
+        after_data.extend([watcher.look_again, publish])
         for name, cache in hub_caches().items():
             with suppress(OSError):
                 if sandbox.MARK not in os.environ:
@@ -142,6 +163,7 @@ def watching(
         os.environ.update(changes)
         yield watcher
     finally:
+        after_data.clear()
         for name, value in before.items():
             os.environ.pop(name, None)
             os.environ.update({} if value is None else {name: value})

@@ -16,6 +16,7 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from turncoat.bundle.bundle import plugin_files
+from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import survey
 from turncoat.bundle.watching import UPLOADED
 from turncoat.defenses.tables import stage_tables
@@ -97,6 +98,8 @@ def _frozen(
         return None
     frozen = survey(base, plugins, sorted({name for spec in specs for name in spec.files}))
     frozen.seen = dict(seen)
+    for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
+        hold_mentioned(frozen, spec)
     places = set[str]().union(*frozen.named.values(), *map(frozen.used_by, frozen.plugins.values()))
     frozen.files = {place: digest_of(place) or "" for place in sorted(places)}
     frozen.plugins = {names[base / Path(file).expanduser()]: place for file, place in frozen.plugins.items()}

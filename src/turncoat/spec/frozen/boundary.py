@@ -127,6 +127,8 @@ def _bind_to(view: View, path: Path, bundle: Path | None, role: Role, also: Iter
     if role != "data":
         needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]
         view.readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle)])
+    else:
+        view.fixed = frozen.read_by_others(frozen.plugins[str(path)])
     sys.path_hooks.insert(0, partial(_finder_in, view))
     sys.path_importer_cache.clear()
     sys.addaudithook(view.audit)
@@ -211,9 +213,4 @@ def refused_read(told: str = "") -> str:
 
     Raises OSError if a fault of this machine's disk may be the cause.
     """
-    if not (_view and (told or _view.refusals)):
-        return told
-    _view.check_all()
-    refusals, _view.refusals = _view.refusals, []
-    advice = f"{refusals[0].strerror}\n" if refusals else _view.explain(told)
-    return (told if advice.strip() in told else advice + told).replace(_view.root, "")
+    return _view.verdict(told) if _view else told

@@ -8,6 +8,7 @@ import errno
 import hashlib
 import os
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -21,8 +22,10 @@ WATCH_VARIABLE, WATCH_FILE = "TURNCOAT_WATCH", "watch.json"
 HUBS = "/hubs"  # the place of their caches, each in a folder named for its variable
 ADVICE = "to the spec's `files`"
 
-# A folder's entries are all known, or too many, or nothing for a plug-in: a run's, say, or a dot-folder's.
+# A folder's entries are all known, or too many, or nothing for a plug-in: a run's, say, or Git's.
 Listing = Literal["listed", "unlisted", "left out"]
+
+after_data: list[Callable[[], None]] = []  # a check's, since a data plug-in may write files for the others
 
 
 class Frozen(Struct, kw_only=True):
@@ -35,9 +38,16 @@ class Frozen(Struct, kw_only=True):
     seen: dict[str, list[str]] = {}  # likewise: what a check saw it read
     others: dict[str, int] = {}  # the sizes of the files beside them
     folders: dict[str, Listing] = {}
+    programs: list[str] = []  # the files that can be executed
+    secrets: list[str] = []  # the others that can never be held
 
     def used_by(self, place: str) -> set[str]:
         return {*self.imported.get(place, ()), *self.seen.get(place, ())}
+
+    def read_by_others(self, place: str) -> set[str]:
+        """Of the files that have a hash."""
+        read = set[str]().union(*self.named.values(), *(self.seen[it] for it in self.seen.keys() - {place}))
+        return {each for each in read if self.files.get(each)}
 
     def shown(self, place: str) -> str:
         """As the spec would name it."""

@@ -18,7 +18,7 @@ Redirect = Callable[[str, bool], str]  # from a path, and whether it is opened o
 
 UNSEEN = "/proc/self/root"  # before a path, for a read of our own
 
-real_stat, _open, _os_open = os.stat, io.open, os.open
+real_stat, real_access, _open, _os_open = os.stat, os.access, io.open, os.open
 
 
 def source_name(path: str) -> str:
@@ -40,24 +40,33 @@ def redirect_reads(redirect: Redirect) -> None:
         try:
             return _open(moved(file, True) if "r" in mode else file, mode, *arguments, **named)
         except PermissionError:
-            if not {"w", "+"} <= set(mode):
+            if "r" in mode or "+" not in mode:
                 raise
-        return _open(file, mode.replace("+", ""), *arguments, **named)  # as for a plot, which Pillow opens so
+        return _open(file, mode.replace("+", ""), *arguments, **named)  # as for a log, or a plot of Pillow's
 
     def opening_plainly(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
         if dir_fd is None:
             path = os.path.join(os.getcwd(), os.fsdecode(path if flags & os.O_ACCMODE else moved(path, True)))
         return _os_open(path, flags, mode, dir_fd=dir_fd)
 
-    def looking(function: Callable[..., Any], path: Any = ".", **named: Any) -> Any:
-        return function(path if named.get("dir_fd") else moved(path, False), **named)
+    def looking(function: Callable[..., Any], path: Any = ".", *arguments: Any, **named: Any) -> Any:
+        if named.get("dir_fd") or (found := moved(path, False)) is path:
+            return function(path, *arguments, **named)
+        named.pop("follow_symlinks", None)  # a link in the copy is not one at the path that was asked for
+        return (real_stat if function.__name__ == "lstat" else function)(found, *arguments, **named)
 
     for module in (builtins, io, _io):
         vars(module)["open"] = partial(opening)
     if readers := sys.modules.get("numpy.lib._datasource"):  # `np.loadtxt` has kept the first `open`
         readers._file_openers._file_openers[None] = builtins.open
-    ours = {name: partial(looking, getattr(os, name)) for name in ("stat", "listdir", "scandir")}
+    looks = "stat", "lstat", "access", "listdir", "scandir"
+    ours = {name: partial(looking, getattr(os, name)) for name in looks}
     for name, function in (ours | {"open": partial(opening_plainly)}).items():
-        for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+        for able in (
+            os.supports_dir_fd,
+            os.supports_fd,
+            os.supports_follow_symlinks,
+            os.supports_effective_ids,
+        ):
             able |= {function} if getattr(os, name) in able else set()
         setattr(os, name, function)

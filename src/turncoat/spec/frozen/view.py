@@ -1,15 +1,17 @@
 """One process's copy of a frozen folder, which it may write, and the reasons for the reads that fail.
 
-The copy has each file at its place below a root. A file that is not held has a stand-in of its size that
-cannot be read, so it neither looks absent nor can appear later. Landlock and the stand-ins' modes stop any
-code. Python's calls are also seen beforehand, so that the error can name the file and outlast an `except`.
+The copy has each file at its place below a root. A file that is not held has a stand-in of as many zeros, so
+it neither looks absent nor can appear later. A call that opens one fails, by whatever code and whatever it
+catches. Landlock stops reads outside the copy, and Python's are seen beforehand, so that they fail alike.
 """
 
 import errno
 import os
+import re
 import shutil
 import stat
 import sys
+import time
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
@@ -18,11 +20,15 @@ from typing import Any
 import msgspec
 
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, rotten
-from turncoat.spec.frozen.redirection import UNSEEN, real_stat, source_name
+from turncoat.spec.frozen.redirection import UNSEEN, real_access, real_stat, source_name
 from turncoat.system import sandbox
+from turncoat.system.openings import Openings
 from turncoat.system.scratch import UNTOUCHED
 
-STAND_IN = stat.S_IFREG | 0o200
+STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
+OPENING_S = 0.1  # in which another fork, which is opening a stand-in to write over it, has done so
+OUR_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[2]))}/.*\n(    .*\n)*')
+WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
 
 
 class View:
@@ -32,6 +38,8 @@ class View:
         self.readable: tuple[str, ...] = ("/",)  # outside it, each with a final slash
         self.notes: Path | None = None  # of what is read, in a check
         self.refusals: list[OSError] = []
+        self.fixed: Collection[str] = ()  # what it may not change, since other plug-ins have their own copies
+        self._opened: list[str] = []  # stand-ins. Each is noticed only once, so all later calls fail too
         self._links = set() if store else {*offered, *frozen.files}
         self._caches = tuple(f"{cache}/" for cache in hub_caches().values())
         self._written: set[str] = set()
@@ -41,13 +49,14 @@ class View:
             os.makedirs(self.root + folder, exist_ok=True)
         for place in frozen.others | frozen.files:
             self._put(place)
+        self._openings = Openings([self.root + it for it in frozen.others if _is_stand_in(self.root + it)])
 
     def sources(self) -> list[str]:
         """What this process reads for it, and so does that of a plug-in which it starts."""
         return [os.path.dirname(self.root), *([str(self._store)] if self._store else self._links)]
 
     def _put(self, place: str) -> None:
-        copy = self.root + place
+        copy, mode = self.root + place, 0o700 if place in self.frozen.programs else 0o600
         if self._store and (digest := self.frozen.files.get(place)):
             try:
                 shutil.copyfile(self._store / digest, copy)
@@ -60,8 +69,11 @@ class View:
         elif place in self._links:
             os.symlink(place, copy)
         else:
-            os.ftruncate(file := os.open(copy, os.O_WRONLY | os.O_CREAT, 0o200), self.frozen.others[place])
+            os.ftruncate(file := os.open(copy, os.O_WRONLY | os.O_CREAT), self.frozen.others[place])
             os.close(file)
+            mode = STAND_IN | (0o200 if place in self.frozen.secrets else mode)
+        if not os.path.islink(copy):
+            os.chmod(copy, mode)
         os.utime(copy, ns=UNTOUCHED, follow_symlinks=False)
 
     def redirect(self, name: str, is_opened: bool) -> str:
@@ -89,7 +101,7 @@ class View:
             is_import = sys._getframe(1).f_code.co_filename.startswith("<frozen importlib")
             if place != path and not is_import and self._is_unknown(place):
                 self._miss(place, name)
-        elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL):
+        elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND * (place == path)):
             self._write(path, place)
         elif place != path:
             self._read(path, place, name)
@@ -105,6 +117,7 @@ class View:
         if place == path:
             self._written.add(path)
         elif found and found.st_mtime_ns == UNTOUCHED[1] and place not in self.frozen.files:
+            self._notice()
             os.unlink(path)
         elif found and place in self._links and stat.S_ISLNK(found.st_mode):
             os.unlink(path)
@@ -115,12 +128,9 @@ class View:
     def _read(self, path: str, place: str, name: str) -> None:
         if not (found := _found(path)):
             self._miss(place, name)
-        elif found.st_mtime_ns != UNTOUCHED[1]:
-            if found.st_mode == STAND_IN:  # native code has written over it
-                os.chmod(path, 0o600)
-        elif found.st_mode == STAND_IN:
+        elif _is_stand_in(path):
             self._refuse(place)
-        else:
+        elif found.st_mtime_ns == UNTOUCHED[1]:
             self._check(place)
             self._note(place, always=True)
 
@@ -129,7 +139,7 @@ class View:
             self.refusals.insert(0, error := rotten(self.root + place))
             raise error
 
-    def check_all(self) -> None:
+    def _check_all(self) -> None:
         """Raises OSError if this machine's disk has spoilt a file."""
         for place in self.frozen.files:
             with suppress(FileNotFoundError):
@@ -142,38 +152,71 @@ class View:
 
     def _miss(self, place: str, name: str) -> None:
         """Only what is absent for the researcher too may look so."""
-        if place.endswith((".pyc", "/__pycache__")) or os.path.basename(place).startswith("."):
+        if place.endswith((".pyc", "/__pycache__")):
             return
         frozen = self.frozen
         if self._is_unknown(place) and not place.startswith(f"{HUBS}/"):
-            if self._is_job or _found(place):
+            is_probe = os.path.basename(place).startswith(".")  # libraries seek these in every folder above
+            if _found(place) or (self._is_job and not is_probe):
                 self._refuse(place)
         elif frozen.command_folder != frozen.folder and not os.path.isabs(name):
             found = _found(there := os.path.normpath(os.path.join(frozen.command_folder, name)))
             if found and not stat.S_ISDIR(found.st_mode):
-                self._refuse(there, " A relative path starts at the spec's folder.")
+                self._refuse(there, "A relative path starts at the spec's folder.")
 
     def _refuse(self, place: str, more: str = "") -> None:
-        if place in self._written:
-            more = " To read back what it writes, give it a relative path, or use `tempfile`."
-        advice = f'Add "{self.frozen.shown(place)}" {ADVICE}.{more}'
-        error = PermissionError(errno.EACCES, f"The run does not hold {place} for its plug-ins. {advice}")
-        self.refusals.append(error)
+        self.refusals.append(error := PermissionError(errno.EACCES, self._advice(place, more)))
         raise error
+
+    def _advice(self, place: str, more: str = "") -> str:
+        if place in self.frozen.secrets:
+            return f"No plug-in may read {place}, which is or may hold a spec or key. Pass it settings."
+        again = ", and run it into a new folder" if self.notes is None and not self._is_job else ""
+        advice = (
+            f'Add "{self.frozen.shown(place)}" {ADVICE}{again}. {more or WRITTEN * (place in self._written)}'
+        )
+        return f"The run does not hold {place} for its plug-ins. {advice}".rstrip()
 
     def _note(self, path: str, always: bool = False) -> None:
         if self.notes is not None and (always or path.startswith(self._caches)):
             with self.notes.open("ab") as file:
                 file.write(msgspec.json.encode(path) + b"\n")
 
-    def explain(self, told: str) -> str:
-        """What to add to the words of an error, which may be of native code that could not read a file."""
-        if not any(each in told for each in ("Permission", "No such file", "errno 13", "No module named")):
+    def _notice(self) -> None:
+        if any(map(_is_stand_in, opened := self._openings.lately())):
+            time.sleep(OPENING_S)
+            self._opened += [path.removeprefix(self.root) for path in filter(_is_stand_in, opened)]
+
+    def verdict(self, told: str) -> str:
+        """The error of a call that has ended, if any. `told` is its traceback, if it raised."""
+        self._notice()
+        for place in self.fixed:
+            if digest_of(UNSEEN + self.root + place) != self.frozen.files[place]:
+                return f"The data plug-in changes {place}, which a job's other plug-ins get as submitted.\n"
+        if not (told or self.refusals or self._opened):
             return ""
-        unheld = (place for place in self.frozen.others if place not in self.frozen.files)
-        names = [f'"{self.frozen.shown(each)}"' for each in unheld if os.path.basename(each) in told]
-        which = " or ".join(names[:3]) or "that"
-        return f"If it lacks a file of yours, add {which} {ADVICE}. Native code needs a relative path.\n"
+        self._check_all()
+        reasons = [*(each.strerror for each in self.refusals), *map(self._advice, self._opened)]
+        self.refusals = []
+        if advice := reasons[0] if reasons else self._explain(told):
+            told = f"{advice}\n{OUR_FRAME.sub('', told)}"
+        return told.replace(self.root, "")
+
+    def _explain(self, told: str) -> str:
+        """For an error that may come from a read which nothing here has seen."""
+        lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
+        if lost and _found(lost[1]):
+            return self._advice(lost[1], WRITTEN)
+        signs = "Permission", "No such file", "errno 13", "No module named", "CalledProcessError"
+        if not any(each in told for each in signs):
+            return ""
+        where = "A plug-in runs in a frozen copy of its folder, where native code needs relative paths."
+        return f"{where} If it lacks a file of yours, add that {ADVICE}."
+
+
+def _is_stand_in(path: str) -> bool:
+    """Not once native code has written over it."""
+    return bool((found := _found(path)) and found.st_mode & STAND_IN and found.st_mtime_ns == UNTOUCHED[1])
 
 
 def _found(path: str) -> os.stat_result | None:
@@ -183,4 +226,4 @@ def _found(path: str) -> os.stat_result | None:
 
 
 def _is_folder(path: str) -> bool:
-    return os.access(f"{path}/", os.F_OK)
+    return real_access(f"{path}/", os.F_OK)

@@ -19,6 +19,7 @@ from safetensors import SafetensorError
 
 from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.frozen.boundary import bind
+from turncoat.spec.frozen.index import after_data
 from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
@@ -176,7 +177,10 @@ def load_examples(spec: DataSpec, plugins: Path, base: Path, flaws: Collection[s
     common = build(Arrays, {"path": ""} | {key: settings.pop(key) for key in ours if key in settings}, "data")
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    return in_fork(partial(_own_examples, plugins / spec.file, settings, common, flaws), Examples)
+    examples = in_fork(partial(_own_examples, plugins / spec.file, settings, common, flaws), Examples)
+    for look_again in after_data:
+        look_again()
+    return examples
 
 
 def _own_examples(

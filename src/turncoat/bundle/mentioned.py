@@ -1,0 +1,50 @@
+"""Finds the files beside a defense or an attack that its text or settings name. No check makes its calls."""
+
+import ast
+import os
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib.util import decode_source
+from pathlib import Path
+
+import msgspec
+
+from turncoat.bundle.survey import imported_by
+from turncoat.defenses import plugin_files_of
+from turncoat.spec import Spec
+from turncoat.spec.frozen.index import Frozen
+
+MAX_FILES, MAX_BYTES = 100, 16 << 20  # for each plug-in, the smallest first
+WRITES = re.compile(r"""["'][wax][bt]?\+?["']|(save\w*|\.to_\w+|\.write_\w+|FileHandler)\(|filename=""")
+
+
+def hold_mentioned(frozen: Frozen, spec: Spec) -> None:
+    """A file counts if each part of its path is mentioned, on a line that does not seem to write it.
+
+    Not so below an absolute path that is mentioned: a log there would change, and so stop a resumption.
+    """
+    tables = [(file, spec.defense.settings) for file in plugin_files_of(spec.defense).values()]
+    for file, settings in tables + [(table.file, table.settings) for table in spec.attack if table.file]:
+        place = frozen.plugins[file]
+        texts = re.findall(r'"([^"]*)"', msgspec.json.encode(settings).decode())
+        texts += [text for module in frozen.imported[place] for text in _texts(module)]
+        words = {part for text in texts for part in text.split("/")}
+        absolute = tuple(f"{text.rstrip('/')}/" for text in texts if text.startswith("/") and text.strip("/"))
+        starts = [str(Path(place).parent), frozen.folder]
+        found, room = [], MAX_BYTES
+        for other in sorted(frozen.others.keys() - frozen.secrets, key=lambda it: (frozen.others[it], it)):
+            paths = (other.removeprefix(f"{start}/").split("/") for start in starts)
+            if any(map(words.issuperset, paths)) and not f"{other}/".startswith(absolute):
+                room -= frozen.others[other]
+                found += [other] if room >= 0 and os.access(other, os.R_OK) else []
+        frozen.seen[place] = sorted({*frozen.seen.get(place, ()), *imported_by(found[:MAX_FILES], starts)})
+
+
+def _texts(module: str) -> Iterator[str]:
+    with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
+        lines = (source := decode_source(Path(module).read_bytes())).split("\n")
+        writing = {number for number, line in enumerate(lines, 1) if WRITES.search(line)}
+        for node in ast.walk(ast.parse(source)):
+            if isinstance(node, ast.Constant) and isinstance(node.value, str) and node.lineno not in writing:
+                yield node.value
