@@ -10,8 +10,10 @@ from safetensors.numpy import save_file
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, MODEL, NATIVE, finished, make, outcome
+from tests.service.lasting import lasting_cluster
 from tests.service.test_submitted_files import held, submitted
 from turncoat.bundle.held import contents_held
+from turncoat.results.files import read_summary
 from turncoat.spec import PluginError, SpecError
 from turncoat.system import openings
 from turncoat.system.scratch import UNTOUCHED
@@ -138,3 +140,22 @@ def test_no_advice_is_to_add_the_spec(tmp_path):
     make(tmp_path, {"spec.toml": "workers = 4\nsteps = 1"})
     said = outcome(tmp_path, AT_THE_TOP.format("len(open('spec.toml').read())"))
     assert "No plug-in may read" in said and "`files`" not in said
+
+
+def test_a_defense_gets_no_copy_of_the_models_weights(tmp_path):
+    np.save(tmp_path / "weights.npy", np.ones(1 << 20))
+    model = write(tmp_path, "m", "K = np.load('weights.npy')[0]" + MODEL.format("K"))
+    source = IN_A_STEP.format("1 / all(each.stat().st_blocks < 1000 for each in HERE.glob('*.npy'))")
+    finished(tmp_path, source, model={"file": model})
+
+
+@pytest.mark.cluster
+def test_a_job_gets_a_file_that_another_program_reads_with_a_default(tmp_path):
+    with lasting_cluster(tmp_path, "--machines", 1) as cluster:
+        make(folder := cluster.spec.parent, {"k": "2"})
+        model = "K = os.popen('grep 2 k').read() or 1" + MODEL.format("K")
+        sets = [f"model={{file='{write(folder, 'm', model)}'}}", "steps=1", "workers=4"]
+        expected = cluster.simulated_hash(*(f"--set={each}" for each in sets))
+        [job] = cluster.admin.submit(cluster.spec, sets)
+        assert cluster.admin.wait(job).state == "finished"
+        assert read_summary(cluster.admin.fetch(job, tmp_path / "run")).model_hash == expected

@@ -78,6 +78,8 @@ def bind(path: Path, role: Role = "model") -> None:
             _bind_to(_view_in_check(watch, path), path, bundle, role, watch.readable * (role == "model"))
     elif bundle and (frozen := read_index(bundle / FOLDER)):
         frozen.plugins = {str(bundle / name): place for name, place in frozen.plugins.items()}
+        if role == "other":
+            frozen.keep_for(frozen.plugins[str(path)])
         _bind_to(View(frozen, _root_beside(bundle, path), bundle / FOLDER), path, bundle, role)
     else:
         _bind_unfrozen(path, bundle, role)

@@ -20,6 +20,7 @@ from msgspec import Struct
 FOLDER = "frozen"  # in a bundle
 WATCH_VARIABLE, WATCH_FILE = "TURNCOAT_WATCH", "watch.json"
 HUBS = "/hubs"  # the place of their caches, each in a folder named for its variable
+MAX_SHARED_BYTES = 1 << 20  # of a file that one plug-in gets because another has read it
 ADVICE = "to the spec's `files`"
 
 # A folder's entries are all known, or too many, or nothing for a plug-in: a run's, say, or Git's.
@@ -48,6 +49,12 @@ class Frozen(Struct, kw_only=True):
         """Of the files that have a hash."""
         read = set[str]().union(*self.named.values(), *(self.seen[it] for it in self.seen.keys() - {place}))
         return {each for each in read if self.files.get(each)}
+
+    def keep_for(self, place: str) -> None:
+        """Each process has a copy, so one of a defense or an attack goes without the model's weights."""
+        for each in self.files.keys() - self.used_by(place).union(*self.named.values()):
+            if each.startswith(f"{HUBS}/") or self.others.get(each, 0) > MAX_SHARED_BYTES:
+                del self.files[each]
 
     def shown(self, place: str) -> str:
         """As the spec would name it."""
