@@ -17,18 +17,38 @@ Only the chosen option was built. The others were ruled out from their manual pa
 
 Landlock cannot hide names, redirect, or say what it refused. Three small things make up for that, all in the plug-in's own process.
 
-- **Stand-ins.** The index lists what lies beside the plug-in, and each file that is not held becomes a sparse file that cannot be read. So
-  `exists` and `glob` give the answers of the day on which the run was made. Root gives up its right to override modes for this. The listing
+- **Stand-ins.** The index lists what lies beside the plug-in, and each file that is not held becomes a sparse file of zeros. So
+  `exists` and `glob` give the answers of the day on which the run was made. Only those of specs and keys cannot be opened, for which root gives up its right to override modes. The listing
   stops at 2,000 entries, and a look into what it left out fails if the file is there.
-- **An audit hook** names the file of a refused `open`, and the call fails even if the plug-in catches that. For native code the name is
-  guessed from the error's text. Native code that swallows its error, like `cv2.imread`, is not noticed.
+- **An audit hook** names the file of a refused `open`, and the call fails even if the plug-in catches that. Native code that is refused
+  outside the copy and swallows its error, like `cv2.imread`, is not noticed.
 - **Absolute paths** to held files are redirected in Python's `open` and `os`. The plan was to refuse them. But they were the only way to name a
   file in 0.5.0, whose stored runs need the same redirection, and adding a file to `files` should be enough to mend a refusal.
 
 Whether a file exists at an absolute path *outside* the listed folders is still answered by the disk. Refusing that too would fail every second
-`savefig`, since Pillow asks before it writes.
+`savefig`, since Pillow asks before it writes. Freezing the answer would make `if not exists(log)` start the log again in every process.
 
 A small simulation with two plug-ins took 4.2 s on one core of a busy machine, and 6.0 to 6.4 s with 1,900 files beside it.
+
+## How a native read of a stand-in is noticed
+
+Stand-ins were first unreadable. But a refused `open` leaves no trace, so h5py in a `try` gave the plug-in's default, and a job trained another model
+than `simulate`. Now they can be opened, and the call fails afterwards.
+
+| Option, with 2,000 stand-ins | After each call |
+| --- | --- |
+| Their times of access | 5 ms, and blind under `noatime`. Used only where inotify's limits are reached |
+| Links that all pass through one, whose time is looked at (not built) | One `lstat`, but `glob` and `exists` follow links too |
+| inotify, reading the events (not built) | Forks would take each other's events, and a user has 128 instances by default |
+| **inotify with watches that fire once, and no event read** | 2 µs. Forks share the instance, and its `fdinfo` shows which watch has gone |
+
+## What a defense reads in its steps
+
+No check calls a defense or an attack's hooks. A call on made-up rows would write made-up lines to the researcher's logs, could hang, and would miss later
+steps and attacks. So the files that their text or settings mention are held: at most 100 and 16 MiB. A log is held by mistake if it is named away from
+the line that writes it. That does no harm, since relative writes go to the copy, and files below a mentioned absolute path are left out.
+
+A process of a defense, attack or optimizer gets no large file that only another plug-in reads. They had made 22 of 31 copies of a model's weights.
 
 ## How a check learns what is read
 
@@ -59,4 +79,6 @@ again, and so does any error of the plug-in before it is reported. Native code t
 
 - `tempfile` finds its folder by opening a file there for reading and writing. So a process started by a bound one found none.
 - Landlock can allow only what exists, so the first download into a new cache failed.
-- Pillow opens a new file as `w+b`, which Landlock counts as a read. That is tried again without the `+`.
+- Pillow opens a new file as `w+b`, which Landlock counts as a read. That is tried again without the `+`, and so is a log's `a+`.
+- Hidden folders were left out of the listing, and so looked absent. Now only those of tools are, such as `.git`.
+- The listing was made before the data was loaded, so a model did not find the vocabulary that `load` had written.
