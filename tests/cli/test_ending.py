@@ -88,14 +88,14 @@ def test_the_workers_of_a_host_that_is_killed_at_the_end_adopt_the_last_step(exp
 @pytest.mark.parametrize(
     ("mischief", "words"),
     [
-        ("ctypes.string_at(0)", "crashes its host"),
+        ("ctypes.string_at(0)", "mine.py crashes"),
         (r"raise ValueError('caf\udce9')", r"caf\udce9"),
-        ("os._exit(0)", "crashes its host"),
+        ("os._exit(0)", "mine.py crashes"),
         ("raise KeyboardInterrupt", "KeyboardInterrupt"),
     ],
     ids=["segfault", "surrogate", "exit", "interrupt"],
 )
-def test_a_plugin_that_crashes_its_host_ends_the_run(experiment, tmp_path, mischief, words):
+def test_a_plugin_that_crashes_ends_the_run(experiment, tmp_path, mischief, words):
     source = CRASHING_DEFENSE.replace("FLAG", repr(str(tmp_path / "flag"))).replace("MISCHIEF", mischief)
     (experiment.spec.parent / "mine.py").write_text(source)
     experiment.spec.write_text(experiment.spec.read_text().replace("steps = 20", "steps = 20000"))

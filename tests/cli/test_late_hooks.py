@@ -70,8 +70,8 @@ def run_with(experiment, first, mischief, code):
 @pytest.mark.parametrize(
     ("first", "mischief", "words"),
     [
-        (10, "time.sleep(1000)", "hung there"),
-        (20, "time.sleep(1000)", "hung there"),
+        (10, "time.sleep(1000)", "late.py hung for more than 8 s"),
+        (20, "time.sleep(1000)", "late.py hung for more than 8 s"),
         (10, "time.sleep(2); raise ValueError('too late')", "too late"),
     ],
     ids=["hangs", "hangs in the last step", "raises"],

@@ -49,6 +49,7 @@ class Cautious(CraftedAttack):
 
     def write_input(self, job, turn):
         if "has_learned" not in turn.state:
+            os.write(2, b"it has no state\\n")
             os._exit(7)
         return super().write_input(job, turn)
 
@@ -69,16 +70,14 @@ machine = 2
 step = 6
 """
 WITHOUT_MEMORY = """
-import torch
+import sys
 
-from turncoat.replay import lost_parents
+if "clean_process" in " ".join(sys.orig_argv):
+    from turncoat.replay import lost_parents
 
-lost_parents.free_memory_bytes = int
-
-
-def build(shape, classes):
-    return torch.nn.Linear(shape[0], classes)
+    lost_parents.free_memory_bytes = int
 """
+LINEAR = "import torch\ndef build(shape, classes): return torch.nn.Linear(shape[0], classes)"
 LEAVES_PARENTS_TO_HOSTS = """
 from turncoat.cli.main import main
 from turncoat.launch import local
@@ -152,11 +151,14 @@ def test_an_attack_that_dies_of_a_shortcuts_made_up_state_is_replayed_in_full(ex
     experiment.add(CAUTIOUS_TABLES)
     experiment.run("--machines", 3, "--set", "workers=6", "--set", "steps=8", "--set", "audit.expel=false")
     logs = host_logs(experiment)
-    assert "the full replay follows" in logs and "parents failed" not in logs
+    assert "it has no state" in logs and replayed_steps(logs) and "parents failed" not in logs
 
 
 def leave_no_memory(experiment):
-    experiment.spec.with_name("model.py").write_text(WITHOUT_MEMORY)
+    (site := experiment.spec.parent.with_name("site")).mkdir()
+    (site / "sitecustomize.py").write_text(WITHOUT_MEMORY)
+    experiment._environment["PYTHONPATH"] = str(site)
+    experiment.spec.with_name("model.py").write_text(LINEAR)
     experiment.spec.write_text(experiment.spec.read_text().replace("hidden = [16]", 'file = "model.py"'))
 
 

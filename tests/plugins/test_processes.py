@@ -145,7 +145,7 @@ def test_the_limit_is_for_one_call_and_not_for_a_step(tmp_path, monkeypatch):
     call()
     monkeypatch.setenv(hangs.HANG_LIMIT_VARIABLE, "1.5")
     assert call(np.ones((3, 8 * 4096), np.float32)).all()
-    with pytest.raises(PluginError, match=r"hung there for more than 1\.5 s"):
+    with pytest.raises(PluginError, match=r"hung for more than 1\.5 s"):
         defended(tmp_path, "while True: pass", name="busy")()
 
 

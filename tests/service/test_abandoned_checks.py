@@ -24,7 +24,7 @@ HANGS = """
 import pathlib, time
 
 def load(path):
-    pathlib.Path(__file__).with_name("begun").touch()
+    pathlib.Path({begun!r}).touch()
     time.sleep(3600)
 """
 
@@ -54,8 +54,10 @@ def test_a_hanging_check_without_a_client_is_killed_for_the_next(tmp_path, monke
         return builder.check(package, tmp_path / name, asker)
 
     with ThreadPoolExecutor(1) as threads:
-        hanging = threads.submit(check, "hangs", HANGS, Asker("ann", lambda: True))
-        eventually(lambda: list(tmp_path.rglob("begun")))
+        hanging = threads.submit(
+            check, "hangs", HANGS.format(begun=str(tmp_path / "begun")), Asker("ann", lambda: True)
+        )
+        eventually((tmp_path / "begun").exists)
         assert check("sound", "import numpy\ndef load(path): return dict(numpy.load(path))", Asker("bob"))
         with pytest.raises(Killed):
             hanging.result()

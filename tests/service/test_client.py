@@ -220,6 +220,7 @@ def test_a_check_whose_process_is_killed_is_made_again(tmp_path):
 
     keeper = SimpleNamespace(
         index=0,
+        folder=tmp_path,
         cluster=SimpleNamespace(keepers=[0]),
         job_files=SimpleNamespace(blobs=Blobs(tmp_path)),
         bundle_builder=SimpleNamespace(check=check),

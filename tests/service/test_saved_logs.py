@@ -145,7 +145,7 @@ def no_scoring(monkeypatch):
     scorer = SimpleNamespace(
         latest=RunStatus(state="running", step=0), failure=None, trouble="", catch_up=nothing, close=nothing
     )
-    monkeypatch.setattr(follow, "Scorer", lambda _: scorer)
+    monkeypatch.setattr(follow, "Scorer", lambda *_, **__: scorer)
     monkeypatch.setattr(follow, "read_manifest", lambda _: (SimpleNamespace(size=1), b""))
 
 

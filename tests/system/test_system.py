@@ -77,3 +77,10 @@ def test_a_child_outlives_the_thread_that_asked_for_it():
     eventually(lambda: str(thread.native_id) not in os.listdir("/proc/self/task"))  # noqa: PTH208
     children[0].terminate()
     assert children[0].wait() == -signal.SIGTERM
+
+
+def test_a_child_starts_in_a_folder_that_exists(tmp_path, monkeypatch):
+    (gone := tmp_path / "gone").mkdir()
+    monkeypatch.chdir(gone)
+    gone.rmdir()
+    assert spawn([sys.executable, "-c", "import os; os.getcwd()"]).wait() == 0

@@ -35,7 +35,7 @@ from turncoat.training.arithmetic import worker_environment
 
 T = TypeVar("T")
 
-HUNG, DIED = "hung there", "times in a row"  # in the error of every call that ended so
+HUNG, DIED = "hung for more than", "times in a row"  # in the error of every call that ended so
 MAX_DEATHS = 8  # in one call
 PAUSED_LOOKS = 20  # in a row, after which a process is replaced
 KEPT_LOADERS = 8  # of plug-ins that nothing refers to
@@ -295,7 +295,7 @@ def _await(sock: socket.socket, process: Process, clock: HangClock, name: str, l
         if how := clock.look(process.pid):
             process.send_signal(server.WHERE)
             waiting.poll(1000)
-            raise PluginError(f"{_read(last_words)}\n{name} {HUNG}{how.removeprefix('hung')}.".lstrip())
+            raise PluginError(f"{_read(last_words)}\n{name} {how}.".lstrip())
         if is_there:
             return
         paused_looks = paused_looks + 1 if is_paused(process.pid) else 0

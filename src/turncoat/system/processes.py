@@ -53,6 +53,10 @@ def spawn(
     Any thread may call it.
     """
     pid = os.getpid()
+    try:
+        Path.cwd()
+    except FileNotFoundError:  # PyTorch does not load in a folder that has been deleted
+        options.setdefault("cwd", os.sep)
 
     def before_exec() -> None:
         if rules is not None:
