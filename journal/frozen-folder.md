@@ -59,6 +59,17 @@ reads are learned. What the check writes stays in its copy, so the first seed le
 A cluster's check does not have the researcher's folder. Uploading all of it would send `.env` files to the cluster, and always checking on the client too
 would double each `submit`. So the client checks only after the cluster has refused a read.
 
+## Imports
+
+Python's finder asks the disk without `os.stat`, and takes a folder that it cannot read for an empty one. So a patched library on `sys.path` gave way
+to the installed one. Now one finder answers for all folders that are not installed: from the copy, or by a refusal if only the disk has the module.
+A job cannot ask that disk, so it refuses a folder in which the survey did not look.
+
+The check is shut in too, and cannot fetch what it is seen to import from elsewhere. A process outside the sandbox could, but it would be a second way in.
+So the survey follows the strings of a file that mentions `sys.path` to every folder that they may name. A wrong guess costs a refusal or a spare file.
+
+A model and its loss share `sys.modules`. An `__import__` for each would miss `importlib` and `pickle`, so a clash of names is refused.
+
 ## Data
 
 A data plug-in is not shut in: its files may be of any size, and the run stores its arrays. A job's check notes the hash of the examples instead,

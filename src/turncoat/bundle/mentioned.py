@@ -10,10 +10,10 @@ from pathlib import Path
 
 import msgspec
 
-from turncoat.bundle.survey import imported_by
 from turncoat.defenses import plugin_files_of
 from turncoat.spec import Spec
 from turncoat.spec.frozen.index import Frozen
+from turncoat.spec.frozen.modules import imported_by
 
 MAX_FILES, MAX_BYTES = 100, 16 << 20  # for each plug-in, the smallest first
 WRITES = re.compile(r"""["'][wax][bt]?\+?["']|(save\w*|\.to_\w+|\.write_\w+|FileHandler)\(|filename=""")

@@ -1,18 +1,17 @@
 """Finds what a frozen folder is to hold, and what lies beside that. No plug-in runs for it."""
 
-import ast
 import os
-import sys
 import tomllib
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import suppress
-from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.frozen.index import Frozen
+from turncoat.spec.frozen.modules import imported_by
 from turncoat.spec.load import NOT_TOML, check_path
+from turncoat.system.installation import own_folders
 
 MAX_FILES, MAX_BYTES = 2000, 2 << 30
 MAX_LISTED = 2000  # files and folders beside them
@@ -50,10 +49,14 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
             raise SpecError("files", f"accepts no spec, manifest or key, which {place} is or may hold.")
         else:
             frozen.named[name] = [place]
+    frozen.early_path, frozen.late_path = own_folders()
     for file in plugins:
         place = frozen.plugins[file] = os.path.normpath(os.path.join(frozen.folder, file))
-        frozen.imported[place] = imported_by([place], [os.path.dirname(place), frozen.folder])
+        frozen.imported[place] = imported_by([place], frozen.roots(place), added := set[str]())
+        frozen.searched = sorted(added.union(frozen.searched, frozen.roots(place)))
     _list(frozen, [*map(os.path.dirname, frozen.imported), frozen.folder], MAX_LISTED)
+    beside = {os.path.dirname(module) for each in frozen.imported.values() for module in each}
+    _list(frozen, [each for each in sorted(beside) if frozen.folders.get(each) != "listed"], MAX_LISTED // 4)
     known = sorted({*frozen.others}.union(*frozen.named.values()))
     frozen.programs = [each for each in known if os.access(each, os.X_OK)]
     frozen.secrets = [*filter(is_secret, frozen.others)]
@@ -114,38 +117,3 @@ def _is_left_out(folder: os.DirEntry[str]) -> bool:
     is_loop = folder.is_symlink() and Path(folder).parent.resolve().is_relative_to(Path(folder).resolve())
     is_a_tools = any(os.access(f"{folder.path}/{mark}", os.F_OK) for mark in ("pyvenv.cfg", "CACHEDIR.TAG"))
     return folder.name in OF_TOOLS or is_loop or is_a_tools or _is_ours(folder.path)
-
-
-def imported_by(places: Iterable[str], roots: list[str]) -> list[str]:
-    """With the modules in `roots` that they import, at their tops or anywhere else, and so on."""
-    found = list(places)
-    for place in found:
-        with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
-            tree = ast.parse(Path(place).read_bytes() if place.endswith(".py") else "")
-            for level, name in _imports(tree):
-                parts = name.strip(".").split(".")
-                if level or parts[0] not in sys.stdlib_module_names:
-                    starts = Path(place).parents[level - 1 : level] if level else map(Path, roots)
-                    files = next(filter(None, (list(_modules(start, parts)) for start in starts)), [])
-                    found += [file for file in files if file not in found]
-    return sorted(found)
-
-
-def _imports(tree: ast.AST) -> Iterator[tuple[int, str]]:
-    for node in ast.walk(tree):
-        match node:
-            case ast.Import(names):
-                yield from ((0, each.name) for each in names)
-            case ast.ImportFrom(module, names, level):
-                yield from ((level, f"{module or ''}.{each.name}") for each in names)
-            case ast.Call(ast.Name(called) | ast.Attribute(_, called), [ast.Constant(str(name)), *_]):
-                if called in ("import_module", "__import__"):
-                    yield len(name) - len(name.lstrip(".")), name
-
-
-def _modules(folder: Path, parts: list[str]) -> Iterator[str]:
-    for depth in range(1, len(parts) + 1):
-        names = (
-            f"{folder.joinpath(*parts[:depth])}{end}" for end in ("/__init__.py", ".py", *EXTENSION_SUFFIXES)
-        )
-        yield from filter(os.path.isfile, names)

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.mentioned import hold_mentioned
-from turncoat.bundle.survey import check_limits, imported_by, is_secret, survey
+from turncoat.bundle.survey import check_limits, is_secret, survey
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.index import (
     FOLDER,
@@ -29,6 +29,7 @@ from turncoat.spec.frozen.index import (
     read_index,
     store_file,
 )
+from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import sandbox
 from turncoat.system.scratch import UNTOUCHED, new_scratch, temporary_root, tidy
 
@@ -100,7 +101,7 @@ class Watcher:
             seen = {
                 each for each in seen if not self._store and self._is_as_it_was(each) and not is_secret(each)
             }
-            seen |= {*imported_by(seen, [os.path.dirname(place), frozen.folder])}
+            seen |= {*imported_by(seen, frozen.roots(place))}
             for name, cache in caches.items():
                 files = {Path(each).relative_to(cache) for each in read if each.startswith(f"{cache}/")}
                 kept = (each for each in files if not {"blobs", ".locks"} & {*each.parts})

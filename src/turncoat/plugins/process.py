@@ -15,7 +15,7 @@ import weakref
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
@@ -26,10 +26,13 @@ from turncoat.plugins import server
 from turncoat.plugins.channel import Channel, Offers, Room, Shown
 from turncoat.process.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
 from turncoat.spec.errors import PluginError
+from turncoat.spec.frozen.boundary import PLUGINS
+from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import floats
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import HangClock, hang_limit_s
-from turncoat.system.plugin_process import first_surroundings
+from turncoat.system.installation import own_folders
+from turncoat.system.plugin_process import OURS, first_surroundings
 from turncoat.system.stopwatch import TICK_S
 from turncoat.training.arithmetic import worker_environment
 
@@ -60,22 +63,26 @@ class Died(BaseException):
 
 
 def plugin_at(path: Path) -> "Plugin":
-    """A file that has changed is another plug-in."""
+    """A file that has changed is another plug-in. When it is tried out, so is one whose modules have."""
     path, version = path.absolute(), None
     with _lock:
         plugin = _plugins.get(path)
         try:
-            version = (found := path.stat()).st_ino, found.st_size, found.st_mtime_ns
+            version = _stamp(path)
         except OSError as error:
             if plugin is None or isinstance(error, FileNotFoundError):
                 raise PluginError(f"{path} cannot be read: {error.strerror}.") from error
-        if plugin is None or version not in (None, plugin.version):
+        if plugin is None or version not in (None, plugin.version) or plugin.has_new_modules():
             plugin = _plugins[path] = Plugin(path, version)
         _recent[path] = plugin
         _recent.move_to_end(path)
         if len(_recent) > KEPT_LOADERS:
             _recent.popitem(last=False)
     return plugin
+
+
+def _stamp(file: str | Path) -> tuple[int, ...]:
+    return (found := Path(file).stat()).st_ino, found.st_size, found.st_mtime_ns
 
 
 def never_answered(error: str) -> bool:
@@ -203,6 +210,16 @@ class Plugin:
         self._preloaded = HANDLERS
         with suppress(OSError):  # which the loader tells
             self._preloaded += ",torch" * bool(MAY_NEED_TORCH.search(path.read_bytes()))
+        self._modules: dict[str, object] = {}  # their stamps
+        if OURS not in os.environ and path.parent.parent.name != PLUGINS:
+            with suppress(OSError):
+                roots = [str(path.parent), *chain(*own_folders())]
+                self._modules = {file: _stamp(file) for file in imported_by([str(path)], roots)}
+
+    def has_new_modules(self) -> bool:
+        with suppress(OSError):
+            return any(_stamp(file) != stamp for file, stamp in self._modules.items())
+        return False
 
     def warm_up(self) -> None:
         """Have what it will need imported meanwhile."""

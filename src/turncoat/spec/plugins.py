@@ -43,8 +43,9 @@ def module_of(path: Path, anew: bool = False) -> ModuleType:
     name += f"_anew_{next(_copies)}" if anew else ""
     if name in sys.modules and not anew:
         return sys.modules[name]
+    package = source.enter()
     module = sys.modules[name] = ModuleType(name)  # dataclasses look their module up as it runs
-    vars(module).update(__file__=source.file, __package__=source.package or None)
+    vars(module).update(__file__=source.file, __package__=package or None)
     try:
         with running():
             exec(compile(source.text, source.file, "exec", dont_inherit=True), vars(module))

@@ -3,7 +3,10 @@
 import os
 import site
 import sys
+import sysconfig
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import dropwhile
 from pathlib import Path
 
 from platformdirs import user_cache_path, user_config_path, user_state_path
@@ -11,6 +14,35 @@ from platformdirs import user_cache_path, user_config_path, user_state_path
 WITHOUT_A_HOME = Path("/var/tmp")  # which, unlike /tmp, outlasts a reboot
 SYSTEM = "/usr /lib /lib64 /bin /sbin /etc /etc/resolv.conf /proc /sys /var/cache /nix /snap /dev/shm"
 HARMLESS_DEVICES = [Path("/dev", name) for name in ("null", "zero", "full", "random", "urandom")]
+OUR_NEEDS = ("turncoat", "numpy", "torch")
+
+_FIRST_PATH = sys.path[:]  # before any plug-in has changed it
+
+
+def is_installed(folder: str) -> bool:
+    """Whether this entry of an import path has libraries, not a researcher's own modules."""
+    path = Path(folder)
+    is_pythons = path.is_relative_to(sysconfig.get_path("stdlib")) or path.match("lib*/python3*.zip")
+    with suppress(OSError):
+        if any(each.suffix == ".dist-info" for each in path.iterdir()):
+            return True
+    has_ours = any(os.access(path / name / "__init__.py", os.F_OK) for name in OUR_NEEDS)
+    return is_pythons or has_ours or any(part.endswith("-packages") for part in path.parts)
+
+
+def own_folders() -> tuple[list[str], list[str]]:
+    """The researcher's: those of PYTHONPATH, and those after the libraries, as of `pip install -e`."""
+    given = os.environ.get("PYTHONPATH")
+    early = [*map(os.path.abspath, given.split(os.pathsep))] if given else []
+    after = dropwhile(lambda each: not each.endswith("-packages"), _FIRST_PATH)
+    late = [each for each in (*after, *map(os.path.dirname, _editable())) if each not in early]
+    own = [each for each in (*early, *late) if each.startswith("/") and not is_installed(each)]
+    return [each for each in early if each in own], [each for each in late if each in own]
+
+
+def _editable() -> list[str]:
+    finders = [module for name, module in sys.modules.copy().items() if name.startswith("__editable__")]
+    return [folder for finder in finders for folder in getattr(finder, "MAPPING", {}).values()]
 
 
 def python_folders() -> list[Path]:
@@ -21,9 +53,7 @@ def python_folders() -> list[Path]:
 def installation() -> list[Path]:
     """With the libraries' own caches and settings."""
     searched = os.pathsep.join(os.environ.get(name, "") for name in ("PATH", "LD_LIBRARY_PATH", "HF_HOME"))
-    finders = [module for name, module in sys.modules.copy().items() if name.startswith("__editable__")]
-    editable = [folder for finder in finders for folder in getattr(finder, "MAPPING", {}).values()]
-    folders = map(Path, [*SYSTEM.split(), *filter(os.path.isabs, searched.split(os.pathsep)), *editable])
+    folders = map(Path, [*SYSTEM.split(), *filter(os.path.isabs, searched.split(os.pathsep)), *_editable()])
     return [*folders, *python_folders(), *HARMLESS_DEVICES, user_cache_path(), user_config_path()]
 
 

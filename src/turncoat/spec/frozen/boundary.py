@@ -7,15 +7,16 @@ key, manifest or spec, and Landlock also keeps it from the memory of every proce
 import os
 import sys
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from turncoat.spec.errors import PluginError
+from turncoat.spec.frozen.imports import enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
     HUBS,
@@ -45,7 +46,7 @@ Role = Literal["model", "data", "other"]
 class Source(NamedTuple):
     file: str
     text: bytes
-    package: str = ""
+    enter: Callable[[], str] = str  # makes its modules importable, and returns its package
 
 
 _sources: dict[Path, Source] = {}
@@ -60,7 +61,12 @@ def _is_ours() -> bool:
 def source_of(path: Path) -> Source:
     """Binds this process first. A run's plug-in is read once, so no later fault of a disk can touch it."""
     bind(path := path.absolute())
-    return _sources.get(path) or Source(str(path.parent.resolve() / path.name), _read(path))
+    if source := _sources.get(path):
+        return source
+    file = str(path.parent.resolve() / path.name)
+    if path.parent.parent.name == PLUGINS:
+        return Source(file, _read(path))
+    return Source(file, _read(path), partial(enter, Frozen(folder=os.path.dirname(file)), "", file))
 
 
 def bind(path: Path, role: Role = "model") -> None:
@@ -72,8 +78,8 @@ def bind(path: Path, role: Role = "model") -> None:
     if watch := _watch_of(path):
         if role == "data" and not watch.is_for_job:  # its files and caches may be of any size
             place = watch.frozen.plugins[str(path)]
-            _sources[path] = Source(place, _read(path), _package(watch.frozen, place))
-            _enter(watch.frozen, "", place)
+            _sources[path] = Source(place, _read(path), partial(enter, watch.frozen, "", place))
+            _work_in(watch.frozen.folder)
         else:
             _bind_to(_view_in_check(watch, path), path, bundle, role, watch.readable * (role == "model"))
     elif bundle and (frozen := read_index(bundle / FOLDER)):
@@ -81,8 +87,8 @@ def bind(path: Path, role: Role = "model") -> None:
         if role == "other":
             frozen.keep_for(frozen.plugins[str(path)])
         _bind_to(View(frozen, _root_beside(bundle, path), bundle / FOLDER), path, bundle, role)
-    else:
-        _bind_unfrozen(path, bundle, role)
+    elif bundle and _is_ours() and role != "data":
+        _bind_to_pins(path, bundle, role)
 
 
 def _watch_of(path: Path) -> Watch | None:
@@ -118,11 +124,11 @@ def _bind_to(view: View, path: Path, bundle: Path | None, role: Role, also: Iter
     for name, place in frozen.plugins.items():
         if name == str(path) or (role == "model" and _is_ours()):  # which shares its process with the loss
             text = Path(view.root + place).read_bytes()
-            _sources[Path(name)] = Source(view.root + place, text, _package(frozen, place))
-    _enter(frozen, view.root, frozen.plugins[str(path)])
+            _sources[Path(name)] = Source(view.root + place, text, partial(enter, frozen, view.root, place))
     if not _is_ours():
         return
-    _view = view
+    _view, unfrozen = view, leave_own_folders()
+    _work_in(view.root + frozen.folder)
     for name in hub_caches():
         if os.path.isdir(cache := f"{view.root}{HUBS}/{name}"):
             os.environ.update({name: cache} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
@@ -131,47 +137,25 @@ def _bind_to(view: View, path: Path, bundle: Path | None, role: Role, also: Iter
         view.readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle)])
     else:
         view.fixed = frozen.read_by_others(frozen.plugins[str(path)])
-    sys.path_hooks.insert(0, partial(_finder_in, view))
-    sys.path_importer_cache.clear()
+    import_from(view, unfrozen)
     sys.addaudithook(view.audit)
     redirect_reads(view.redirect)
 
 
-def _enter(frozen: Frozen, root: str, place: str) -> None:
-    """Its modules come after Python's own, and before the installed ones."""
-    at = next((at for at, each in enumerate(sys.path) if each.endswith("-packages")), len(sys.path))
-    folders = dict.fromkeys(os.path.dirname(each) for each in (place, *frozen.plugins.values()))
-    sys.path[at:at] = [root + folder for folder in folders | {frozen.folder: None}]
+def _work_in(folder: str) -> None:
     if _is_ours():
         sys.dont_write_bytecode = True
-        os.chdir(root + frozen.folder)
+        os.chdir(folder)
 
 
-def _package(frozen: Frozen, place: str) -> str:
-    """For its relative imports."""
-    parts = Path(os.path.relpath(place, frozen.folder)).parts[:-1]
-    return ".".join(parts) if all(part.isidentifier() for part in parts) else ""
-
-
-def _finder_in(view: View, folder: str) -> Any:
-    """For a folder of the researcher's that a plug-in has put on `sys.path` by its absolute name."""
-    place = os.path.abspath(folder)
-    if not f"{place}/".startswith((*view.readable, view.root)) and os.path.isdir(view.root + place):
-        return sys.path_hooks[-1](view.root + place)
-    raise ImportError
-
-
-def _bind_unfrozen(path: Path, bundle: Path | None, role: Role) -> None:
-    """A file that is tried out in a notebook, or a run of an earlier release."""
-    if not bundle:
-        sys.path += {str(path.parent)}.difference(sys.path)
-    elif _is_ours() and role != "data":
-        is_first, pinned = not _sources, Pinned(bundle)
-        _sources[path] = Source(str(path), path.read_bytes())
-        if role == "other":
-            _shut_in(["/", bundle / PLUGINS, *pinned.folders], _runs_folder(bundle))
-        if is_first:
-            redirect_reads(pinned.redirect)
+def _bind_to_pins(path: Path, bundle: Path, role: Role) -> None:
+    """For a run of an earlier release."""
+    is_first, pinned = not _sources, Pinned(bundle)
+    _sources[path] = Source(str(path), path.read_bytes())
+    if role == "other":
+        _shut_in(["/", bundle / PLUGINS, *pinned.folders], _runs_folder(bundle))
+    if is_first:
+        redirect_reads(pinned.redirect)
 
 
 def _runs_folder(bundle: Path | None) -> list[Path]:

@@ -32,6 +32,9 @@ after_data: list[Callable[[], None]] = []  # a check's, since a data plug-in may
 class Frozen(Struct, kw_only=True):
     folder: str  # the spec's
     command_folder: str = ""
+    early_path: list[str] = []  # the researcher's folders on the import path, before the libraries
+    late_path: list[str] = []  # and after them
+    searched: list[str] = []  # all folders in which their imports were sought
     plugins: dict[str, str] = {}  # their places, by the names that the spec gives them
     files: dict[str, str] = {}  # their hashes
     named: dict[str, list[str]] = {}  # by each entry of the spec's `files`
@@ -41,6 +44,10 @@ class Frozen(Struct, kw_only=True):
     folders: dict[str, Listing] = {}
     programs: list[str] = []  # the files that can be executed
     secrets: list[str] = []  # the others that can never be held
+
+    def roots(self, place: str) -> list[str]:
+        """Where that plug-in's imports are sought, in order."""
+        return [os.path.dirname(place), self.folder, *self.early_path, *self.late_path]
 
     def used_by(self, place: str) -> set[str]:
         return {*self.imported.get(place, ()), *self.seen.get(place, ())}

@@ -84,7 +84,7 @@ class View:
             if not is_opened and not _found(path):
                 self._miss(path.removeprefix(self.root), name)
         elif path not in self._written and (path in self._links or not f"{path}/".startswith(self.readable)):
-            is_known = not self._is_unknown(path)
+            is_known = not self.is_unknown(path)
             if path in self.frozen.files or (is_known and (_found(self.root + path) or not _is_folder(path))):
                 return self.root + path
         return name
@@ -99,7 +99,7 @@ class View:
         place = path.removeprefix(self.root)
         if event != "open":
             is_import = sys._getframe(1).f_code.co_filename.startswith("<frozen importlib")
-            if place != path and not is_import and self._is_unknown(place):
+            if place != path and not is_import and self.is_unknown(place):
                 self._miss(place, name)
         elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND * (place == path)):
             self._write(path, place)
@@ -108,7 +108,7 @@ class View:
         elif not any(f"{each(path)}/".startswith(self.readable) for each in (str, os.path.realpath)):
             is_optional = path.endswith(".pyc") or path.startswith(os.path.expanduser("~/."))
             if not (is_optional or _is_folder(path)) and (self._is_job or _found(path)):
-                self._refuse(path)
+                self.refuse(path)
         else:
             self._note(source_name(path))
 
@@ -122,14 +122,14 @@ class View:
         elif found and place in self._links and stat.S_ISLNK(found.st_mode):
             os.unlink(path)
             shutil.copyfile(UNSEEN + place, path)
-        elif self._is_unknown(place):
+        elif self.is_unknown(place):
             Path(UNSEEN + path).parent.mkdir(parents=True, exist_ok=True)
 
     def _read(self, path: str, place: str, name: str) -> None:
         if not (found := _found(path)):
             self._miss(place, name)
         elif _is_stand_in(path):
-            self._refuse(place)
+            self.refuse(place)
         elif found.st_mtime_ns == UNTOUCHED[1]:
             self._check(place)
             self._note(place, always=True)
@@ -146,7 +146,7 @@ class View:
                 if real_stat(self.root + place).st_mtime_ns == UNTOUCHED[1]:
                     self._check(place)
 
-    def _is_unknown(self, place: str) -> bool:
+    def is_unknown(self, place: str) -> bool:
         kinds = (self.frozen.folders.get(str(each)) for each in (place, *Path(place).parents))
         return next(filter(None, kinds), None) != "listed"
 
@@ -155,16 +155,16 @@ class View:
         if place.endswith((".pyc", "/__pycache__")):
             return
         frozen = self.frozen
-        if self._is_unknown(place) and not place.startswith(f"{HUBS}/"):
+        if self.is_unknown(place) and not place.startswith(f"{HUBS}/"):
             is_probe = os.path.basename(place).startswith(".")  # libraries seek these in every folder above
             if _found(place) or (self._is_job and not is_probe):
-                self._refuse(place)
+                self.refuse(place)
         elif frozen.command_folder != frozen.folder and not os.path.isabs(name):
             found = _found(there := os.path.normpath(os.path.join(frozen.command_folder, name)))
             if found and not stat.S_ISDIR(found.st_mode):
-                self._refuse(there, "A relative path starts at the spec's folder.")
+                self.refuse(there, "A relative path starts at the spec's folder.")
 
-    def _refuse(self, place: str, more: str = "") -> None:
+    def refuse(self, place: str, more: str = "") -> None:
         self.refusals.append(error := PermissionError(errno.EACCES, self._advice(place, more)))
         raise error
 
@@ -207,7 +207,7 @@ class View:
         lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
         if lost and _found(lost[1]):
             return self._advice(lost[1], WRITTEN)
-        signs = "Permission", "No such file", "errno 13", "No module named", "CalledProcessError"
+        signs = "Permission", "No such file", "errno 13", "CalledProcessError"
         if not any(each in told for each in signs):
             return ""
         where = "A plug-in runs in a frozen copy of its folder, where native code needs relative paths."
