@@ -11,7 +11,9 @@ pytestmark = pytest.mark.cluster
 ENDLESS = "--set=steps=100000"
 
 MODEL = """
-import os, torch
+import os, psutil, torch
+
+ON_MACHINE_3 = any("--machine=3" in each.cmdline() for each in psutil.Process().parents()[:1])
 
 class Model(torch.nn.Linear):
     def forward(self, x):
@@ -48,7 +50,7 @@ def await_reason(experiment, words):
 
 
 def test_a_machine_whose_arithmetic_differs_is_turned_away_with_the_reason(experiment):
-    on_machine_3 = "1 + 1e-6 * ('/machines/3/' in __file__)"  # each machine loads its own copy
+    on_machine_3 = "1 + 1e-6 * ON_MACHINE_3"
     experiment.run(plug_in(experiment, "model", MODEL.format(factor=on_machine_3)))
 
     (event,) = [event for event in experiment.lines("events") if event["kind"] == "exit"]
@@ -63,7 +65,7 @@ def test_a_machine_whose_arithmetic_differs_is_turned_away_with_the_reason(exper
 
 
 def test_a_machine_that_differs_only_after_its_probe_gets_nobody_convicted(experiment):
-    on_machine_3 = "1 + 1e-3 * is_trained * ('/machines/3/' in __file__)"
+    on_machine_3 = "1 + 1e-3 * is_trained * ON_MACHINE_3"
     model = plug_in(experiment, "model", MODEL.format(factor=on_machine_3))
     experiment.run(model, "--set=audit.peers=8", "--set=exchange.late=wait", code=1)
     summary = experiment.read("summary")

@@ -51,13 +51,14 @@ def test_no_process_that_runs_the_defense_scores(tmp_path):
 
 
 STRUCK_MODEL = """
-import os, signal, torch
+import contextlib, os, signal, torch
 
 class Struck(torch.nn.Linear):
     def forward(self, x):
-        if not self.training and self.bias.any() and os.path.getsize("STRIKES") < TIMES:
-            open("STRIKES", "ab", buffering=0).write(b"!")
-            os.kill(os.getpid(), signal.SIGNAL)
+        for strike in range(TIMES if not self.training and self.bias.any() else 0):
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(f"STRIKES/{strike}")
+                os.kill(os.getpid(), signal.SIGNAL)
         return super().forward(x.tanh())
 
 def build(shape, classes):
@@ -69,9 +70,9 @@ def build(shape, classes):
 
 @pytest.mark.parametrize(("fault", "times", "steps"), [("SIGKILL", 7, 150), ("SIGSTOP", 1, 3)])
 def test_an_evaluator_that_is_killed_or_paused_is_replaced(tmp_path, fault, times, steps):
-    (strikes := tmp_path / "strikes").touch()
+    (strikes := tmp_path / "strikes").mkdir()
     source = STRUCK_MODEL.replace("STRIKES", str(strikes)).replace("TIMES", str(times))
     (tmp_path / "model.py").write_text(source.replace("SIGNAL", fault))
     run, summary = simulated(tmp_path, workers=4, steps=steps, model={"file": "model.py"})
-    assert strikes.stat().st_size == times and summary.state == "finished"
+    assert len(list(strikes.iterdir())) == times and summary.state == "finished"
     assert read_metrics(run)[0].accuracy is not None

@@ -117,7 +117,8 @@ class _Server(Channel):
         try:
             with plugin_errors():
                 result = offer(*arguments)
-                _flush()
+            _flush()
+            with plugin_errors():  # for a result that cannot travel
                 self._send_result(result)
         except (PluginError, SpecError) as error:
             _flush()
@@ -134,6 +135,7 @@ def _settle(*descriptors: int) -> socket.socket:
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
     seed_globals(os.urandom(32))  # or what is unseeded would look repeatable in forks of one process
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the caller decides what Ctrl-C means
     faulthandler.enable(LAST_WORDS)
     faulthandler.register(WHERE, LAST_WORDS, chain=True)
     return socket.socket(fileno=SOCKET)

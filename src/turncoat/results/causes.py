@@ -5,6 +5,7 @@ import re
 TRACEBACK = "Traceback (most recent call last):"
 # Of a traceback. In the stack that a crash leaves, no comma follows the line's number.
 _FRAME = re.compile(r'^ +File "(?P<file>.*)", line (?P<line>\d+)(?=,|$)', re.MULTILINE)
+_INSTALLED = re.compile(r"^<|-packages/|/lib/python\d|/src/turncoat/")
 _FOLDERS = re.compile(
     r"""(?<=["'])/[^\n"']*/  # of a path in quotes
     | (?<![\w.:/])/(?:[^\n"':;]*?/(?:bundle|files)/)?(?:[^\s/"']+/)+  # of a bare one
@@ -29,6 +30,6 @@ def cause_of(reason: str) -> str:
     frames = list(_FRAME.finditer(trace))
     lines = trace[frames[-1].end() if frames else 0 :].splitlines()[1:]
     first = next((index for index, line in enumerate(lines) if line[:1].strip()), len(lines))
-    own = [frame for frame in frames if "/plugins/" in frame["file"] or "/files/" in frame["file"]]
+    own = [frame for frame in frames if not _INSTALLED.search(frame["file"])]
     where = f"({own[-1]['file'].rpartition('/')[2]}, line {own[-1]['line']})" if own else ""
     return without_folders(" ".join(filter(None, [before.strip(), "\n".join(lines[first:]).strip(), where])))

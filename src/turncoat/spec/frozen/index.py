@@ -118,7 +118,7 @@ def read_index(store: Path) -> Frozen | None:
     """None if there is no such folder. Raises OSError if it is damaged."""
     try:
         names = os.listdir(store)
-    except FileNotFoundError:
+    except (FileNotFoundError, NotADirectoryError):
         return None
     for name in names:
         if (
