@@ -2,6 +2,7 @@
 
 import os
 import signal
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ from tests.attacks.scene import WORKERS, Scene
 from tests.cli.test_promises import plug_in
 from tests.lab.small_runs import simulated, verdict
 from tests.support import alive, eventually
+from turncoat.plugins.process import MAX_DEATHS, plugin_at
 from turncoat.spec import PluginError
 from turncoat.system import hangs
 
@@ -78,7 +80,8 @@ def test_a_process_that_is_lost_in_a_call_is_replaced(tmp_path, end):
     assert (tmp_path / "flag").exists() and list(result) == [8, 10, 12, 14]
 
 
-def test_all_its_processes_may_be_killed_between_calls(tmp_path):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_all_its_processes_may_be_lost_between_calls(tmp_path, fault):
     call = defended(tmp_path, "return rows[0]")
     call()
     starters = [
@@ -87,7 +90,18 @@ def test_all_its_processes_may_be_killed_between_calls(tmp_path):
     theirs = starters + [each for starter in starters for each in starter.children(recursive=True)]
     assert len(theirs) >= 4
     for process in theirs:
-        process.kill() if alive(process) else None
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(fault)
+    assert list(call()) == [0, 1, 2, 3]
+
+
+def test_many_idle_processes_that_are_lost_at_once_count_as_one(tmp_path):
+    call = defended(tmp_path, "return rows[0]")
+    plugin = plugin_at(tmp_path / "mine.py")
+    with ExitStack() as held:
+        pids = [held.enter_context(plugin.server()).call(os.getpid) for _ in range(MAX_DEATHS + 1)]
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
     assert list(call()) == [0, 1, 2, 3]
 
 

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("C
 OUTSIDE = """
 import os, sys
 from pathlib import Path
-from turncoat.process import warm
+from turncoat.system import warm
 from turncoat.system import sandbox
 
 root, version, is_warm, inside = Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3] == "True", sys.argv[4]
@@ -29,7 +29,7 @@ INSIDE = """
 import json, os, subprocess, sys, tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from turncoat.process.warm import spawn, take_handed
+from turncoat.system.warm import spawn, take_handed
 
 root, outsider = Path(sys.argv[1]), sys.argv[2]
 secret, own = root / "disk" / "secret", root / "disk" / "own"

@@ -10,9 +10,9 @@ import pytest
 from tests.support import PATIENCE_S
 from turncoat.launch import sandboxes
 from turncoat.launch.sandboxes import LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job
-from turncoat.process.warm import spawn
 from turncoat.system import glance
 from turncoat.system.sandbox import landlock_version
+from turncoat.system.warm import spawn
 
 pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("CI"), reason="needs Landlock")
 

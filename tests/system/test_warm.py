@@ -9,15 +9,15 @@ from tests.support import alive, eventually
 
 PRELUDE = """
 import os, signal, sys, time
-from turncoat.process import warm
-warm.keep_warm("colorsys")
+from turncoat.system import warm
+warm.keep_warm("colorsys", os.environ)
 
 def start(program, **options):
     program = "import os, sys, time; " + program
     return warm.spawn([sys.executable, "-P", "-c", program, "an argument"], **options)
 """
 NESTED = """
-from turncoat.process import warm
+from turncoat.system import warm
 inner = warm.spawn([sys.executable, "-P", "-c", "import time; time.sleep(600)"])
 print(os.getpid(), inner.pid, flush=True)
 time.sleep(600)
@@ -68,7 +68,7 @@ print(lost.wait(), start("sys.exit(7)").wait())
 def test_a_fork_whose_own_starter_is_killed_can_still_start_programs():
     inner = """
 import psutil
-from turncoat.process import warm
+from turncoat.system import warm
 [starter] = psutil.Process().children()
 starter.kill()
 starter.wait()
@@ -80,7 +80,7 @@ print(warm.spawn([sys.executable, "-P", "-c", "raise SystemExit(7)"]).wait())
 def test_a_forked_starters_garbage_closes_no_descriptor_of_its_processes():
     program = """
 import gc, os, socket, sys
-from turncoat.process import warm
+from turncoat.system import warm
 
 gc.disable()
 cycle = [socket.socket()]

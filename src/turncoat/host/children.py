@@ -9,9 +9,9 @@ import socket
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from turncoat.process.warm import spawn
 from turncoat.system.family import was_killed
 from turncoat.system.packets import PacketReader
+from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import worker_environment
 from turncoat.worker.fork_server import READY
 from turncoat.worker.frames import (

@@ -16,13 +16,13 @@ from turncoat.host.real_ports import Config
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.launch.briefing import Briefing
-from turncoat.process.warm import take_handed
 from turncoat.protocol.manifest import hold_manifest
 from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
 from turncoat.system.files import write_atomically
 from turncoat.system.floats import make_usual
 from turncoat.system.room import usable_cores
+from turncoat.system.warm import take_handed
 from turncoat.worker.fork_server import cannot_load
 
 

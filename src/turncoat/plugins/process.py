@@ -24,7 +24,6 @@ import numpy as np
 
 from turncoat.plugins import server
 from turncoat.plugins.channel import Channel, Offers, Room, Shown
-from turncoat.process.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.modules import imported_by
@@ -34,6 +33,7 @@ from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.system.installation import own_folders
 from turncoat.system.plugin_process import OURS, first_surroundings
 from turncoat.system.stopwatch import TICK_S
+from turncoat.system.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
 from turncoat.training.arithmetic import worker_environment
 
 T = TypeVar("T")
@@ -51,7 +51,7 @@ MAY_NEED_TORCH = re.compile(rb"torch|write_input|poison|trigger")  # only saves 
 _plugins: "weakref.WeakValueDictionary[Path, Plugin]" = weakref.WeakValueDictionary()
 _recent: "OrderedDict[Path, Plugin]" = OrderedDict()
 _servers: "weakref.WeakSet[Server]" = weakref.WeakSet()
-_starters: dict[str, socket.socket] = {}
+_starters: dict[str, tuple[socket.socket, int]] = {}
 _lock = threading.Lock()
 _under_way: set[object] = set()
 _patience = 1.0
@@ -189,7 +189,7 @@ class _Loader:
             zip(server.DESCRIPTORS, descriptors + ([_shown.descriptor] if _shown else []), strict=False)
         )
         program = f"from {server.__name__} import serve; serve({floats.usual!r}, {bool(_shown)})"
-        return _fork(self._requests, program, self.name, {}, files)
+        return _fork((self._requests, self._process.pid), program, self.name, {}, files)
 
 
 class Plugin:
@@ -249,6 +249,9 @@ class Plugin:
         return self._facts[key]
 
     def on_death(self, death: Died, deaths: int) -> None:
+        with suppress(IndexError):
+            while True:  # they may have died with it, and must not each count
+                self.idle.pop().close()
         if deaths >= MAX_DEATHS:
             is_killed = f"signal {signal.SIGKILL:d}." in str(death)
             what = "is killed before it answers, perhaps for its memory" if is_killed else "crashes"
@@ -281,7 +284,7 @@ class Plugin:
         return own
 
 
-def _starter(modules: str) -> socket.socket:
+def _starter(modules: str) -> tuple[socket.socket, int]:
     """A new interpreter that has imported these, and never runs a plug-in itself."""
     with _lock:
         if modules not in _starters:
@@ -295,10 +298,11 @@ def _environment() -> dict[str, str]:
 
 
 def _fork(
-    starter: socket.socket, program: str, name: str, env: dict[str, str], files: dict[int, int]
+    starter: tuple[socket.socket, int], program: str, name: str, env: dict[str, str], files: dict[int, int]
 ) -> Process:
     with suppress(ChildProcessError, ConnectionError):
-        if process := ask_starter(starter, [sys.executable, "-P", "-c", program, name], env, files):
+        command = [sys.executable, "-P", "-c", program, name]
+        if process := ask_starter(starter[0], command, env, files, pid=starter[1]):
             return process
     raise Died("could not be forked")
 

@@ -26,12 +26,12 @@ import msgspec
 import numpy as np
 
 from turncoat.plugins.channel import Channel, Offers, Room, Shown
-from turncoat.process.warm import Starter
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
 from turncoat.system.floats import make_usual
 from turncoat.system.scheduling import give_way
+from turncoat.system.warm import Starter
 from turncoat.training.randomness import seed_globals
 
 SOCKET, INCOMING, OUTGOING, LAST_WORDS, SHOWN = DESCRIPTORS = range(900, 905)  # above a plug-in's own files

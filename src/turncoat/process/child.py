@@ -17,8 +17,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.process.output import Output
-from turncoat.process.warm import spawn
 from turncoat.system.sandbox import Sandbox
+from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import worker_environment
 
 STEADY_S = 10.0  # a life this long ends a crash loop

@@ -24,7 +24,6 @@ from typing import Any, Self, TypeVar, get_type_hints
 import msgspec
 
 from turncoat.process.output import Output
-from turncoat.process.warm import spawn
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.protocol.manifest import FormatError
 from turncoat.spec.errors import PluginError, SpecError, as_reason
@@ -33,6 +32,7 @@ from turncoat.system.hangs import hang_limit_s
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
+from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import pin, worker_environment
 from turncoat.training.stored import Rotten
 

@@ -21,12 +21,12 @@ from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.health import diagnose
 from turncoat.ledger.permit import Permit
-from turncoat.process.warm import take_handed
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import Manifest, read_manifest
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import BUNDLE
 from turncoat.results.follow import POLL_S, Follower
+from turncoat.system.warm import take_handed
 
 ENDING_FILE = "ending.json"
 UNREADABLE = "some committed steps could not be read"

@@ -21,7 +21,6 @@ from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.identity import DiskOwner
 from turncoat.ledger.keys import HTTPS_NAME, TOKEN_VARIABLE
 from turncoat.ledger.member import check_etcd
-from turncoat.process.warm import keep_warm
 from turncoat.queue.access import uses_tls
 from turncoat.queue.job import NODE_FOLDER
 from turncoat.queue.own_folders import is_of_a_job
@@ -31,6 +30,8 @@ from turncoat.system.heap import return_freed_memory
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import PROCESSES_FILE, raise_open_files_limit
 from turncoat.system.sandbox import landlock_version
+from turncoat.system.warm import keep_warm
+from turncoat.training.arithmetic import worker_environment
 
 EXIT_REPLACED = 2
 
@@ -74,7 +75,7 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     make_folder(folder)
     owner = DiskOwner(cluster, index, folder)
     os.environ.pop(TOKEN_VARIABLE, None)  # jobs get this environment
-    keep_warm("turncoat.queue.warm_up")
+    keep_warm("turncoat.queue.warm_up", worker_environment())
     if not landlock_version():
         log.warning(
             "this kernel offers no Landlock, so jobs' plug-ins can open keys/ and each other's files. "

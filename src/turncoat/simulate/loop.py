@@ -18,7 +18,6 @@ from turncoat.ledger.items import StepFiles
 from turncoat.ledger.store import Store, store_folder
 from turncoat.ledger.versions import stored_version
 from turncoat.process.clean_process import CannotReproduce, Crashed, tell
-from turncoat.process.warm import fork_starter
 from turncoat.protocol.audit import NotRepeatable
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import read_manifest
@@ -38,6 +37,7 @@ from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.layout import Bytes
 from turncoat.spec.seeds import derive
 from turncoat.system.files import as_bytes
+from turncoat.system.warm import fork_starter
 
 POLL_S = 0.01
 

@@ -14,6 +14,7 @@ import numpy as np
 
 from turncoat.kernels import isa
 from turncoat.system.plugin_process import OURS, first_surroundings
+from turncoat.system.warm import UNPINNED
 
 VERSION = 1  # rises with any change to the bits of an input, an aggregate or a state
 
@@ -37,7 +38,6 @@ NUMPY_KERNELS = {
     "NPY_ENABLE_CPU_FEATURES": "",  # NumPy refuses to load if both have a value
     **({"OPENBLAS_CORETYPE": "Haswell"} if "avx2" in isa.available() else {}),
 }
-UNPINNED = "TURNCOAT_UNPINNED_NUMPY"  # is set in every process of a run that has that flaw
 
 # glibc would hand each step's large blocks back to the kernel and fault them in again at the next.
 KEPT_HEAP = {

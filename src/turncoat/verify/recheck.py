@@ -13,7 +13,6 @@ import numpy as np
 from turncoat.defenses import Combined, from_honest_only
 from turncoat.host.step import Step, hash_slices
 from turncoat.process.clean_process import tell, watched
-from turncoat.process.warm import fork_starter
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of, is_authentic
@@ -23,6 +22,7 @@ from turncoat.replay.replayer import Replayer
 from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import METRICS_FILE, Evaluation
 from turncoat.results.summary import over_bound
+from turncoat.system.warm import fork_starter
 from turncoat.training.stored import map_array
 from turncoat.verify.stored_files import StoredFiles, differences, evaluation_of
 

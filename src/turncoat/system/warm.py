@@ -35,9 +35,9 @@ from typing import NoReturn, TypeVar
 import msgspec
 
 from turncoat.system import processes
+from turncoat.system.family import is_paused
 from turncoat.system.files import write_all
 from turncoat.system.sandbox import Sandbox, enter, landlock_version
-from turncoat.training.arithmetic import UNPINNED, worker_environment
 
 T = TypeVar("T")
 
@@ -45,6 +45,8 @@ MAX_REQUEST_BYTES = 1 << 17
 MAX_DESCRIPTORS = 64
 TITLE_BYTES = 2048  # of a command, that `ps` can show
 RESTART_S = 0.2
+PAUSE_S = 2.0  # after which a starter that can be replaced is killed
+UNPINNED = "TURNCOAT_UNPINNED_NUMPY"  # in the environment of a process that a starter's NumPy would not suit
 PRINTS_ANYTHING = {"PYTHONIOENCODING": "utf-8:backslashreplace"}
 _ARGUMENTS = slice(
     45, 47
@@ -65,9 +67,9 @@ class _Request(msgspec.Struct, array_like=True):
 class Process:
     """A started program. Its pid is its own until `wait` returns."""
 
-    def __init__(self, pid: int, source: "subprocess.Popen[bytes] | socket.socket") -> None:
+    def __init__(self, pid: int, source: "subprocess.Popen[bytes] | socket.socket", starter: int = 0) -> None:
         self.pid = pid
-        self._source = source
+        self._source, self._starter = source, starter
         self._code: int | None = None
 
     def send_signal(self, number: int) -> None:
@@ -99,11 +101,11 @@ class Process:
             self._code = self._source.wait()
         elif self._code is None:
             with self._source:
-                self._code = int(self._source.recv(32) or -signal.SIGKILL)
+                self._code = int(_answer(self._source, self._starter) or -signal.SIGKILL)
         return self._code
 
 
-def keep_warm(module: str) -> None:
+def keep_warm(module: str, env: Mapping[str, str]) -> None:
     """From now on this process has a starter, which has imported this module."""
     global _starter
     _starter, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -111,18 +113,18 @@ def keep_warm(module: str) -> None:
     def supervise() -> None:
         while True:
             with contextlib.suppress(OSError):
-                _start(requests, module, worker_environment() | PRINTS_ANYTHING).wait()
+                _start(requests, module, {**env, **PRINTS_ANYTHING}).wait()
             time.sleep(RESTART_S)
 
     threading.Thread(target=supervise, name="starter", daemon=True).start()
 
 
-def new_starter(modules: str, env: Mapping[str, str]) -> socket.socket:
-    """For `ask_starter`. It imports these modules, which commas separate, and is not started again."""
+def new_starter(modules: str, env: Mapping[str, str]) -> tuple[socket.socket, int]:
+    """Its socket and pid. It imports these modules, which commas separate, and is not started again."""
     ours, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     with requests:
-        _unawaited.append(_start(requests, modules, env))
-    return ours
+        _unawaited.append(started := _start(requests, modules, env))
+    return ours, started.pid
 
 
 def _start(requests: socket.socket, modules: str, env: Mapping[str, str]) -> "subprocess.Popen[bytes]":
@@ -157,7 +159,7 @@ def spawn(
         if handed:
             stdin = held.enter_context(os.fdopen(os.memfd_create("turncoat-handed"), "w+b")).fileno()
             write_all(stdin, memoryview(handed))
-        if _starter and not cold and UNPINNED not in env:  # the starter has loaded NumPy, pinned
+        if _starter and not cold and UNPINNED not in env:
             files = {number: number for number in pass_fds} | ({} if stdin is None else {0: stdin})
             files |= {1: outputs[0], 2: outputs[1]}
             # A forked starter may have died, and a process with threads cannot fork another.
@@ -188,8 +190,12 @@ def ask_starter(
     files: Mapping[int, int],
     leads: bool = False,
     rules: int | None = None,
+    pid: int = 0,
 ) -> Process | None:
-    """None if it has gone. `files` are descriptors, by the numbers that they get."""
+    """None if it has gone. `files` are descriptors, by the numbers that they get.
+
+    With its `pid`, a starter that stays paused is killed.
+    """
     environment = {os.fsencode(name): os.fsencode(value) for name, value in env.items()}
     request = _Request(list(map(os.fsencode, command)), environment, list(files), leads, rules is not None)
     answers, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -200,10 +206,20 @@ def ask_starter(
     except ConnectionError:
         answers.close()
         return None
-    if not (pid := answers.recv(32)):
+    if not (forked := _answer(answers, pid)):
         answers.close()
         raise OSError(errno.ECHILD, "the starter could not fork")
-    return Process(int(pid), answers)
+    return Process(int(forked), answers, pid)
+
+
+def _answer(answers: socket.socket, starter: int) -> bytes:
+    (waiting := select.poll()).register(answers, select.POLLIN)
+    was_paused = False
+    while starter and not waiting.poll(1000 * PAUSE_S / 2):
+        if (paused := is_paused(starter)) and was_paused:
+            os.kill(starter, signal.SIGKILL)
+        was_paused = paused
+    return answers.recv(32)
 
 
 def serve(descriptor: int, modules: str) -> None:
