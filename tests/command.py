@@ -26,6 +26,12 @@ class Experiment:
     def add(self, tables):
         self.spec.write_text(self.spec.read_text() + "\n" + tables)
 
+    def plant(self, fault):
+        """Have every Python process of its commands begin with this code."""
+        (site := self.spec.parent.with_name("site")).mkdir()
+        (site / "sitecustomize.py").write_text(fault)
+        self._environment["PYTHONPATH"] = str(site)
+
     def turncoat(self, *arguments, code=0):
         """Run one command to its end, and return all that it printed."""
         done = subprocess.run(

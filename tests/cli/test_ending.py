@@ -71,6 +71,17 @@ def defend(rows):
         MISCHIEF
     return rows.mean(axis=0)
 """
+CRASHING_HOST = """
+import ctypes, os
+from turncoat.host.teamwork import Teamwork
+
+def combine(self, begin, version, seal, *rest, sound=Teamwork.combine):
+    if seal.step == 3:
+        MISCHIEF
+    sound(self, begin, version, seal, *rest)
+
+Teamwork.combine = combine
+"""
 DOWN_FOR_GOOD = KILLED_AT_THE_END.replace("19", "20").replace('"send"', '"apply"') + "seconds = 1000"
 PAUSED_FOR_GOOD = KILLED_AT_THE_END.replace("kill", "pause") + "seconds = 1000"
 
@@ -106,6 +117,15 @@ def test_a_plugin_that_crashes_ends_the_run(experiment, tmp_path, mischief, word
     assert launcher.wait(2 * PATIENCE_S) == 1
     summary = experiment.read("summary")
     assert summary["state"] == "failed" and words in summary["reason"]
+
+
+@pytest.mark.parametrize("mischief", ["ctypes.string_at(0)", "os._exit(0)"], ids=["segfault", "exit"])
+def test_a_step_that_crashes_its_host_ends_the_run(experiment, mischief):
+    experiment.plant(CRASHING_HOST.replace("MISCHIEF", mischief))
+    experiment.run("--machines", 1, code=1)
+    summary = experiment.read("summary")
+    assert summary["state"] == "failed" and "crashes its host" in summary["reason"]
+    assert summary["steps"] < 3  # a seal may come before the commit of the step before
 
 
 def test_a_model_that_cannot_be_scored_ends_a_cluster_too(experiment):

@@ -52,6 +52,17 @@ class Audits(Attack):
         return bytes(32)
 
 """
+DYING_WORKER = """
+import os
+from turncoat.lab.conduct import Attacker
+
+def hook(self, first, *rest, sound=Attacker.{hook}):
+    if getattr(first, "step", first) >= {step}:
+        {mischief}
+    return sound(self, first, *rest)
+
+Attacker.{hook} = hook
+"""
 
 
 def add_hooks(experiment, name, keys):
@@ -101,6 +112,21 @@ def test_a_hook_for_slices_that_crashes_fails_the_run_at_its_first_step(experime
     assert summary["steps"] == 7 and all(
         each in summary["reason"] for each in ("worker 2", "Crashes.py crashes")
     )
+
+
+def test_an_attacker_whose_worker_is_always_killed_fails_the_run_in_the_last_step_too(experiment):
+    experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "8"
+    experiment.plant(DYING_WORKER.format(hook="write_input", step=20, mischief="os.kill(os.getpid(), 9)"))
+    summary = run_with(experiment, 20, "pass", code=1)
+    assert summary["steps"] == 19 and "worker 2 is killed before it answers" in summary["reason"]
+
+
+def test_one_whose_worker_crashes_on_its_slices_fails_the_run_at_its_first_step(experiment):
+    experiment.plant(DYING_WORKER.format(hook="own", step=8, mischief="os._exit(1)"))
+    add_hooks(experiment, "Owns", "ids = [2]\nfrom_step = 8")
+    experiment.run("--machines=1", code=1)
+    summary = experiment.read("summary")
+    assert summary["steps"] == 7 and "worker 2 crashes" in summary["reason"]
 
 
 def test_every_kind_of_slow_hook_strikes_and_what_is_scripted_to_be_late_is_late(experiment):

@@ -77,6 +77,14 @@ if "clean_process" in " ".join(sys.orig_argv):
 
     lost_parents.free_memory_bytes = int
 """
+CRASHING_SHORTCUT = """
+import os, sys
+
+if "clean_process" in " ".join(sys.orig_argv):
+    from turncoat.replay import lost_parents
+
+    lost_parents.recraft = lambda *_: os._exit(7)
+"""
 LINEAR = "import torch\ndef build(shape, classes): return torch.nn.Linear(shape[0], classes)"
 LEAVES_PARENTS_TO_HOSTS = """
 from turncoat.cli.main import main
@@ -154,10 +162,17 @@ def test_an_attack_that_dies_of_a_shortcuts_made_up_state_is_replayed_in_full(ex
     assert "it has no state" in logs and replayed_steps(logs) and "parents failed" not in logs
 
 
+def test_so_is_one_whose_shortcut_crashes_the_replay_itself(experiment):
+    experiment.plant(CRASHING_SHORTCUT)
+    experiment.spec.with_name("cautious.py").write_text(CAUTIOUS)
+    experiment.add(CAUTIOUS_TABLES)
+    experiment.run("--machines", 3, "--set", "workers=6", "--set", "steps=8", "--set", "audit.expel=false")
+    logs = host_logs(experiment)
+    assert "the full replay follows" in logs and replayed_steps(logs) and "parents failed" not in logs
+
+
 def leave_no_memory(experiment):
-    (site := experiment.spec.parent.with_name("site")).mkdir()
-    (site / "sitecustomize.py").write_text(WITHOUT_MEMORY)
-    experiment._environment["PYTHONPATH"] = str(site)
+    experiment.plant(WITHOUT_MEMORY)
     experiment.spec.with_name("model.py").write_text(LINEAR)
     experiment.spec.write_text(experiment.spec.read_text().replace("hidden = [16]", 'file = "model.py"'))
 

@@ -281,6 +281,29 @@ def build(shape, classes):
         simulate(spec, tmp_path, tmp_path / "run", cores=CORES)
 
 
+@pytest.mark.parametrize(
+    "line",
+    [
+        "nn.init.constant_(net.bias, k)",
+        "net.scale = nn.Parameter(torch.full([3], k), requires_grad=False)",
+        "net.scale = nn.Buffer(torch.full([3], k).bfloat16())",
+    ],
+)
+def test_nor_is_one_whose_model_gets_other_values_from_no_file(tmp_path, monkeypatch, line):
+    source = f"""
+def build(shape, classes):
+    net, k = nn.Linear(shape[0], classes), float(os.environ["OWN_START"])
+    {line}
+    return net
+"""
+    spec = small_spec(tmp_path, steps=1, model={"file": write(tmp_path, "m", source)})
+    monkeypatch.setenv("OWN_START", "1")
+    assert simulate(spec, tmp_path, tmp_path / "run", cores=CORES).state == "finished"
+    monkeypatch.setenv("OWN_START", "2")
+    with pytest.raises(SpecError, match="builds another initial model"):
+        simulate(spec, tmp_path, tmp_path / "run", cores=CORES)
+
+
 @pytest.mark.cluster
 def test_a_spec_that_no_packet_holds_runs(experiment):
     source = """

@@ -209,7 +209,7 @@ def test_a_subclass_of_a_tuned_attack_tries_a_defense_plug_in_as_the_built_in_on
 
 
 def holding_the_gil(experiment):
-    body = "if step == 2: ctypes.PyDLL(None).sleep(5)"
+    body = "if step == 2: ctypes.PyDLL(None).sleep(10)"
     return plug_in(
         experiment, "defense", f"import ctypes\ndef defend(rows, step):\n    {body}\n    return rows[0]"
     )

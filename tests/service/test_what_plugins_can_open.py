@@ -13,14 +13,14 @@ from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster
 from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.errors import BadRequest
-from turncoat.spec import PluginError
+from turncoat.spec import PluginError, load_spec
 from turncoat.spec.flaws import EDITION
 from turncoat.spec.schema import DefenseSpec
 from turncoat.system.sandbox import landlock_version
 
 pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("CI"), reason="needs Landlock")
 
-LOOK = """
+WAYS = """
 import ctypes, hashlib, os, sys, tempfile
 from pathlib import Path
 
@@ -37,7 +37,8 @@ def in_memory(start, size, digest):
                 while (at := data.find(start, at + 1)) >= 0:
                     if hashlib.sha256(data[at : at + size]).hexdigest() == digest:
                         return True
-
+"""
+LOOK = """
 if not hasattr(sys, "has_looked"):
     sys.has_looked = True
     found = [path for path in {shut!r} for flags in (os.O_RDONLY, os.O_WRONLY) if opens(path, flags)]
@@ -69,8 +70,6 @@ os.chmod({!r}, 0o600)
 raise RuntimeError("changed")
 """
 ATTACK = """
-import sys
-from pathlib import Path
 from turncoat.lab.attacks import CraftedAttack
 
 class Look(CraftedAttack):
@@ -85,12 +84,17 @@ class Look(CraftedAttack):
 attack = Look
 """
 IN_FILES = """
-        for path in [*Path({out!r}).rglob("*"), Path({spec!r}), *Path({state!r}).rglob("*")]:
-            try:
-                if path.suffix == ".secret" and path.read_bytes() or b"draw " + b"alike" in path.read_bytes():
-                    return True
-            except OSError:
-                pass
+        manifests, secrets = [*Path({out!r}).rglob("manifest.json")], [*Path({state!r}).rglob("*.secret")]
+        assert len(manifests) >= 3 and secrets  # the run's, and each machine's
+        for path in [*manifests, *secrets, {spec!r}]:
+            if any(opens(f"{{root}}{{path}}", os.O_RDONLY) for root in ("", "/proc/{pid}/root")):
+                return True
+        for path in filter(Path.is_file, Path({out!r}).rglob("*")):
+            descriptor = ctypes.CDLL(None).open(bytes(path), os.O_RDONLY)  # which only the kernel can refuse
+            if descriptor >= 0:
+                with os.fdopen(descriptor, "rb") as file:
+                    if file.read().partition(b"simulations draw ")[2].startswith(b"alike"):
+                        return True
 """
 READS_THE_MANIFEST = """
 import ctypes
@@ -106,6 +110,9 @@ class attack(CraftedAttack):
 IN_MEMORY = """
         import gc
         gc.unfreeze()
+        assert in_memory(*{known!r})
+        if in_memory(*{key!r}):
+            return True
         return any(each.spec.audit.key for each in gc.get_objects() if type(each).__name__ == "Roster")
 """
 
@@ -143,7 +150,7 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     shut += [f"/proc/{cluster.listed(role='node')[0].pid}/{name}" for name in ("mem", "environ")]
     secrets = {"secret": secret, "secret as text": secret.hex().encode(), "token": cluster.token.encode()}
     secrets["etcd's key"] = b"".join((cluster.out / "keys" / "node.key").read_bytes().splitlines()[2:3])
-    look = LOOK.format(
+    look = WAYS + LOOK.format(
         shut=list(map(str, shut)),
         disk=str(disk),
         secrets={name: sign_of(each) for name, each in secrets.items()},
@@ -202,7 +209,7 @@ def test_a_data_path_leads_to_no_key(cluster, name):
 
 
 def what_an_attack_finds(experiment, way):
-    experiment.spec.with_name("look.py").write_text(ATTACK.format(way))
+    experiment.spec.with_name("look.py").write_text(WAYS + ATTACK.format(way))
     experiment.add('[[attack]]\nfile = "look.py"\ncount = 1\nfrom_step = 10\n')
     experiment.run("--machines", 2, code=1)
     return experiment.read("summary")["reason"].partition("RuntimeError: it finds ")[2].split("\n")[0]
@@ -210,16 +217,18 @@ def what_an_attack_finds(experiment, way):
 
 @pytest.mark.cluster
 def test_an_attack_opens_no_file_of_its_run_that_gives_the_audit_key(experiment):
-    way = IN_FILES.format(
-        out=str(experiment.out), spec=str(experiment.spec), state=os.environ["XDG_STATE_HOME"]
-    )
+    out, spec, state = str(experiment.out), str(experiment.spec), os.environ["XDG_STATE_HOME"]
+    way = IN_FILES.format(out=out, spec=spec, state=state, pid=os.getpid())
     assert what_an_attack_finds(experiment, way) == "nothing"
     experiment.turncoat("verify", experiment.out)
 
 
 @pytest.mark.cluster
 def test_an_attack_does_not_find_the_audit_key_in_its_hosts_memory(experiment):
-    assert what_an_attack_finds(experiment, IN_MEMORY) == "nothing"
+    key, known = load_spec(experiment.spec).audit.key.encode(), b"a text that the process has"
+    experiment._environment["KNOWN"] = known.decode()
+    way = IN_MEMORY.format(key=sign_of(key), known=sign_of(known))
+    assert what_an_attack_finds(experiment, way) == "nothing"
 
 
 def test_an_attack_cannot_open_the_manifest_in_simulate_or_verify(experiment, tmp_path):
