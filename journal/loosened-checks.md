@@ -72,3 +72,21 @@ Each of the 138 bugs with a script has a file here that names an existing test. 
 Two later replacements are weaker, by a second reader's verdict. tests/cli/test_going_on.py checks that an extension loses no parents on one machine only, since one of
 several may start late and rightly fetch them; its hashes are still compared across machines. tests/service/test_submitted_files.py no longer expects a file that is
 first read in a step to be as it was submitted. That case is an expected failure and a known issue.
+
+## After plug-ins got their own processes
+
+A model reviewer read every test that changed or went after 9033a3f. A crashing plug-in no longer takes its caller along, so nothing reached the code that counts
+a host's crashes, an attacker's deaths or a crash in a replay's shortcut. Those faults are now planted by `Experiment.plant`. Also back: a hang in an abandoned job,
+another initial model that comes from no file, and 10 s of holding the GIL, which had become 5. The searches for `audit.key` had come to meet only Python's own refusal, and
+to look for an object that an attack's process never has. They now use native reads, and search the memory.
+
+| What remains weaker | Why |
+| --- | --- |
+| A path such as `link/../k` gets the file that it leads to | It gets the `k` beside the link, without an error. An expected failure in test_named_paths |
+| A run that lacked an optional file is refused once the file is there | It is shown as finished. An expected failure there too |
+| A stored run's plug-in patches for all the others | Removed, since no process has two. Such a run needs 0.5.0, as the changelog says |
+| A job has its data as it was submitted | Its successor wants the job to fail if data that it did not carry has changed |
+| The tuned attack against `dnc` | The expected failure had one draw in each of 20 steps, and would still fail: 795 against 834, for one rejection. Its successor takes 25 draws. With one draw in 200 steps, tuning gives 8,571 against 8,356, and gave 6,844 on 0.5.0 |
+| A job's scorer is seen to look for keys | Its model's process now logs under the name of any other. A find would still fail the job |
+| A plug-in that leaves the manifest gets no certificate | A patched builder stands in for a real job, since a plug-in can no longer patch it |
+| A referee's hang limit, and a host's or scorer's last words | Their unit tests now fake the use of the processor and the log. test_hangs and test_output hold the real ones |
