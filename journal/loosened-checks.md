@@ -82,8 +82,7 @@ to look for an object that an attack's process never has. They now use native re
 
 | What remains weaker | Why |
 | --- | --- |
-| A path such as `link/../k` gets the file that it leads to | It gets the `k` beside the link, without an error. An expected failure in test_named_paths |
-| A run that lacked an optional file is refused once the file is there | It is shown as finished. An expected failure there too |
+| A path such as `link/../k` gets the file that it leads to | Python's calls refuse it, with advice. Native code gets the `k` beside the link |
 | A stored run's plug-in patches for all the others | Removed, since no process has two. Such a run needs 0.5.0, as the changelog says |
 | A job has its data as it was submitted | Its successor wants the job to fail if data that it did not carry has changed |
 | The tuned attack against `dnc` | The expected failure had one draw in each of 20 steps, and would still fail: 795 against 834, for one rejection. Its successor takes 25 draws. With one draw in 200 steps, tuning gives 8,571 against 8,356, and gave 6,844 on 0.5.0 |

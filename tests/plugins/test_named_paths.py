@@ -5,7 +5,6 @@ import pytest
 import turncoat
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
-from tests.test_known_issues import holds, known
 
 
 def test_one_name_in_the_folders_of_two_plug_ins_is_two_files(tmp_path):
@@ -18,20 +17,18 @@ def test_one_name_in_the_folders_of_two_plug_ins_is_two_files(tmp_path):
     assert "2/k: is read by a plug-in" in outcome(tmp_path, source, model={"file": model})
 
 
-@known("a path is shortened before its links are followed")
 @pytest.mark.parametrize("is_absolute", [False, True])
 def test_a_path_that_climbs_out_of_a_link_gets_no_other_file(tmp_path, is_absolute):
     make(tmp_path, {"project/code/any": "", "project/k": "1", "k": "2"})
     (tmp_path / "link").symlink_to(tmp_path / "project/code")
     path = f"{tmp_path}/" * is_absolute + "link/../k"
     said = outcome(tmp_path, IN_A_STEP.format(f"1 / (float(open({path!r}).read()) - 2)"))
-    holds("ZeroDivisionError" not in str(said))
+    assert "ZeroDivisionError" not in str(said) and "climbs out of the link" in str(said)
 
 
-@known("a run does not note the files that it found absent")
 def test_a_run_that_lacked_an_optional_file_is_not_passed_off_as_one_with_it(tmp_path):
     source = AT_THE_TOP.format("open('k').read() if os.path.exists('k') else 1")
     without = finished(tmp_path, source)
     make(tmp_path, {"k": "2"})
     assert finished(tmp_path, source, "with") != without and turncoat.Run(tmp_path / "run").verify([1])
-    holds(isinstance(outcome(tmp_path, source), str))
+    assert "/k: is read by a plug-in" in outcome(tmp_path, source)

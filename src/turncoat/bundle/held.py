@@ -32,9 +32,10 @@ def contents_by_table(bundle: Path) -> dict[str, set[str]]:
 
 
 def changed_file(bundle: Path, base: Path, table: str | None = None) -> str | None:
-    """One that has other contents beside the spec in `base`. One that is gone has not changed."""
+    """One that has other contents beside the spec in `base`, or has appeared. Not one that is gone."""
     frozen = read_index(bundle / FOLDER)
     held = contents_held(bundle) if table is None else held_by_table(bundle).get(table, {})
+    held = dict.fromkeys(frozen.absent if frozen and table is None else (), "") | held
     for place, digest in sorted(held.items()):
         now = os.path.normpath(base.resolve() / frozen.shown(place)) if frozen else place
         if not place.startswith(f"{HUBS}/") and digest_of(now) not in (digest, None):

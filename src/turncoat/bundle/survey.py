@@ -107,6 +107,7 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
                     if entry.is_file():
                         frozen.others[entry.path] = entry.stat().st_size
                     elif entry.is_dir() and entry.path not in roots:
+                        frozen.links += [entry.path] * entry.is_symlink()
                         if _is_left_out(entry):
                             frozen.folders.setdefault(entry.path, "left out")
                         else:

@@ -107,6 +107,8 @@ class Watcher:
                 kept = (each for each in files if not {"blobs", ".locks"} & {*each.parts})
                 seen |= {f"{HUBS}/{name}/{each}" for each in kept if (cache / each).is_file()}
             frozen.seen[place] = sorted({*frozen.seen.get(place, ()), *seen})
+            sought = {each for each in read if frozen.folders.get(os.path.dirname(each)) == "listed"}
+            frozen.absent = sorted(each for each in sought.union(frozen.absent) if not os.path.lexists(each))
 
     def _is_as_it_was(self, place: str) -> bool:
         """Not so a log, or a file that native code has written through its link."""

@@ -44,6 +44,8 @@ class Frozen(Struct, kw_only=True):
     folders: dict[str, Listing] = {}
     programs: list[str] = []  # the files that can be executed
     secrets: list[str] = []  # the others that can never be held
+    links: list[str] = []  # the folders that are symbolic links, which the copy's are not
+    absent: list[str] = []  # the files beside them that a check saw them seek in vain
 
     def roots(self, place: str) -> list[str]:
         """Where that plug-in's imports are sought, in order."""

@@ -80,14 +80,26 @@ class View:
         """Where a read of that path is to go: what is held is also had under its absolute name."""
         path = os.path.abspath(name)
         self._note(path)
+        if ".." in name:
+            self._refuse_climbing(name)
         if path.startswith(f"{self.root}/"):
-            if not is_opened and not _found(path):
-                self._miss(path.removeprefix(self.root), name)
+            if not _found(path):
+                self._note(path.removeprefix(self.root), always=True)
+                if not is_opened:
+                    self._miss(path.removeprefix(self.root), name)
         elif path not in self._written and (path in self._links or not f"{path}/".startswith(self.readable)):
             is_known = not self.is_unknown(path)
             if path in self.frozen.files or (is_known and (_found(self.root + path) or not _is_folder(path))):
                 return self.root + path
         return name
+
+    def _refuse_climbing(self, name: str) -> None:
+        """Out of a link, since the copy has another folder above it."""
+        for climbing in (each for each in Path(name).parents if each.name == ".."):
+            if (link := os.path.abspath(climbing.parent).removeprefix(self.root)) in self.frozen.links:
+                words = f'{name} climbs out of the link {link}. Name the file without "..".'
+                self.refusals.append(error := PermissionError(errno.EACCES, words))
+                raise error
 
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
