@@ -24,8 +24,25 @@ optimizer's state are decoded straight into that memory. Every other array is co
 | A process dies | Crash the caller, as before; call again | Call again, eight times. Nothing lives there. Hosts that were answering a `craft` together agree to begin anew |
 | The model in `write_input` | A second model beside the attack; calls back to the worker | Calls back. The generators' states travel with each, so stored runs keep their bits |
 
+## What it costs
+
+The headline's median step against 0.5.0's, in three turns on 32 cores. [Figures](../docs/figures.md#this-release) has each run.
+
+| Plug-in | Every array copied | As it is now |
+| --- | --- | --- |
+| A defense by coordinate; of `products` | 1.03; 0.99 | 0.99; 0.98 |
+| `craft` | 1.04 | 1.07 |
+| `write_scaled` | 1.27 | 0.91 |
+| `write_input` from a whole gradient | 1.66 | 1.10, and 1.21 in the worst turn |
+
+Three changes made the second column, and were timed only together: the model is mapped from the host's read-only arena, the input is written in shared
+memory, and the hook's second call reuses the worker's answers. The last saves a gradient that 0.5.0 computed. What is left for a whole gradient is three copies of
+8 MB. The first commit comes 1 s later, and 4 s with `write_input`, whose starter imports PyTorch.
+
 ## Wrong guesses
 
+- **That copies of 2 MB were too small to matter.** With 128 attackers on busy cores they and the hand-overs cost 22 ms each, where I had reckoned 2.
+- **That nobody would pause an idle loader.** A model tester did, and the run stood still. A paused loader or starter is now killed and replaced.
 - **That running the file again in the same process gives a fresh copy.** It applies a wrapping patch
   (`stock = relu; relu = ...`) twice, which the old code hid by undoing patches. So a call anew has a second loader.
 - **That forks draw differently.** Only Python's generator is seeded anew by a fork. Two servers drew the same
