@@ -12,6 +12,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.flaws import flaws_of
+from turncoat.spec.load import KEYS_OF_0_6, without_later_defaults
 from turncoat.spec.schema import TASK_TABLES
 from turncoat.training.stored import ARRAYS_FOLDER
 
@@ -61,7 +62,7 @@ def stored_contents(manifest: Manifest) -> str:
 def experiment_of(manifest: Manifest, read: Mapping[str, str]) -> str:
     """`read` has the hashes of the files that it holds for its plug-ins."""
     contents = manifest.examples if manifest.spec.data.file else stored_contents(manifest)
-    tables = bearing_tables(manifest, manifest.spec.flaws)
+    tables = without_later_defaults(bearing_tables(manifest, manifest.spec.flaws), KEYS_OF_0_6)
     return shown(hash_of(msgspec.json.encode([tables, contents, *sorted(read.values())], order="sorted")))
 
 

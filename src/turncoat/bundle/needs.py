@@ -54,7 +54,7 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0) -> Nee
     state_bytes = state_rows(spec) * vector_bytes
 
     memory_bytes = INPUTS_PER_WORKER * inputs_bytes + spec.workers * WORKER_BYTES
-    memory_bytes += _tried_bytes(spec, size)
+    memory_bytes += _tried_bytes(spec, size) + spec.workers * _dense_vectors(spec) * vector_bytes
     memory_bytes += machines * (MACHINE_BYTES + STATES_PER_MACHINE * state_bytes)
 
     keeper_bytes = ETCD_DISK_BYTES + store_bytes(spec, size, machines, logged_bytes)
@@ -63,6 +63,11 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0) -> Nee
         disk_bytes += (machines + 1) * inputs_bytes  # its bundle holds the workers' parents
 
     return Needs(memory_bytes, disk_bytes, FILES_PER_WORKER * -(-spec.workers // machines) + FILES_PER_HOST)
+
+
+def _dense_vectors(spec: Spec) -> int:
+    """That a worker holds: for local steps its own model, a gradient and their sum."""
+    return 3 * (spec.worker.local_steps > 1)
 
 
 def _tried_bytes(spec: Spec, size: int) -> int:
@@ -137,7 +142,7 @@ def engine_bytes(spec: Spec, size: int, cores: int) -> int:
     return (
         SIMULATED_INPUTS_PER_WORKER * inputs_bytes
         + _tried_bytes(spec, size)
-        + (cores * VECTORS_PER_CORE + 2 * state_rows(spec)) * 4 * size
+        + (cores * (VECTORS_PER_CORE + _dense_vectors(spec)) + 2 * state_rows(spec)) * 4 * size
         + PYTORCH_BYTES
     )
 

@@ -195,7 +195,7 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float]]:
             if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
                 with watched(PREPARE_PATIENCE):
                     times_s[kind] = gradient_s(spec, base, size)
-            costs.append((with_encoding(spec, base), size, times_s[kind]))
+            costs.append((with_encoding(spec, base), size, times_s[kind] * spec.worker.local_steps))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""
             raise SpecError(error.field, error.message + where) from error

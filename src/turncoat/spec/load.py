@@ -9,6 +9,7 @@ import math
 import re
 import tomllib
 from collections.abc import Iterable, Mapping
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +24,9 @@ MAX_FILE_BYTES = 1 << 20
 MAX_DEPTH = 16
 MAX_NAME_BYTES, MAX_PATH_BYTES = 255, 3072  # Linux takes 4,096, of which a job's folder needs some
 NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
+KEYS_OF_0_6 = ("worker",)
 LATER_KEYS = (
+    *KEYS_OF_0_6,
     "audit.key",
     "audit.outliers",
     "audit.slices",
@@ -247,7 +250,7 @@ def spec_to_dict(spec: Spec) -> dict[str, Any]:
             tables[name] = [_flat(table) for table in tables[name]]
         else:
             tables[name] = _flat(tables[name])
-    for name in ("audit", "exchange"):
+    for name in ("audit", "exchange", "worker"):
         tables[name] = _without_unset(tables[name])
     return _without_unset(tables)
 
@@ -257,16 +260,16 @@ def _without_unset(table: dict[str, Any]) -> dict[str, Any]:
     return {key: value for key, value in table.items() if value is not None}
 
 
-def without_later_defaults(tables: dict[str, Any]) -> dict[str, Any]:
+def without_later_defaults(tables: dict[str, Any], keys: Iterable[str] = LATER_KEYS) -> dict[str, Any]:
     """Drop the keys that came after 0.3.3 where they have their defaults, in place.
 
     Submissions and a sweep's cells are known by a hash of their tables, which must not change with a release.
     """
-    defaults = msgspec.to_builtins(Spec(workers=0, steps=0))
-    for key in LATER_KEYS:
+    plain = Spec(workers=0, steps=0)
+    for defaults, key in product((msgspec.to_builtins(plain), spec_to_dict(plain)), keys):
         table, _, name = key.rpartition(".")
         given, default = (tables[table], defaults[table]) if table else (tables, defaults)
-        if given.get(name) == default[name] or (key in OPEN_TABLES and given.get(key) == _flat(default[key])):
+        if given.get(name) == default.get(name):
             given.pop(name, None)
     return tables
 

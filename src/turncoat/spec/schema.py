@@ -19,6 +19,7 @@ Precision = Literal["exact", "short", "grid"]
 
 MAX_WORKERS = 8192
 MAX_STEPS = 10_000_000
+MAX_LOCAL_STEPS = 10_000
 MAX_NAME_CHARS = 200
 
 
@@ -57,6 +58,11 @@ class OptimizerSpec(Table, frozen=True, kw_only=True):
     momentum: Decay = 0.0
     worker_momentum: Decay = 0.9
     settings: dict[str, Any] = {}
+
+
+class WorkerSpec(Table, frozen=True, kw_only=True):
+    local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
+    local_rate: Annotated[float, Meta(gt=0, le=1e30)] | None = None  # None: that of FedAvg
 
 
 class DefenseSpec(Table, frozen=True, kw_only=True):
@@ -132,6 +138,7 @@ class Spec(Table, frozen=True, kw_only=True):
     data: DataSpec = field(default_factory=DataSpec)
     loss: LossSpec = field(default_factory=LossSpec)
     optimizer: OptimizerSpec = field(default_factory=OptimizerSpec)
+    worker: WorkerSpec = field(default_factory=WorkerSpec)
     defense: DefenseSpec = field(default_factory=DefenseSpec)
     audit: AuditSpec = field(default_factory=AuditSpec)
     exchange: ExchangeSpec = field(default_factory=ExchangeSpec)

@@ -44,7 +44,7 @@ from turncoat.training.own_optimizer import vet_optimizer
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
 from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
-from turncoat.training.state import MODEL_ROW
+from turncoat.training.state import MODEL_ROW, make_optimizer
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
     IGNORED,
@@ -136,6 +136,8 @@ def prepare_task(
         encoding=encoding,
         batch=spec.data.batch,
         worker_momentum=spec.optimizer.worker_momentum,
+        local_steps=spec.worker.local_steps,
+        local_rate=make_optimizer(spec).local_rate(),
         model=spec.model,
         loss=spec.loss,
         form=examples.form,

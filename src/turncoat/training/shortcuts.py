@@ -38,7 +38,7 @@ def tried_shortcuts(folder: Path, description: Description) -> Shortcuts:
     """Those of the description, or none. It writes over the one in `folder`."""
 
     def gradients(shortcuts: Shortcuts) -> tuple[list[Floats], bool]:
-        write_description(folder, replace(description, shortcuts=shortcuts))
+        write_description(folder, replace(description, shortcuts=shortcuts, local_steps=1))
         task = Task(folder)
         return [task.gradient(task.initial_model, step + 1, 0)[0] for step in range(TRIALS)], task.is_stack
 

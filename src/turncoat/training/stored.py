@@ -55,6 +55,8 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     encoding: Encoding
     batch: int
     worker_momentum: float
+    local_steps: int = 1
+    local_rate: float = 0.0
     model: ModelSpec
     loss: LossSpec = LossSpec()
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order

@@ -35,6 +35,7 @@ from turncoat.training.data.shards import Shards
 from turncoat.training.evaluation import Tamper as Tamper
 from turncoat.training.evaluation import TestSet
 from turncoat.training.forked import in_fork
+from turncoat.training.local_steps import descend
 from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, set_training_mode
 from turncoat.training.network import Network
@@ -51,6 +52,9 @@ from turncoat.training.stored import (
     read_file,
 )
 
+Pass = Callable[[Encode, Bytes], float]  # encodes one batch's gradient, and returns its loss
+
+PROBED_LOCAL_STEPS = 2
 TRIED_BATCHES = 30
 WAVERS = (
     "the model does not repeat itself: one batch gave different gradients. A model and its loss may draw "
@@ -72,6 +76,7 @@ class Task:
         self._folder, self._digests = folder, digests
         self._description = description = read_description(folder, digests)
         self._is_own = bool(description.model.file or description.loss.file)
+        self._local_steps = description.local_steps
         self.layout = description.layout
         self.classes = description.form.classes
         self.data_seed = description.data_seed
@@ -96,7 +101,12 @@ class Task:
         tamper: Tamper | None = None,
     ) -> float:
         """Write the encoded input to `out`, and return the batch's loss. No parent means the initial one."""
-        return self._differentiate(model, step, worker, tamper, self._encoder(step, worker, parent, out), out)
+        if self._local_steps == 1:
+            encode = self._encoder(step, worker, parent, out)
+            return self._differentiate(model, step, worker, 0, tamper, encode, out)
+        gradient, loss = self.gradient(model, step, worker, tamper)
+        self.encode(gradient, step, worker, parent, out)
+        return loss
 
     def encode(self, gradient: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes) -> None:
         """As `compute_input`, for a given gradient."""
@@ -111,16 +121,22 @@ class Task:
     def gradient(
         self, model: Floats, step: int, worker: int, tamper: Tamper | None = None
     ) -> tuple[Floats, float]:
-        """The batch's padded gradient and its loss. A slice with any value that is not finite is all NaN."""
-        return self._dense(partial(self._differentiate, model, step, worker, tamper))
+        """The worker's padded gradient and loss. A slice with any value that is not finite is all NaN."""
+        return self._descend(
+            model, lambda local, turn: partial(self._differentiate, local, step, worker, turn, tamper)
+        )
 
     def root_gradient(self, model: Floats, step: int, size: int) -> Floats:
         """As `gradient`, on the root set: `size` clean training examples, the same at every step."""
 
         x, y = self._shards.sample(size, self._seed("root", 0, 0))
-        reseed = partial(seed_globals, self._seed("root globals", step, 0))
+
+        def at(local: Floats, turn: int) -> Pass:
+            reseed = partial(seed_globals, self._seed("root globals", step, 0, turn))
+            return partial(self._by_autograd, local, x.copy(), y.copy(), reseed)
+
         with self._calling(), undrawn():
-            return self._dense(partial(self._by_autograd, model, x, y, reseed))[0]
+            return self._descend(model, at)[0]
 
     def bare_gradient(self, step: int, worker: int) -> float:
         """Plain PyTorch's forward and backward pass at the initial model: the baseline for speed."""
@@ -129,10 +145,10 @@ class Task:
         torch.autograd.backward(loss)
         return loss.item()
 
-    def batch(self, step: int, worker: int) -> tuple[NDArray[Any], NDArray[np.int64]]:
-        """The examples and labels that a worker draws at a step."""
+    def batch(self, step: int, worker: int, turn: int = 0) -> tuple[NDArray[Any], NDArray[np.int64]]:
+        """The examples and labels that a worker draws at a step, for the local step `turn`."""
         room = self._shards.room(self._description.batch)
-        self._shards.draw(worker, self._seed("batch", step, worker), room)
+        self._shards.draw(worker, self._seed("batch", step, worker, turn), room)
         return room.x, room.y
 
     def evaluate(self, model: Floats, tamper: Tamper | None = None) -> tuple[float, float]:
@@ -170,14 +186,18 @@ class Task:
 
     def probe(self) -> bytes:
         """A hash of this process's arithmetic: one gradient in full precision, and two inputs in a row."""
-        digest = blake3(self.gradient(self.initial_model, 1, 0)[0].view(np.uint8).data)
-        parent = None
-        for step in (2, 3):
-            out = np.empty(self.layout.input_bytes, np.uint8)
-            self.compute_input(self.initial_model, step, 1, parent, out)
-            digest.update(out.data)
-            parent = out
-        return digest.digest()
+        self._local_steps = min(self._local_steps, PROBED_LOCAL_STEPS)
+        try:
+            digest = blake3(self.gradient(self.initial_model, 1, 0)[0].view(np.uint8).data)
+            parent = None
+            for step in (2, 3):
+                out = np.empty(self.layout.input_bytes, np.uint8)
+                self.compute_input(self.initial_model, step, 1, parent, out)
+                digest.update(out.data)
+                parent = out
+            return digest.digest()
+        finally:
+            self._local_steps = self._description.local_steps
 
     def state_dict(self, model: Floats) -> dict[str, Tensor]:
         self._network.bind(model)
@@ -199,16 +219,29 @@ class Task:
         seed, momentum = self._seed("rounding", step, worker), self._description.worker_momentum
         return lambda parts, slices: encode_parts(self.layout, parts, out, seed, parent, momentum, slices)
 
+    def _descend(self, model: Floats, at: Callable[[Floats, int], Pass]) -> tuple[Floats, float]:
+        def gradient_at(local: Floats, turn: int) -> tuple[Floats, float]:
+            return self._dense(at(local, turn))
+
+        return descend(gradient_at, model, self._local_steps, self._description.local_rate)
+
     def _differentiate(
-        self, model: Floats, step: int, worker: int, tamper: Tamper | None, encode: Encode, out: Bytes
+        self,
+        model: Floats,
+        step: int,
+        worker: int,
+        turn: int,
+        tamper: Tamper | None,
+        encode: Encode,
+        out: Bytes,
     ) -> float:
-        """`encode` fills `out`."""
+        """On the batch of local step `turn`. `encode` fills `out`."""
         with self._calling():
             if tamper is None and self._stack is not None:  # nothing on this path draws at random
-                self._shards.draw(worker, self._seed("batch", step, worker), self._stack.batch)
+                self._shards.draw(worker, self._seed("batch", step, worker, turn), self._stack.batch)
                 return self._stack.differentiate(model, encode)
-            x, y = self.batch(step, worker)
-            reseed = partial(seed_globals, self._seed("globals", step, worker))
+            x, y = self.batch(step, worker, turn)
+            reseed = partial(seed_globals, self._seed("globals", step, worker, turn))
             if tamper is not None:
                 reseed()
                 batch = tuple(tamper(torch.from_numpy(x), torch.from_numpy(y)))
@@ -246,7 +279,7 @@ class Task:
                 raise PluginError(WAVERS)
         return loss
 
-    def _dense(self, differentiate: Callable[[Encode, Bytes], float]) -> tuple[Floats, float]:
+    def _dense(self, differentiate: Pass) -> tuple[Floats, float]:
         layout = Layout(self.layout.slices, self.layout.size, "float32")
         buffer = np.empty(layout.input_bytes, np.uint8)
         loss = differentiate(
@@ -256,9 +289,9 @@ class Task:
         pieces[np.isnan(layout.scales(buffer))] = np.nan
         return pieces.reshape(-1), loss
 
-    def _seed(self, purpose: str, step: int, worker: int) -> bytes:
+    def _seed(self, purpose: str, step: int, worker: int, turn: int = 0) -> bytes:
         """Step 0 is for what stays the same through a run and its branches."""
-        description = self._description
+        description, purpose = self._description, f"{purpose} {turn}" if turn else purpose
         return derive(
             description.data_seed, purpose, int(step) and int(step) + description.steps_before, int(worker)
         )
