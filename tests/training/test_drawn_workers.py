@@ -4,8 +4,11 @@ import json
 import random
 import tomllib
 
+import numpy as np
 import pytest
 import tomli_w
+
+from tests.training.bundles import clouds
 
 SEED = 37
 STEPS = 8
@@ -13,6 +16,7 @@ DRAWS = 3
 LIAR = 5
 FEATURES = {
     "local_steps": {"worker": {"local_steps": 3, "local_rate": 0.05}},
+    "resnet": {"model": {"name": "resnet", "depth": 8}, "data": {"path": "images.npz"}},
     "no_momentum": {"optimizer": {"worker_momentum": 0}},
 }
 
@@ -39,7 +43,8 @@ def test_a_run_that_loses_a_host_and_a_simulation_give_one_model(experiment, dra
     tables["audit"]["spot"] = tables["workers"]
     for feature in features:
         for name, keys in FEATURES[feature].items():
-            tables[name] = tables.get(name, {}) | keys
+            tables[name] = keys if name == "model" else tables.get(name, {}) | keys
+    np.savez(experiment.spec.with_name("images.npz"), **clouds())
     experiment.spec.write_text(tomli_w.dumps(tables))
 
     experiment.run("--machines", 3)

@@ -115,7 +115,6 @@ def test_a_tamper_may_change_or_drop_examples(tmp_path):
 @pytest.mark.parametrize(
     ("kind", "error", "words"),
     [
-        ("running_statistics", SpecError, r'"b" \(BatchNorm1d\) keeps running statistics'),
         ("accumulating", SpecError, 'Model changes "offset"'),
         ("renormalising", SpecError, 'Linear changes "a.weight"'),
         ("clamping", SpecError, 'Linear changes "b.weight"'),

@@ -60,7 +60,7 @@ def test_only_sgd_gives_local_steps_a_default_rate(tmp_path):
         check_settings(small_spec(tmp_path, worker={"local_steps": 2}, optimizer={"name": "adamw"}), tmp_path)
 
 
-@pytest.mark.parametrize("name", ["local-steps"])
+@pytest.mark.parametrize("name", ["local-steps", "resnet"])
 def test_an_example_learns(tmp_path, name):
     spec = load_spec(EXAMPLES / f"{name}.toml", ["steps=12", "evaluate_every=12"])
     assert simulate(spec, EXAMPLES, tmp_path / "run", cores=2).accuracy > 0.3

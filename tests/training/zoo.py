@@ -200,9 +200,9 @@ CHANGES = {
         setattr(m.b.bias, "data", (both := torch.zeros(2, WIDTH))[0]) or setattr(m.a.bias, "data", both[1])
     ),
     "frozen_statistics": lambda m: setattr(m, "b", nn.BatchNorm1d(WIDTH).eval()),
+    "running_statistics": lambda m: setattr(m, "b", nn.BatchNorm1d(WIDTH)),
 }
 REFUSED_CHANGES = {
-    "running_statistics": lambda m: setattr(m, "b", nn.BatchNorm1d(WIDTH)),
     "lazy": lambda m: setattr(m, "b", nn.LazyLinear(WIDTH)),
     "double": lambda m: m.double(),
     "scripted": lambda m: setattr(m, "b", torch.jit.script(m.b)),

@@ -309,6 +309,7 @@ def _write_manifest(
         run=run_id,
         spec=spec,
         size=task.size,
+        statistics=read_description(folder).statistics,
         arithmetic=VERSION,
         probe=task.probe,
         model=hash_of(initial_state(spec, folder)[1]),

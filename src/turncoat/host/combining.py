@@ -16,6 +16,7 @@ from turncoat.exchange.group import Group
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
 from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.host.owner_work import Handout, hand_out_pieces, hand_out_sums
+from turncoat.host.statistics import next_statistics
 from turncoat.host.step import Encoded, Rules, Step
 from turncoat.kernels.examine import Examined, examine
 from turncoat.protocol.draw import redone_slices
@@ -119,7 +120,8 @@ class Combining:
         else:
             assert isinstance(exchange, Stripes)
             usual = hand_out(slices.start, exchange.matrix, exchange.rows_of(pieces.workers))
-        state = step.next_state(entries, combined, self._arena.take)
+        statistics = next_statistics(self._layout, version.state, (each.data for each in sent), group)
+        state = step.next_state(entries, combined, self._arena.take, statistics)
         whole, last = self._rules.start_of(state), self._rules.start_of(version.state)
         finish_join = group.begin_join(combined.aggregate, whole, like=last)
         took_s = time.monotonic() - began_at

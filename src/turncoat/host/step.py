@@ -19,7 +19,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Built
 from turncoat.protocol.record import Admitted, Entry, outcome_of
 from turncoat.spec.layout import Floats
-from turncoat.spec.memory import Take, memory_of, next_state
+from turncoat.spec.memory import Memory, Take, memory_of, next_state
 from turncoat.training.state import MODEL_ROW, advance_state
 from turncoat.worker.hooks import Before, Lab, Sent, crafted_seed
 
@@ -70,10 +70,12 @@ class Step:
         self._honest_mean = self._lab.begin_honest_mean(self.number, self.pieces)
         return combine(self._rules.defense, self.pieces, self.start, self._before.context)
 
-    def next_state(self, entries: Sequence[Entry | Admitted], combined: Combined, take: Take) -> Floats:
-        """Room for the state after this seal, with what the defense and the lab will remember."""
+    def next_state(
+        self, entries: Sequence[Entry | Admitted], combined: Combined, take: Take, statistics: Memory
+    ) -> Floats:
+        """Room for the state after this seal, with its statistics and what the defense and lab keep."""
         learnt = self._lab.learn(self.number, self.pieces, self.start, self._before, entries, combined)
-        return next_state(self._state, {**combined.memory, **learnt}, take)
+        return next_state(self._state, {**combined.memory, **learnt, **statistics}, take)
 
     def note(self, sent: Sequence[Sent], combined: Combined) -> bytes:
         observed = self._lab.observe(self.number, self.pieces, self.start, combined, self._honest_mean)

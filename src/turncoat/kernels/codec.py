@@ -89,6 +89,7 @@ def encode_parts(
 ) -> None:
     """Encode `momentum * parent + (1 - momentum) * parts` in one pass. A missing parent is zero.
 
+    The extras are left as they are.
     With `slices`, only those are written, and `parts` begin with the first of them.
     """
     first, end = (0, layout.slices) if slices is None else (slices.start, slices.stop)
@@ -103,7 +104,7 @@ def encode_parts(
         source = _input(layout, parent)
         job.parent = (ffi.cast("float *", source) + first, source + pieces_at)
     _run(job, parts)
-    if gap := layout.scales_bytes - 4 * layout.slices:  # after the scales, and the digest covers it
+    if gap := layout.extras_at - 4 * layout.slices:  # after the scales, and the digest covers it
         out[4 * layout.slices :][:gap] = 0
 
 

@@ -38,6 +38,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     trunk: str = ""  # which experiment a branch's origin is
     trunk_seeds: list[int] = []  # the `seeds` of that origin
     examples: str = ""  # which examples a data plug-in gives, whatever the run's seed
+    statistics: int = 0  # the model's running ones
 
     @property
     def seeds(self) -> tuple[int, ...]:
@@ -46,7 +47,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def layout(self) -> Layout:
-        return layout_of(self.spec, self.size, self.most_stripes)
+        return layout_of(self.spec, self.size, self.most_stripes, self.statistics)
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self, order="sorted")) + b"\n"

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.defenses import Combined, LocalPieces
+from turncoat.host.statistics import next_statistics
 from turncoat.host.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
 from turncoat.kernels.parallel import set_threads
@@ -206,7 +207,8 @@ class Engine:
 
     def next_state(self, step: Step, entries: Sequence[Entry | Admitted], combined: Combined) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""
-        state = step.next_state(entries, combined, self._room_for_state)
+        statistics = next_statistics(self.layout, self.state, (self.input(e.worker) for e in entries), None)
+        state = step.next_state(entries, combined, self._room_for_state, statistics)
         self._rules.start_of(state)[:] = combined.aggregate
         return state
 

@@ -21,7 +21,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows
 from turncoat.spec.schema import Spec
 from turncoat.system.floats import make_usual
-from turncoat.training.state import AGGREGATE_ROW, advance_state
+from turncoat.training.state import AGGREGATE_ROW, advance_state, place_statistics
 from turncoat.training.stored import read_description
 
 EVALUATION_PATIENCE = 5  # times the hang limit
@@ -44,6 +44,7 @@ class Evaluator(LastingProcess):
         advanced = self.call(_advance, self._bundle, step, before.data, after[AGGREGATE_ROW].data)
         rows = np.frombuffer(advanced, np.float32).reshape(-1, after.shape[1])
         after[: len(rows)] = rows
+        place_statistics(after)
 
     @functools.cached_property
     def _flushes(self) -> bool:

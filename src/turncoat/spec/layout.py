@@ -1,7 +1,8 @@
 """How the vector is cut into slices and stripes, and how an encoded input lies in memory.
 
 Neither cut depends on the machines. Every slice has the same width,
-so the vector is padded with zeros. An encoded input is one scale per piece, then the pieces.
+so the vector is padded with zeros. An encoded input is one scale per piece, any extras, then the pieces.
+Its digest covers the extras, and no defense sees them.
 """
 
 from dataclasses import dataclass
@@ -36,10 +37,11 @@ class Layout:
     size: int  # parameters, without padding
     encoding: Encoding = "int8"
     most_stripes: int = FEW_STRIPES
+    statistics: int = 0  # running ones, which lie at the end of a model's padding
 
     @cached_property
     def width(self) -> int:
-        return aligned(-(-self.size // self.slices))
+        return aligned(-(-(self.size + self.statistics) // self.slices))
 
     @cached_property
     def filled(self) -> int:
@@ -59,8 +61,17 @@ class Layout:
         return np.dtype(self.encoding)
 
     @cached_property
-    def scales_bytes(self) -> int:
+    def extras_at(self) -> int:
         return aligned(4 * self.slices)
+
+    @cached_property
+    def scales_bytes(self) -> int:
+        """With the extras."""
+        return self.extras_at + aligned(4 * self._reported)
+
+    @property
+    def _reported(self) -> int:
+        return self.statistics and 1 + self.statistics
 
     @cached_property
     def input_bytes(self) -> int:
@@ -80,13 +91,20 @@ class Layout:
         """The scales of one encoded input, or of several along leading axes: (..., slices)."""
         return inputs[..., : 4 * self.slices].view(np.float32)
 
+    def extras(self, data: Bytes) -> Floats:
+        return data[self.extras_at : self.scales_bytes].view(np.float32)
+
+    def report(self, data: Bytes) -> Floats:
+        """A 1 and then the change of each running statistic. Anything but that 1 means no report."""
+        return self.extras(data)[: self._reported]
+
     def pieces(self, inputs: Bytes) -> NDArray[Any]:
         """The pieces of one encoded input, or of several along leading axes: (..., slices, width)."""
         values = inputs[..., self.scales_bytes : self.input_bytes].view(self.dtype)
         return values.reshape(*inputs.shape[:-1], self.slices, self.width)
 
 
-def layout_of(spec: Spec, size: int, most_stripes: int = FEW_STRIPES) -> Layout:
+def layout_of(spec: Spec, size: int, most_stripes: int = FEW_STRIPES, statistics: int = 0) -> Layout:
     """Of 8 bits, while the encoding is not chosen."""
     encoding = spec.exchange.encoding
-    return Layout(spec.workers, size, "int8" if encoding == "auto" else encoding, most_stripes)
+    return Layout(spec.workers, size, "int8" if encoding == "auto" else encoding, most_stripes, statistics)

@@ -27,7 +27,7 @@ def why_not_int8(
     network: Network, batches: Iterable[tuple[Tensor, Tensor]], workers: int, momentum: float
 ) -> str:
     """Nothing if 8 bits will do."""
-    layout = Layout(workers, network.size)
+    layout = Layout(workers, network.size, statistics=network.statistics.size)
     gradient, squares = np.zeros((2, layout.padded), np.float32)
     counts, largest = np.zeros(layout.padded, np.uint8), np.zeros(workers, np.float32)
     places = [

@@ -3,7 +3,7 @@
 import math
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import torch
 from msgspec import Meta
@@ -16,6 +16,7 @@ from turncoat.spec.schema import Decay, ModelSpec, Table
 from turncoat.spec.settings import build
 from turncoat.training.plugins import call_plugin
 from turncoat.training.randomness import undrawn
+from turncoat.training.resnet import FOUR_STAGES, NORMS, make_resnet, plan_for
 from turncoat.training.stored import Form
 
 EMBEDDING_DEVIATION = 0.2  # at PyTorch's 1, SGD hardly moves them
@@ -40,9 +41,7 @@ class Cnn(Table, frozen=True, kw_only=True):
     dropout: Decay = 0.0
 
     def make(self, form: Form) -> nn.Module:
-        is_image = len(form.shape) in (2, 3) and not form.tokens
-        _require(is_image, f"cnn takes images, and this data's examples have shape {form.shape}.")
-        colours, height, width = (1, *form.shape)[-3:]
+        colours, height, width = _image_shape("cnn", form)
         shrink = 2 ** len(self.channels)
         if min(height, width) < shrink:
             raise SpecError("model.channels", f"halves a {height} × {width} image too often.")
@@ -52,6 +51,27 @@ class Cnn(Table, frozen=True, kw_only=True):
             layers += [nn.Conv2d(inputs, outputs, 3, padding=1), nn.MaxPool2d(2), nn.ReLU()]
         features = channels[-1] * (height // shrink) * (width // shrink)
         return nn.Sequential(*layers, *_classifier(features, self.hidden, form.classes, self.dropout))
+
+
+class Resnet(Table, frozen=True, kw_only=True):
+    depth: Annotated[int, Meta(ge=8, le=MAX_DEPTH)] = 20
+    norm: Literal["batch", "group"] = "batch"
+
+    def make(self, form: Form) -> nn.Module:
+        colours, height, width = shape = _image_shape("resnet", form)
+        if (plan := plan_for(self.depth)) is None:
+            named = ", ".join(map(str, FOUR_STAGES))
+            raise SpecError("model.depth", f"accepts {named}, or 2 more than a multiple of 6, such as 20.")
+        is_large = max(height, width) > 2 ** (len(plan.blocks) - 1)
+        _require(is_large, f"this resnet halves a {height} × {width} image too often.")
+        return make_resnet(ChannelsLast(shape), colours, form.classes, plan, NORMS[self.norm])
+
+
+def _image_shape(name: str, form: Form) -> tuple[int, int, int]:
+    is_image = len(form.shape) in (2, 3) and not form.tokens
+    _require(is_image, f"{name} takes images, and this data's examples have shape {form.shape}.")
+    colours, height, width = (1, *form.shape)[-3:]
+    return colours, height, width
 
 
 class ChannelsLast(nn.Module):
@@ -123,9 +143,10 @@ class Block(nn.Module):
         return output
 
 
-MODELS: dict[str, type[Mlp] | type[Cnn] | type[Transformer]] = {
+MODELS: dict[str, type[Mlp | Cnn | Resnet | Transformer]] = {
     "mlp": Mlp,
     "cnn": Cnn,
+    "resnet": Resnet,
     "transformer": Transformer,
 }
 
@@ -176,7 +197,7 @@ def built_in_size(spec: ModelSpec, form: Form, labels: int) -> int:
     return size
 
 
-def _settings(spec: ModelSpec) -> Mlp | Cnn | Transformer:
+def _settings(spec: ModelSpec) -> Mlp | Cnn | Resnet | Transformer:
     return build(choose(MODELS, spec.name, "model.name"), spec.settings, "model")
 
 

@@ -2,6 +2,7 @@
 
 The vector is the parameters in the order of `module.parameters()`, each once. It usually lies in
 read-only memory that all of a machine's workers share, so it is pointed at and never copied.
+Running statistics are copied out of it, since a pass changes them.
 """
 
 import ctypes
@@ -17,6 +18,7 @@ from torch.nn import functional
 from turncoat.spec.layout import ALIGN, Floats
 from turncoat.system.vigil import note_progress
 from turncoat.training.losses import Loss
+from turncoat.training.statistics import Statistics
 from turncoat.training.stored import IGNORED
 
 MAX_KNOWN_ADDRESSES = 16
@@ -38,16 +40,22 @@ class Network:
         ]
         self._sizes = [parameter.numel() for parameter in self.parameters]
         *self.offsets, self.size = accumulate(self._sizes, initial=0)
+        self.statistics = Statistics(module)
         self._views: dict[int, list[Tensor]] = {}  # by address; they own no memory
         self._address = 0
         self._aligned: Tensor | None = None
 
     def vector(self, padded: int) -> Floats:
-        """A copy of the parameters."""
+        """A copy of the parameters, and of the running statistics if there is room."""
         vector = np.zeros(padded, np.float32)
         for parameter, offset, size in zip(self.parameters, self.offsets, self._sizes, strict=True):
             vector[offset : offset + size] = parameter.detach().reshape(-1).numpy()
+        if self._holds_statistics(vector):
+            self.statistics.within(vector)[:] = self.statistics.values()
         return vector
+
+    def _holds_statistics(self, model: Floats) -> bool:
+        return 0 < self.statistics.size <= len(model) - self.size
 
     def fixed_tensors(self) -> dict[str, Tensor]:
         """Frozen parameters and buffers, which are no part of the vector."""
@@ -69,6 +77,8 @@ class Network:
     def bind(self, model: Floats) -> None:
         """Point the parameters at `model`. The module may be used only while the caller holds that array."""
         address = self._address_of(model)
+        if self._holds_statistics(model):
+            self.statistics.load(self.statistics.within(model))
         if address % ALIGN:  # a matrix library may add in another order at another alignment
             if self._aligned is None:
                 self._aligned = torch.empty(self.size, dtype=torch.float32)

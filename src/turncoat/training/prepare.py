@@ -24,7 +24,7 @@ from safetensors.torch import save
 from torch import Tensor
 
 from turncoat.spec.errors import PluginError, SpecError
-from turncoat.spec.layout import Floats, Layout
+from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
@@ -187,7 +187,8 @@ def _write_model(
 
 def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Description) -> Description:
     network = _new_network(spec, folder, examples, draft.model_seed)
-    write_array(folder, INITIAL_MODEL, network.vector(Layout(spec.workers, network.size).padded))
+    draft = replace(draft, size=network.size, statistics=network.statistics.size)
+    write_array(folder, INITIAL_MODEL, network.vector(draft.layout.padded))
     fixed = {name: tensor.detach().contiguous().clone() for name, tensor in network.fixed_tensors().items()}
     (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))
     if spec.model.file and draft.sets_training_mode:
@@ -195,7 +196,7 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     if spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
         wanted: Shortcuts = "checked" if "unseen_node_hooks" in spec.flaws else "watched"
         draft = replace(draft, shortcuts=allowed_shortcuts(network.module, wanted))
-    return replace(draft, size=network.size, sizes=tuple(each.numel() for each in network.parameters))
+    return replace(draft, sizes=tuple(each.numel() for each in network.parameters))
 
 
 def _take_over(start: Start, folder: Path, form: Form, size: int) -> None:

@@ -6,7 +6,7 @@ import numpy as np
 
 from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import Floats
-from turncoat.spec.memory import fixed_rows
+from turncoat.spec.memory import fixed_rows, memory_of
 from turncoat.spec.schema import Spec
 from turncoat.system.floats import with_floats
 from turncoat.training.optimizers import AdamW, Sgd, built_in_optimizer
@@ -15,6 +15,7 @@ from turncoat.training.stored import INITIAL_MODEL, INITIAL_STATE, Digests, read
 
 AGGREGATE_ROW = 0
 MODEL_ROW = 1
+STATISTICS = "statistics"  # the section of the memory that has the model's running ones
 BLOCK = 1 << 17  # values that pass through all of an update while they are in cache
 
 
@@ -39,8 +40,19 @@ def initial_state(spec: Spec, bundle_folder: Path, digests: Digests | None = Non
 @with_floats()
 def advance_state(spec: Spec, step: int, before: Floats, after: Floats, bundle_folder: Path) -> None:
     """Apply the aggregate that `after` already holds, filling its other rows. `before` is only read."""
+    _optimize(spec, step, fixed_rows(before), fixed_rows(after), bundle_folder)
+    place_statistics(after)
+
+
+def place_statistics(state: Floats) -> None:
+    """Write them over whatever the optimizer has made of the model's padding."""
+    if section := memory_of(state).get(STATISTICS):
+        values = np.frombuffer(section, np.float32)
+        state[MODEL_ROW, -len(values) :] = values
+
+
+def _optimize(spec: Spec, step: int, before: Floats, after: Floats, bundle_folder: Path) -> None:
     optimizer = make_optimizer(spec)
-    before, after = fixed_rows(before), fixed_rows(after)
     step += optimizer.updates_before
     if isinstance(optimizer, OwnOptimizer):
         sizes = read_description(bundle_folder).sizes

@@ -60,6 +60,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     model: ModelSpec
     loss: LossSpec = LossSpec()
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order
+    statistics: int = 0  # the model's running ones
     form: Form
     model_seed: bytes
     data_seed: bytes
@@ -76,7 +77,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def layout(self) -> Layout:
-        return Layout(self.workers, self.size, self.encoding)
+        return Layout(self.workers, self.size, self.encoding, statistics=self.statistics)
 
 
 class Start(NamedTuple):

@@ -10,6 +10,7 @@ has made a task of such code is that model's for good, and makes no other.
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import replace
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,7 @@ from torch import Tensor
 from turncoat.kernels.codec import MAX_FACTOR_ROWS, Parts, encode_parts
 from turncoat.kernels.examine import hash_rows
 from turncoat.spec.errors import PluginError
-from turncoat.spec.layout import Bytes, Floats, Layout
+from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.seeds import derive
 from turncoat.system.floats import take_floats, with_floats
@@ -103,13 +104,17 @@ class Task:
         """Write the encoded input to `out`, and return the batch's loss. No parent means the initial one."""
         if self._local_steps == 1:
             encode = self._encoder(step, worker, parent, out)
-            return self._differentiate(model, step, worker, 0, tamper, encode, out)
-        gradient, loss = self.gradient(model, step, worker, tamper)
-        self.encode(gradient, step, worker, parent, out)
+            loss = self._differentiate(model, step, worker, 0, tamper, encode, out)
+        else:
+            gradient, loss = self.gradient(model, step, worker, tamper)
+            self.encode(gradient, step, worker, parent, out)
+        if self.layout.statistics:
+            self._report(model, out)
         return loss
 
     def encode(self, gradient: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes) -> None:
-        """As `compute_input`, for a given gradient."""
+        """As `compute_input`, for a given gradient. It reports no running statistics."""
+        self.layout.extras(out)[:] = 0
         self._encoder(step, worker, parent, out)(
             Parts([gradient[: self.layout.size]]), range(self.layout.slices)
         )
@@ -219,8 +224,19 @@ class Task:
         seed, momentum = self._seed("rounding", step, worker), self._description.worker_momentum
         return lambda parts, slices: encode_parts(self.layout, parts, out, seed, parent, momentum, slices)
 
+    def _report(self, model: Floats, out: Bytes) -> None:
+        """Say how the passes since `model` have changed the running statistics."""
+        statistics, report = self._network.statistics, self.layout.report(out)
+        if len(model) != self.layout.padded:
+            raise ValueError(f"a model with running statistics has {self.layout.padded} values")
+        self.layout.extras(out)[:] = 0
+        with np.errstate(all="ignore"):
+            report[0], report[1:] = 1, statistics.values() - statistics.within(model)
+
     def _descend(self, model: Floats, at: Callable[[Floats, int], Pass]) -> tuple[Floats, float]:
         def gradient_at(local: Floats, turn: int) -> tuple[Floats, float]:
+            if turn and (statistics := self._network.statistics).size:
+                statistics.within(local)[:] = statistics.values()
             return self._dense(at(local, turn))
 
         return descend(gradient_at, model, self._local_steps, self._description.local_rate)
@@ -280,7 +296,7 @@ class Task:
         return loss
 
     def _dense(self, differentiate: Pass) -> tuple[Floats, float]:
-        layout = Layout(self.layout.slices, self.layout.size, "float32")
+        layout = replace(self.layout, encoding="float32")
         buffer = np.empty(layout.input_bytes, np.uint8)
         loss = differentiate(
             lambda parts, slices: encode_parts(layout, parts, buffer, b"", slices=slices), buffer

@@ -1,7 +1,7 @@
 """Refuses a researcher's model that audits could not follow, naming the layer at fault.
 
 An auditor has only the vector, the batch and the seeded generators. So a model may carry nothing from
-one call to the next, and may not write to its parameters, which lie in read-only memory.
+one call to the next but `Statistics`, and may not write to its parameters, which lie in read-only memory.
 """
 
 from collections import defaultdict
@@ -32,12 +32,6 @@ def vet_layers(module: nn.Module) -> None:
                 "model",
                 f"{f'its layer {name!r} ' if name else ''}is TorchScript, which is compiled anew after some "
                 "calls and may then round otherwise. Leave out torch.jit.script or torch.jit.trace.",
-            )
-        if getattr(layer, "track_running_stats", False) and layer.training:
-            raise SpecError(
-                "model",
-                f'its layer "{name}" ({type(layer).__name__}) keeps running statistics, which no auditor '
-                "could recompute. Give it track_running_stats=False, or use GroupNorm or LayerNorm.",
             )
     for name, parameter in module.named_parameters():
         where = f'its parameter "{name}"'
@@ -131,7 +125,7 @@ class StaleViews(TorchFunctionMode):
 
 def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> None:
     """Try the network on one batch, in training and in evaluation."""
-    module = network.module
+    module, statistics = network.module, network.statistics.values()
     before = {name: _fingerprint(tensor) for name, tensor in _tensors(module)}
     with plugin_errors():  # under no mode, which would turn PyTorch's fused attention off
         untrained, attributes = {_evaluated(network, x) for _ in range(2)}, _attributes(module)
@@ -145,8 +139,10 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
             raise SpecError("model", f"must return logits of shape {logits_shape} here, not {found}.")
     if outputs[1].isnan().any() and not outputs[0].isnan().any():
         raise SpecError("model", "returns NaN in evaluation mode, so it could not be scored.")
+    network.statistics.load(statistics)
+    running = set(network.statistics.tensors())
     for name, tensor in _tensors(module):
-        if before.get(name) != _fingerprint(tensor) or aliases.wrote_to(tensor):
+        if tensor not in running and (before.get(name) != _fingerprint(tensor) or aliases.wrote_to(tensor)):
             layer = type(module.get_submodule(name.rpartition(".")[0])).__name__
             message = f'its layer {layer} changes "{name}" as it runs, which no audit can follow.'
             raise SpecError("model", message)
@@ -157,7 +153,7 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
         raise SpecError(
             "model",
             f"keeps running statistics or other state in {', '.join(names[:3]) or 'its code'} as it trains, "
-            "but is scored in a process that never does. Use GroupNorm, LayerNorm or the batch's statistics.",
+            "but is scored in a process that never does. Use PyTorch's BatchNorm, GroupNorm or LayerNorm.",
         )
 
 

@@ -1,0 +1,185 @@
+"""Running statistics, and the built-in network that has them, against plain PyTorch."""
+
+import copy
+import runpy
+
+import numpy as np
+import pytest
+import torch
+from torch.nn import functional
+
+import turncoat
+from tests.lab.small_runs import simulated, small_spec, verdict
+from tests.training.bundles import make_spec, make_task, new_input
+from turncoat.host.statistics import next_statistics
+from turncoat.kernels.examine import examine
+from turncoat.spec import SpecError, spec_to_dict
+from turncoat.spec.layout import Layout
+from turncoat.spec.schema import ModelSpec
+from turncoat.training.models import build_model, built_in_size
+from turncoat.training.prepare import check_task
+from turncoat.training.stored import Form
+from turncoat.training.task import Task
+
+MODEL = """
+from torch import nn
+
+def build(shape, classes):
+    return nn.Sequential(
+        nn.Linear(40, 120), nn.BatchNorm1d(120), nn.Tanh(),
+        nn.Unflatten(1, (4, 30)), nn.InstanceNorm1d(4, track_running_stats=True), nn.Flatten(),
+        nn.Linear(120, 9), nn.BatchNorm1d(9, momentum=None), nn.Linear(9, classes),
+    )
+"""
+OWN_SGD = """
+def update(model, gradient, slots, rate, weight_decay):
+    model -= rate * (gradient + weight_decay * model)
+"""
+WRECKER = """
+from turncoat.lab.attacks import Attack
+
+class attack(Attack):
+    def write_input(self, job, turn):
+        loss = job.task.compute_input(job.model, job.step, job.worker, job.parent, job.out)
+        job.task.layout.report(job.out)[1:] = [-1e30, 3e38, float("nan"), -5][job.worker]
+        return loss
+"""
+
+
+@pytest.fixture
+def base(tmp_path):
+    for name, text in {"model": MODEL, "own": OWN_SGD, "wrecker": WRECKER}.items():
+        (tmp_path / f"{name}.py").write_text(text)
+    return tmp_path
+
+
+@pytest.mark.parametrize(("local_steps", "optimizer"), [(1, {"file": "own.py"}), (3, {})])
+def test_a_run_and_its_branch_have_the_median_of_the_workers_statistics(base, local_steps, optimizer):
+    tables = {
+        "workers": 4,
+        "steps": 3,
+        "model": {"file": "model.py"},
+        "data": {"name": "arrays", "path": "data.npz", "normalize": False},
+        "worker": {"local_steps": local_steps, "local_rate": 0.05},
+        "optimizer": {"rate": 0.05 * local_steps, "weight_decay": 0.5, "worker_momentum": 0, **optimizer},
+        "defense": {"name": "mean"},
+        "exchange": {"encoding": "float32"},
+    }
+    folder, _ = simulated(base, **tables)
+    run, model = turncoat.Run(folder), runpy.run_path(base / "model.py")["build"]((40,), 3)
+    task = Task(folder / "bundle")
+    model.load_state_dict(run.state_dict(0))
+    for step in (1, 2, 3):
+        workers = [copy.deepcopy(model) for _ in range(4)]
+        for worker, local in enumerate(workers):
+            sgd = torch.optim.SGD(local.parameters(), lr=0.05)
+            for turn in range(local_steps):
+                x, y = map(torch.from_numpy, task.batch(step, worker, turn))
+                sgd.zero_grad()
+                functional.cross_entropy(local(x), y).backward()
+                sgd.step()
+        for name, value in model.state_dict().items():
+            ends = torch.stack([local.state_dict()[name].float() for local in workers])
+            is_buffer = name in dict(model.named_buffers())
+            value.copy_(
+                ends.quantile(0.5, dim=0) if is_buffer else ends.mean(0) - 0.025 * local_steps * value
+            )
+    torch.testing.assert_close(run.state_dict(), dict(model.state_dict()))
+    tests = {name: torch.from_numpy(array) for name, array in np.load(base / "data.npz").items()}
+    loss = functional.cross_entropy(model.eval()(tests["test_x"]), tests["test_y"])
+    assert run.metrics.loss[3] == pytest.approx(loss.item(), rel=1e-4)
+
+    last = turncoat.Experiment(base, **spec_to_dict(small_spec(base, **tables | {"steps": 1})))
+    branch = last.simulate(base / "branch", cores=2, start=(folder, 2))
+    assert branch.summary.model_hash == run.summary.model_hash
+
+
+def test_false_statistics_convict_and_wreck_nothing_even_if_nobody_is_expelled(base):
+    attack = [{"file": "wrecker.py", "ids": [0, 1, 2, 3]}]
+    task = {"model": {"file": "model.py"}, "data": {"name": "arrays", "path": "data.npz", "among": "all"}}
+    run, summary = simulated(base, **task, attack=attack, audit={"expel": False})
+    clean, its_summary = simulated(base, "clean", **task)
+    assert sorted(each.worker for each in summary.convicted) == [0, 1, 2, 3]
+    assert summary.accuracy >= its_summary.accuracy - 0.01 > 0.9
+    attacked, wanted = (turncoat.Run(each).state_dict() for each in (run, clean))
+    for name in wanted:  # the defense has seen nothing of them
+        slack = 0.2 if "running" in name else 0
+        torch.testing.assert_close(attacked[name], wanted[name], rtol=slack, atol=slack)
+    assert verdict(run)[0]
+
+
+def test_a_minority_keeps_each_statistic_within_the_honest_range_and_an_empty_report_has_no_say():
+    layout, random = Layout(9, 100, statistics=50), np.random.default_rng(0)
+    state, inputs = np.ones((2, layout.padded), np.float32), np.zeros((12, layout.input_bytes), np.uint8)
+    honest = random.normal(size=(5, 50)).astype(np.float32)
+    for data, change in zip(inputs, [*honest, *random.choice([-3e38, 3e38, -9], (4, 50))], strict=False):
+        layout.report(data)[:] = [1, *change]
+    [section] = next_statistics(layout, state, inputs, None).values()
+    values = np.frombuffer(section, np.float32)
+    assert ((1 + honest.min(0) <= values) & (values <= 1 + honest.max(0))).all()
+    assert [section] == list(next_statistics(layout, state, inputs[8::-1], None).values())
+
+
+def test_an_inputs_digest_covers_every_byte_of_its_report(tmp_path):
+    task = make_task(tmp_path, model={"name": "resnet", "depth": 8})
+    data, other = new_input(task, task.initial_model, 1, 0), np.full(task.layout.input_bytes, 7, np.uint8)
+    task.compute_input(task.initial_model, 1, 0, None, other)
+    true = examine(task.layout, other)
+    assert examine(task.layout, data, copied := np.zeros_like(data)).digest == true.digest
+    assert np.array_equal(copied, data)
+    task.layout.report(data)[-1] += 1
+    assert examine(task.layout, data).digest != true.digest
+    assert examine(task.layout, data).norm == true.norm
+
+
+def plain_resnet(weights, x, norm):
+    """From the names of its weights alone."""
+
+    def layer(x, convolution, its_norm, stride=1):
+        kernel, affine = (
+            weights[f"{convolution}.weight"],
+            (weights[f"{its_norm}.{n}"] for n in ("weight", "bias")),
+        )
+        x = functional.conv2d(x, kernel, None, stride, kernel.shape[-1] // 2)
+        if norm == "group":
+            return functional.group_norm(x, 2, *affine)
+        return functional.batch_norm(x, None, None, *affine, training=True)
+
+    x = layer(x, "conv1", "bn1").relu()
+    for block in [name.removesuffix("conv1.weight") for name in weights if name.endswith(".conv1.weight")]:
+        stride = 2 if block.endswith(".0.") and block != "layer1.0." else 1
+        y = layer(layer(x, block + "conv1", block + "bn1", stride).relu(), block + "conv2", block + "bn2")
+        if block + "downsample.0.weight" in weights:
+            x = layer(x, block + "downsample.0", block + "downsample.1", stride)
+        elif stride == 2:
+            zeros = torch.zeros_like(y[:, : x.shape[1] // 2])
+            x = torch.cat([zeros, x[..., ::2, ::2], zeros], 1)
+        x = (x + y).relu()
+    return functional.linear(x.mean((2, 3)), weights["fc.weight"], weights["fc.bias"])
+
+
+@pytest.mark.parametrize(("depth", "norm"), [(20, "batch"), (8, "group"), (18, "batch")])
+def test_a_resnet_has_the_gradient_of_a_plain_one(tmp_path, depth, norm):
+    """In float64, since float32's rounding flips a ReLU now and then."""
+    torch.manual_seed(0)
+    spec = ModelSpec(name="resnet", settings={"depth": depth, "norm": norm})
+    module = build_model(spec, Form((3, 11, 9), 4, False), tmp_path).double()
+    weights, x = dict(module.named_parameters()), torch.randn(4, 3, 11, 9).double()
+    ours, plain = (
+        torch.autograd.grad(functional.cross_entropy(logits, torch.arange(4)), list(weights.values()))
+        for logits in (module(x), plain_resnet(weights, x, norm))
+    )
+    torch.testing.assert_close(ours, plain)
+
+
+@pytest.mark.parametrize(
+    ("depth", "size"), [(20, 269_722), (56, 853_018), (18, 11_173_962), (34, 21_282_122), (50, 23_520_842)]
+)
+def test_a_resnet_has_its_usual_size_on_cifar_10(depth, size):
+    model = ModelSpec(name="resnet", settings={"depth": depth})
+    assert built_in_size(model, Form((3, 32, 32), 10, False), 1) == size
+
+
+def test_a_depth_that_no_resnet_has_is_refused(tmp_path):
+    with pytest.raises(SpecError, match=r"model\.depth: accepts 18, 34"):
+        check_task(make_spec(tmp_path, model={"name": "resnet", "depth": 21}), tmp_path)
