@@ -124,7 +124,7 @@ def store_bytes(spec: Spec, size: int, machines: int = 0, logged_bytes: int = 0)
     remembered = max(remembered_bytes(spec, size), logged_bytes - vector_bytes)
     log_bytes, state_bytes = vector_bytes + remembered, state_rows(spec) * vector_bytes + remembered
     unthinned_bytes = spec.steps * log_bytes + spec.steps // storage.snapshot_every * state_bytes
-    replayed_steps = 2 * COPY_PERIOD if machines > 1 and spec.optimizer.worker_momentum else 0
+    replayed_steps = 2 * COPY_PERIOD if machines > 1 and spec.has_parents else 0
     unscored_steps = most_unscored(storage, log_bytes, is_simulated=not machines)
     held_steps = storage.snapshot_every + max(replayed_steps, unscored_steps)
     checkpoint_bytes = held_steps * log_bytes + (1 + unscored_steps // storage.snapshot_every) * state_bytes

@@ -59,7 +59,7 @@ class RollingCopy:
     def on_crafted(self, step: int, vectors: Sequence[Examined], members: Sequence[int]) -> None:
         """A crafted vector rests on every honest parent, so it is far cheaper kept than replayed."""
         digests = {vector.digest for vector in vectors}
-        if not self._spec.optimizer.worker_momentum or len(digests) > MAX_CRAFTED:
+        if not self._spec.has_parents or len(digests) > MAX_CRAFTED:
             return
 
         def write() -> None:

@@ -30,7 +30,7 @@ def give_parents_back(out: Path, manifest: Manifest) -> None:
 
     Those are the attackers whose inputs the lab crafted, so the attack would pause for thousands of steps.
     """
-    if manifest.spec.optimizer.worker_momentum and FolderHistory(out).head()[0] == manifest.spec.steps:
+    if manifest.spec.has_parents and FolderHistory(out).head()[0] == manifest.spec.steps:
         print("Replaying the workers' momentum from the last stored inputs.", file=sys.stderr)
         try:
             run_apart(_save_parents, out, manifest, flaws=manifest.spec.flaws)

@@ -106,7 +106,7 @@ class LeaderSeal:
     def _replay_from(self) -> int | None:
         """The period before the oldest copy's: its holder may be lost, or a crafted parent be older."""
         spec = self._spec
-        if self._alone or not spec.optimizer.worker_momentum or self._step == spec.steps:
+        if self._alone or not spec.has_parents or self._step == spec.steps:
             return None
         oldest = min(report.oldest_copy for report in self.reports) if self._has_all_workers else 0
         return max(0, oldest // COPY_PERIOD - 1) * COPY_PERIOD

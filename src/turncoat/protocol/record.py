@@ -190,7 +190,7 @@ class Standing(Struct, frozen=True, kw_only=True):
 
     def parent(self, spec: Spec, worker: int, reset: bool = False) -> bytes:
         """The digest of the parent that a worker's next input builds on."""
-        return NOTHING if reset or not spec.optimizer.worker_momentum else self.parents[worker]
+        return NOTHING if reset or not spec.has_parents else self.parents[worker]
 
     def commitment(self, spec: Spec, entry: Entry) -> Signed:
         """The signed statement behind an entry of the next step."""

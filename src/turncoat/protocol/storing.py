@@ -33,7 +33,7 @@ class Storing:
         """The digests to store with the step between these standings, each with a worker who sent it."""
         spec, step_of, spreads = self._spec, self._ports.step_of_input, self._spreads
         takes_all = stores_inputs(spec, after.step) and not spreads
-        mark = last_mark(spec, after.step) if spec.optimizer.worker_momentum else 0
+        mark = last_mark(spec, after.step) if spec.has_parents else 0
         due: dict[bytes, int] = {}
         for worker in sorted(set(workers) - before.expelled(spec)) if takes_all or mark else ():
             old, new = before.parents[worker], after.parents[worker]

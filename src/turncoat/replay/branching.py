@@ -93,7 +93,7 @@ def _inheritance(spec: Spec, base: Path, run: Path) -> Inheritance:
 
 
 def _start(spec: Spec, base: Path, source: Path, step: int) -> Start:
-    wanted = last_admitted(source, step) if spec.optimizer.worker_momentum else {}
+    wanted = last_admitted(source, step) if spec.has_parents else {}
     inheritance = _inheritance(spec, base, source)
     with replayed(source, step, min(usable_cores(), spec.workers), wanted) as engine:
         nothing = zero_input(engine.layout)

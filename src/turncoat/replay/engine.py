@@ -240,7 +240,7 @@ class Engine:
         return [(self.layout.scales(data), self.layout.pieces(data)) for data in self._crafted[:count]]
 
     def _given(self, worker: int, reset: bool) -> int | None:
-        used = self._has_parent[worker] and self.spec.optimizer.worker_momentum and not reset
+        used = self._has_parent[worker] and self.spec.has_parents and not reset
         return self._parent_slot(worker) if used else None
 
     def _parent_slot(self, worker: int) -> int:

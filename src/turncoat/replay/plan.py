@@ -90,7 +90,7 @@ class Planner:
         work.inputs = pack(entry.worker for entry in entries)
         self._parents.difference_update(entry.worker for entry in entries)
         self._state = work.advance or prove or bool(entries)
-        if not self._roster.spec.optimizer.worker_momentum:
+        if not self._roster.spec.has_parents:
             return work
         for conviction in record.convictions if prove else ():
             statement = conviction.signed.statement

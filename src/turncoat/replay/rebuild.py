@@ -55,7 +55,7 @@ def replayed(run: Path, step: int, cores: int, workers: Collection[int] = ()) ->
 def last_admitted(run: Path, step: int) -> dict[int, int]:
     """The workers who have a parent to go on from after a step, each with the step that admitted it."""
     manifest, genesis = read_manifest(run / BUNDLE)
-    if not manifest.spec.optimizer.worker_momentum:
+    if not manifest.spec.has_parents:
         return {}
     history, standing = FolderHistory(run), Standing.initial(manifest, genesis)
     admitted: dict[int, int] = {}

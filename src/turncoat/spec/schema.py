@@ -161,6 +161,11 @@ class Spec(Table, frozen=True, kw_only=True):
         return bool(self.model.file or self.loss.file)
 
     @property
+    def has_parents(self) -> bool:
+        """Whether an input builds on its worker's last one."""
+        return bool(self.optimizer.worker_momentum)
+
+    @property
     def has_own_attack(self) -> bool:
         return any(table.file for table in self.attack)
 
