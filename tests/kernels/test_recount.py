@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
+from turncoat.kernels.recount import checksums, recount_distances, recount_sums
 
 from tests.kernels.test_combine import SLICES, block_of, instruction_set, random_pieces  # noqa: F401
 from turncoat.defenses.rounding import BIASED_GRID, ROUNDINGS
-from turncoat.kernels.recount import checksums, recount_distances, recount_sums
 
 SHAPES = [(0, 64), (1, 64), (9, 576), (70, 4096 + 192)]
 

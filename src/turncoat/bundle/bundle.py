@@ -224,10 +224,9 @@ def build_bundle(
         spec = with_audit_key(spec, derive(secret, "audit key", run_id)[:AUDIT_KEY_BYTES].hex())
     if defaults_of_0_4 and spec.data.among is None and "data.among" not in unset:
         spec = replace(spec, data=replace(spec.data, among="honest"))
-    is_before_0_6 = "grid_by_default" in as_of(edition, spec.with_exchange(precision="grid")).flaws
+    is_before_0_6 = "term_sums" in as_of(edition, replace(spec, flaws=[])).flaws
     if defaults_of_0_4 and spec.exchange.precision is None:
-        default = "grid" if is_before_0_6 else "exact"
-        spec = spec.with_exchange(precision=start.spec.exchange.precision if start else default)
+        spec = spec.with_exchange(precision=start.spec.exchange.precision if start else "grid")
     spec = spec.or_encoding("int8") if is_before_0_6 else spec
     draft = folder.with_name(f".{folder.name}{PARTIAL_SUFFIX}")
     shutil.rmtree(draft, ignore_errors=True)
@@ -310,7 +309,7 @@ def _write_manifest(
         spec=spec,
         size=task.size,
         statistics=read_description(folder).statistics,
-        arithmetic=VERSION,
+        arithmetic=1 if "term_sums" in spec.flaws else VERSION,
         probe=task.probe,
         model=hash_of(initial_state(spec, folder)[1]),
         public_keys=[Signer(key_seed(secret, run_id, worker)).public for worker in range(spec.workers)],

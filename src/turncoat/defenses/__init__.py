@@ -1,10 +1,10 @@
 """Defenses: one rule a file, each with its bound, over pieces that may lie on many machines."""
 
-from turncoat.defenses.bounds import Deviation, from_honest_mean, from_honest_only, squared_distance
+from turncoat.defenses.bounds import Deviation, from_honest_mean, from_honest_only
 from turncoat.defenses.context import Context
 from turncoat.defenses.defense import RULES, STAGES, Defense, combine, make_defense
 from turncoat.defenses.local import LocalPieces
-from turncoat.defenses.pieces import Link, Pieces
+from turncoat.defenses.pieces import Link, Pieces, squared_distance
 from turncoat.defenses.rule import Combined
 from turncoat.defenses.tables import plugin_files_of
 

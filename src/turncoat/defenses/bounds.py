@@ -12,15 +12,16 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from turncoat.defenses.defense import Defense
-from turncoat.defenses.pieces import Doubles, Pieces, total
-from turncoat.defenses.rounding import MOST_ERROR, median_size
+from turncoat.defenses.local import local
+from turncoat.defenses.old_sums import MOST_ERROR, median_size
+from turncoat.defenses.pieces import Doubles, Pieces, squared_distance, total
 from turncoat.defenses.rule import Combined, Honest
 from turncoat.defenses.rules.centered_clip import CenteredClip
-from turncoat.kernels.combine import Block
 from turncoat.spec.layout import Floats
 
-# The share of the inputs' size that a bound allows for rounding: of weights to 16 bits, or of results.
+# The share of the inputs' size that a bound allows for rounding: of weights, or of results.
 ROUNDING = {"int8": 2.0**-11, "float32": 2.0**-20}
+GRID_ROUNDING = 2.0**-9  # with room for the chance errors of a single slice
 SHORT_ROUNDING = 2.0**-15  # of each value, as a share of the largest in its slice. Twice that at random
 
 
@@ -84,11 +85,6 @@ def from_honest_only(
     return _deviation(defense, pieces, combined.aggregate, alone, bound, rounding)
 
 
-def squared_distance(one: Floats, other: Floats | None) -> Doubles:
-    """(S,) squared distances between two (S, width) vectors, or of one from zero."""
-    return Block(one[:, None], np.zeros(1, np.int64), np.ones((len(one), 1))).distances(other)[:, 0]
-
-
 def _facts(
     defense: Defense,
     pieces: Pieces,
@@ -99,8 +95,8 @@ def _facts(
 ) -> tuple[Honest, Doubles]:
     """And, if terms are rounded, the length of a vector whose every value is its slice's median scale."""
     norm, offset, step = squared_distance(mean, None), squared_distance(mean, start), np.zeros(len(mean))
-    if defense.rounding.terms:
-        scales = pieces.scales.astype(np.float64)
+    if defense.precision == "grid" and not pieces.layout.group:
+        scales = local(pieces).scales.astype(np.float64)
         step = pieces.layout.width * np.maximum(median_size(scales), median_size(scales[:, honest])) ** 2
     measured, counts = np.stack((norm, offset, step), axis=1), (len(pieces), len(pieces) - len(honest))
     if combined.distances is None:
@@ -128,16 +124,25 @@ def _chained_bound(defense: Defense, facts: Honest, combined: Combined) -> Doubl
     return moved + defense.rule.bound(facts, f, combined)
 
 
+def _share_for_rounding(defense: Defense, pieces: Pieces) -> float:
+    return (
+        GRID_ROUNDING
+        if defense.precision == "grid" and pieces.layout.group
+        else ROUNDING[pieces.layout.encoding]
+    )
+
+
 def _rounding(defense: Defense, pieces: Pieces, facts: Honest, step: Doubles, combined: Combined) -> Doubles:
     size = facts.spread + facts.norm + facts.offset
-    allowance = ROUNDING[pieces.layout.encoding] * size
+    allowance = _share_for_rounding(defense, pieces) * size
     sums = defense.weighted_sums
     allowance += (sums + 1) * MOST_ERROR * step  # the honest mean's terms are rounded too
-    if not defense.rounding.result:
+    is_biased = f"biased_{defense.precision}" in defense.flaws
+    if defense.precision != "short" and not is_biased:
         return allowance
     # No point is longer than the start and a radius for each iteration, and none enlarges an earlier error.
     longest = size if combined.radius is None else size + sums * combined.radius
-    each = SHORT_ROUNDING * (2 if defense.rounding.dithered else 1)
+    each = SHORT_ROUNDING * (1 if is_biased else 2)
     return allowance + sums * each * math.sqrt(pieces.layout.width) * longest
 
 
@@ -145,6 +150,6 @@ def _deviation(
     defense: Defense, pieces: Pieces, aggregate: Floats, reference: Floats, bound: Doubles, rounding: Doubles
 ) -> Deviation:
     # What bad inputs pull is rounded too, however small the honest ones are.
-    bound = bound + np.maximum(rounding, ROUNDING[pieces.layout.encoding] * bound)
+    bound = bound + np.maximum(rounding, _share_for_rounding(defense, pieces) * bound)
     share = len(pieces.slices) / pieces.layout.slices if defense.scope == "whole" else 1
     return Deviation(math.fsum(squared_distance(aggregate, reference)), share * math.fsum(bound**2))

@@ -11,7 +11,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.hook import ROWS, Hook
 from turncoat.defenses.local import LocalPieces, local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
-from turncoat.defenses.rounding import EXACT, MOMENTS_SHARES, Rounding, rounding_of
+from turncoat.defenses.rounding import ERROR, LEAST_SHARE, Rounding
 from turncoat.defenses.rule import Combined, Rule, Stage
 from turncoat.defenses.rules.bulyan import Bulyan
 from turncoat.defenses.rules.caf import CovarianceFilter
@@ -36,7 +36,7 @@ from turncoat.defenses.tables import stages_by_key
 from turncoat.spec import Spec, SpecError, build, choose
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Buffer
-from turncoat.spec.schema import DefenseSpec, Table
+from turncoat.spec.schema import DefenseSpec, Precision, Table
 from turncoat.spec.seeds import data_seed
 
 RULES: dict[str, type[Rule]] = {
@@ -78,7 +78,7 @@ class Defense:
     scope: Scope
     f: int
     root_size: int = 0  # examples in the root set, if it has one
-    rounding: Rounding = EXACT  # of its weighted sums
+    precision: Precision = "exact"  # of its weighted sums
     flaws: tuple[str, ...] = ()  # the spec's
     steps_before: int = 0  # that it made in a branch's origin
     seed: bytes | int = 0  # for what a plug-in draws
@@ -112,10 +112,7 @@ class Defense:
     @property
     def lab_rounding(self) -> Rounding:
         """Of the honest inputs' moments. Their partial sums travel as its own do, and their results never."""
-        is_fine = self.rounding.terms and self.rounding.dithered and "coarse_moments" not in self.flaws
-        return self.rounding._replace(
-            result=False, shares=MOMENTS_SHARES if is_fine else self.rounding.shares
-        )
+        return Rounding(self.precision, True, self.flaws)
 
     @property
     def stored_stages(self) -> int:
@@ -150,7 +147,7 @@ def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense
     if "unseeded_defense" not in spec.flaws:
         defense = replace(defense, seed=seed or data_seed(spec.seed))
     if exchange.precision and exchange.encoding != "float32" and defense.weighted_mean:
-        return replace(defense, rounding=rounding_of(exchange.precision, spec.flaws))
+        return replace(defense, precision=exchange.precision)
     return defense
 
 
@@ -254,9 +251,7 @@ def combine(defense: Defense, pieces: Pieces, start: Floats, context: Context | 
         context, step=context.step + defense.steps_before, flaws=defense.flaws, seed=defense.seed
     )
     if not defense.stages:
-        return defense.rule.apply(
-            pieces, start, f, defense.scope, replace(context, rounding=defense.rounding)
-        )
+        return _rounded(defense, pieces, start, f, context)
     here = local(pieces)
     if defense.scope == "whole" or not any(stage.copies for stage in defense.stages[: defense.stored_stages]):
         return _chain(defense, here, start, f, context)
@@ -270,6 +265,21 @@ def combine(defense: Defense, pieces: Pieces, start: Floats, context: Context | 
     return Combined(
         aggregate, _join([part.weights for part in parts]), _join([part.radius for part in parts])
     )
+
+
+def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: Context) -> Combined:
+    """The rule alone, on the grid if its result is long enough for that."""
+
+    def apply(variances: Doubles | None) -> Combined:
+        rounding = Rounding(defense.precision, False, defense.flaws, variances)
+        return defense.rule.apply(pieces, start, f, defense.scope, replace(context, rounding=rounding))
+
+    if defense.precision != "grid" or not pieces.layout.group or not context.has_true_slices:
+        return apply(None)
+    last = pieces.squared_lengths(start)
+    combined = apply(ERROR**2 / (defense.weighted_sums * pieces.layout.width) * last)
+    lengths = pieces.whole(np.column_stack((pieces.squared_lengths(combined.aggregate), last)))
+    return combined if lengths[0] >= LEAST_SHARE**2 * lengths[1] else apply(None)
 
 
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context: Context) -> Combined:

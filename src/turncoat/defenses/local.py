@@ -12,11 +12,13 @@ from typing import Self, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from turncoat.defenses import old_sums
 from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope
 from turncoat.defenses.rounding import EXACT, Rounding
 from turncoat.defenses.store import Store
-from turncoat.kernels.combine import Block, Weights, add_runs, unfold
+from turncoat.kernels.combine import Block, add_runs, unfold
 from turncoat.kernels.parallel import parallel
+from turncoat.kernels.sums import Adding, Integers, Rows
 from turncoat.spec.layout import Bytes, Floats, Layout
 
 T = TypeVar("T")
@@ -145,8 +147,17 @@ class LocalPieces(Pieces):
     def distances(self, point: Floats | None) -> Doubles:
         return self._block.distances(point)
 
-    def integer_sums(self, weights: Weights) -> NDArray[np.int32]:
-        return self._block.integer_sums(weights)[None]
+    @property
+    def identity(self) -> object:
+        return (self.part(0).distances(None) if self._block.is_float else self.scales).tobytes()
+
+    def integer_sums(
+        self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
+    ) -> tuple[Integers, Doubles]:
+        rows = Rows(self._block.values, self._block.slots, self.scales, np.arange(len(self)))
+        adding = Adding(rows, self.workers // self.layout.group, weights, sets, len(self))
+        sums, largest = np.empty((rows.slices, sets, rows.width), np.int32), adding.largest()
+        return sums[None], adding.add_up(largest, rounding.coarsest(largest, self.groups), sums)
 
     def weighted_sum(
         self,
@@ -154,13 +165,21 @@ class LocalPieces(Pieces):
         point: Floats | None = None,
         keep: Doubles | None = None,
         rounding: Rounding = EXACT,
+        scope: Scope = "whole",
     ) -> Floats:
         if self._block.is_float:
             return self._block.float_sum(weights, point, keep)
+        if not self.layout.group:
+            scaled = np.multiply(weights, self.scales, dtype=np.float64)
+            return old_sums.weighted_sum(self._block, scaled, point, keep, rounding)
         return super().weighted_sum(weights, point, keep, rounding)
 
     def moments(self, rounding: Rounding = EXACT) -> tuple[Floats, Floats]:
-        return self._block.float_moments() if self._block.is_float else super().moments(rounding)
+        if self._block.is_float:
+            return self._block.float_moments()
+        if not self.layout.group:
+            return old_sums.moments(self._block, self.scales, rounding)
+        return super().moments(rounding)
 
     def extremes(self) -> tuple[Floats, Floats]:
         """Each coordinate's lowest and highest value."""

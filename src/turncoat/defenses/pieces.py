@@ -41,6 +41,11 @@ def add_in_order(parts: Iterable[Doubles]) -> Doubles:
     return reduce(operator.iadd, others, first.copy())
 
 
+def squared_distance(one: Floats, other: Floats | None) -> Doubles:
+    """(S,) squared distances between two (S, width) vectors, or of one from zero."""
+    return kernels.Block(one[:, None], np.zeros(1, np.int64), np.ones((len(one), 1))).distances(other)[:, 0]
+
+
 class Link(Protocol):
     """Joins the slices here with those held elsewhere."""
 
@@ -64,7 +69,6 @@ class Pieces(ABC):
     layout: Layout
     slices: range
     workers: NDArray[np.int64]  # (m,), ascending
-    scales: Floats  # (S, m)
     link: Link | None  # None when all slices are here
 
     @abstractmethod
@@ -79,11 +83,23 @@ class Pieces(ABC):
         """
 
     @abstractmethod
-    def integer_sums(self, weights: kernels.Weights) -> NDArray[np.int32]:
-        """Exact sums of 8-bit values times (sets, S, m) weights that cannot overflow them.
+    def integer_sums(
+        self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
+    ) -> tuple[NDArray[np.int32], Doubles]:
+        """Sums of 8-bit pieces, in (parts, S, sets, width) that add up, and their (sets, S) units.
 
-        A second set weighs the values' squares. The sums come in (parts, S, sets, width) that add up.
+        A second set is that of the values' squares.
         """
+
+    @property
+    def identity(self) -> object:
+        """Tells the inputs here from others that the same workers send in the same step."""
+        return object()
+
+    @property
+    def groups(self) -> int:
+        """How many sums are rounded."""
+        return 1 + int(np.count_nonzero(np.diff(self.workers // self.layout.group)))
 
     def __len__(self) -> int:
         return len(self.workers)
@@ -98,20 +114,14 @@ class Pieces(ABC):
         point: Floats | None = None,
         keep: Doubles | None = None,
         rounding: Rounding = EXACT,
+        scope: Scope = "whole",
     ) -> Floats:
         """(S, width): the pieces times their (S or 1, m) weights, plus `point` times (S or 1,) `keep`.
 
-        The `rounding` applies to 8-bit pieces only.
+        The `rounding` applies to 8-bit pieces only. The sums exchange must be told the weights' `scope`.
         """
-        weights = np.multiply(weights, self.scales, dtype=np.float64)
-        integers, units = self.quantise(rounding, weights)
-        least_units = rounding.least_units(weights)
-        return self.finish_sum(self.integer_sums(integers[None]), units, point, keep, least_units)
-
-    def quantise(
-        self, rounding: Rounding, weights: Doubles, power: int = 1
-    ) -> tuple[kernels.Weights, Doubles]:
-        return rounding.quantise(weights, power)
+        parts, [units] = self.integer_sums(weights, scope, 1, rounding)
+        return self.finish_sum(parts, units, point, keep, rounding.least_units(len(units)))
 
     def finish_sum(
         self,
@@ -127,17 +137,14 @@ class Pieces(ABC):
         return self.weighted_sum(np.full((1, len(self)), 1 / len(self)), rounding=rounding)
 
     def moments(self, rounding: Rounding = EXACT) -> tuple[Floats, Floats]:
-        """Each coordinate's mean, with the bits of `mean`, and its sample deviation (divisor m - 1).
+        """Each coordinate's mean, with the bits of `mean`, and its sample deviation (divisor m - 1)."""
+        weights = np.full((1, len(self)), 1 / len(self))
+        parts, (units, square_units) = self.integer_sums(weights, "whole", 2, rounding)
+        return kernels.finish_moments(parts, units, square_units, len(self))
 
-        Only the terms are ever rounded.
-        """
-        weights = np.multiply(1 / len(self), self.scales, dtype=np.float64)
-        first, units = self.quantise(rounding, weights)
-        squares = np.multiply(weights, self.scales, dtype=np.float64)
-        second, square_units = self.quantise(rounding, squares, power=2)
-        return kernels.finish_moments(
-            self.integer_sums(np.stack([first, second])), units, square_units, len(self)
-        )
+    def squared_lengths(self, vector: Floats) -> Doubles:
+        """(S,) for (S, width), to decide by."""
+        return squared_distance(vector, None)
 
     def decide(self, scope: Scope, measured: Doubles, choose: Callable[[Doubles], Array]) -> Array:
         """`choose` of (S, ...) measurements that add up over slices, such as squared distances.

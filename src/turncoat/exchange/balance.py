@@ -1,7 +1,7 @@
 """Double entry for a ticket's arithmetic: what all hosts put into a slice, against what its holder used.
 
-Each host keeps a checksum for every slice. It adds those of its own contributions, which it has computed a
-second time, and the holder takes off those of the values that it went on with. Over all hosts they cancel.
+Each host keeps a checksum for every slice. It adds those of its own contributions, as they were when it
+checked them, and the holder takes off those of the values that it went on with. In all they cancel.
 """
 
 from collections.abc import Iterable, Sequence
@@ -10,7 +10,7 @@ import numpy as np
 from blake3 import blake3
 
 from turncoat.defenses.pieces import Array
-from turncoat.kernels.recount import Checksums
+from turncoat.kernels.sums import Checksums
 from turncoat.protocol.audit import NOT_REPEATABLE
 
 SHIFT = np.uint64(0x9E3779B97F4A7C15)  # so that the errors of two entries do not cancel

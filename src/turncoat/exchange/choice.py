@@ -24,15 +24,15 @@ def may_use_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
     reasons = [reason for reason, applies in obstacles.items() if applies]
     if reasons and spec.exchange.path == "sums":
         raise SpecError("exchange.path", f'accepts "auto" or "stripes" here, because {reasons[0]}.')
-    return not reasons and spec.exchange.path != "stripes"
+    return not reasons and spec.exchange.path != "stripes" and "term_sums" not in spec.flaws
 
 
 def are_stripes_quicker(layout: Layout, defense: Defense, machines: int, held: int) -> bool:
     """Between computers, where `held` workers wait for the lab's vector. What both send is left out."""
-    rounding, sums = defense.rounding, defense.weighted_sums
+    precision, sums = defense.precision, defense.weighted_sums
     moments = 2 if held else 1  # the honest mean is always measured
-    sum_bytes = (sums + moments) * (GRID_SUM_BYTES if rounding.terms else SUM_BYTES)
-    point_bytes = (sums - 1) * (SHORT_BYTES if rounding.result else FLOAT_BYTES)
+    sum_bytes = (sums + moments) * (GRID_SUM_BYTES if precision == "grid" else SUM_BYTES)
+    point_bytes = (sums - 1) * (SHORT_BYTES if precision == "short" else FLOAT_BYTES)
     piece_bytes = (layout.slices - held) / machines + bool(held)
     saved_bytes = (sum_bytes + point_bytes - piece_bytes) * layout.padded * (machines - 1) / machines
     return saved_bytes + (EXTRA_ROUNDS + sums) * ROUND_BYTES_PER_PEER * (machines - 1) > 0

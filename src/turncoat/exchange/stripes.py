@@ -58,7 +58,7 @@ class Stripes:
                 self._matrix = self._arena.take(shape, self._layout.dtype, self._reserved)
             return self._matrix
 
-    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> LocalPieces:
+    def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:
         layout, mine = self._layout, sorted(inputs)
         sources = self._sources({w: inputs[w] for w in mine if self._sent.get(w) is not inputs[w]})
         self._sent = dict(inputs)

@@ -1,175 +1,210 @@
 """The sums exchange: pieces stay with their workers' host, and only distances and sums travel.
 
-A slice's holder gets every piece's scale, sends back integer weights, and adds up one
-partial sum from each machine. Integer sums are exact, so the bits are those of the stripes exchange.
+Each host adds up its own groups of inputs, and a slice's holder adds one such sum from each machine. Those
+are integers, so the bits are those of the stripes exchange.
+
+Owners repeat only that last adding, so the hosts check the rest. Sums must fit the inputs' fingerprints,
+distances come from two kernels, anything else is computed twice, and the ticket's `Balance` ties what was
+sent to what was used. A difference is only noted there, since a plug-in may be the caller.
 """
 
 import copy
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from itertools import pairwise
 from typing import Self
 
 import numpy as np
-from numpy.typing import NDArray
 
 from turncoat.defenses import Pieces
-from turncoat.defenses.pieces import Array, Doubles, Scope
+from turncoat.defenses.pieces import Array, Doubles, Scope, total
+from turncoat.defenses.rounding import Rounding
+from turncoat.exchange.checked import plain, twice
 from turncoat.exchange.group import Group
-from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, Block, Weights, add_runs
-from turncoat.spec.layout import Bytes, Floats, Layout
+from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, finish_sum
+from turncoat.kernels.notebook import Notebook
+from turncoat.kernels.sums import Adding, Ids, Integers, Rows, checksums, keys
+from turncoat.spec.layout import Bytes, Floats
 from turncoat.worker.arena import Arena
 
-Slots = NDArray[np.int64]  # inputs, by their rows in the arena
-Brought = dict[int, tuple[Array, Array]]  # by slice: its pieces, and the workers' rows among them
+Brought = dict[int, tuple[Array, Array, Floats]]  # by slice: its pieces, and the workers' rows and scales
 
 MAX_ADDITIONS = 16  # that owners repeat. Each holds a whole vector of sums, and lengthens every request
 
 
 class Sums:
-    """An `Exchange`, and this host's passes over its own inputs.
+    """An `Exchange`. It knows this host's inputs by their slots in the arena."""
 
-    A pass is as slow as memory. So distances from the start are measured during any earlier pass, such
-    as the lab's, and only once for bytes that several workers sent.
-    """
-
-    def __init__(
-        self, layout: Layout, arena: Arena, start: Floats, wants_distances: bool, kind: "type[SpreadPieces]"
-    ) -> None:
-        """`start` is the whole last aggregate, from which the defense may want distances."""
-        self.layout, self.start, self.arena, self._wants_distances = layout, start, arena, wants_distances
-        self._kind = kind
-        self._stripes = layout.stripes_in(range(layout.slices))
+    def __init__(self, arena: Arena, start: Floats, notebook: Notebook) -> None:
+        """`start` is the whole last aggregate, and the notebook's point if it has one."""
+        self.layout, self.start, self.arena, self.notebook = notebook.pages.layout, start, arena, notebook
+        self.identity = object()
         self._kept: dict[int, tuple[int, Bytes]] = {}  # by identity, with their slots, which none may take
-        self._from_start: dict[int, tuple[float, Doubles]] = {}  # by slot: the total, and each piece's
 
-    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> "SpreadPieces":
+    def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> "SpreadPieces":
         workers = sorted(inputs)
-        here = np.array(workers, np.int64), self._keep([inputs[worker] for worker in workers])
-        return self._kind(self, group, *here, with_distances=sealed and self._wants_distances)
+        slots = self._keep([inputs[worker] for worker in workers])
+        self.notebook.complete(slots)
+        return SpreadPieces(self, group, np.array(workers, np.int64), slots)
 
     def expect(self, inputs: Sequence[Bytes]) -> None:
-        if self._wants_distances:
-            self.totals(self._keep(inputs), self.start)
+        self.notebook.complete(self._keep(inputs))
 
-    def scales(self, slots: Slots) -> Floats:
-        """(inputs, slices)."""
-        return self.layout.scales(self.arena.slots)[slots]
+    def rows(self, slots: Ids) -> Rows:
+        layout, inputs = self.layout, self.arena.slots
+        return Rows(layout.pieces(inputs).swapaxes(0, 1), slots, layout.scales(inputs).T, slots)
 
-    def distances(self, slots: Slots, point: Floats | None) -> Doubles:
-        """(inputs, slices)."""
-        return np.array([each for _, each in self._measured(slots, point)]).reshape(-1, self.layout.slices)
+    def distances(self, slots: Ids, point: Floats | None, runs: Sequence[range] | None = None) -> Doubles:
+        """As `Rows.distances`, and only once for bytes that several workers sent."""
+        distinct, places = np.unique(slots, return_inverse=True)
+        return self.rows(distinct).distances(point, runs)[..., places]
 
-    def totals(self, slots: Slots, point: Floats | None) -> Doubles:
-        """The distances of whole inputs."""
-        return np.array([total for total, _ in self._measured(slots, point)])
+    def totals(self, slots: Ids, point: Floats | None) -> Doubles:
+        """(2, inputs): the distances of whole inputs, added in the order of `Pieces.decide`."""
+        if point is self.start and self.notebook.point is not None:
+            return self.notebook.distances(slots)
+        stripes = self.layout.stripes_in(range(self.layout.slices))
+        return total(self.distances(slots, point, stripes).swapaxes(1, 2))
 
-    @contextmanager
-    def adding_up(
-        self, slots: Slots, weights: Weights, out: NDArray[np.int32], leading: int
-    ) -> Iterator[None]:
-        """As `Block.integer_sums`. Send the sums inside, since the bookkeeping can wait."""
-        measures = self._wants_distances and not self._from_start
-        distances = np.empty((self.layout.slices, len(slots)))
-        self.block(slots).integer_sums(weights, out, leading, (self.start, distances) if measures else None)
-        yield
-        if measures:
-            self._note(self._from_start, slots, distances)
+    def notes_for(self, slots: Ids, sets: int) -> Notebook:
+        notebook = self.notebook
+        if sets > 1 and not notebook.has_squares:
+            self.notebook = notebook = Notebook(notebook.pages, notebook.point, has_squares=True)
+        notebook.complete(slots)
+        return notebook
 
-    def block(self, slots: Slots) -> Block:
-        return Block(self.layout.pieces(self.arena.slots).swapaxes(0, 1), slots, self.scales(slots).T)
-
-    def _measured(self, slots: Slots, point: Floats | None) -> list[tuple[float, Doubles]]:
-        known = self._from_start if point is self.start else {}
-        if len(fresh := np.array(sorted(set(slots.tolist()) - known.keys()), np.int64)):
-            self._note(known, fresh, self.block(fresh).distances(point))
-        return [known[slot] for slot in slots.tolist()]
-
-    def _note(self, known: dict[int, tuple[float, Doubles]], slots: Slots, distances: Doubles) -> None:
-        """Totals are added in the order of `Pieces.decide`."""
-        [totals] = add_runs(add_runs(distances, self._stripes), [range(len(self._stripes))])
-        known.update(zip(slots.tolist(), zip(totals.tolist(), distances.T, strict=True), strict=True))
-
-    def _keep(self, inputs: Sequence[Bytes]) -> Slots:
+    def _keep(self, inputs: Sequence[Bytes]) -> Ids:
         for data in inputs:
             if id(data) not in self._kept:
                 self._kept[id(data)] = self.arena.slot(data), data
-        slots = [self._kept[id(data)][0] for data in inputs]
-        return np.array(slots, np.int64)
+        return np.array([self._kept[id(data)][0] for data in inputs], np.int64)
 
 
 class SpreadPieces(Pieces):
-    """This host's slices of all inputs, although it has all slices of only its own workers' inputs.
+    """This host's slices of all inputs, although it has all slices of only its own workers' inputs."""
 
-    For a decision on whole vectors only each input's total distance travels.
-    """
-
-    def __init__(self, sums: Sums, group: Group, workers: Array, slots: Slots, with_distances: bool) -> None:
-        """`workers` are those here, ascending. `with_distances` from the start saves an exchange later."""
+    def __init__(self, sums: Sums, group: Group, workers: Ids, slots: Ids) -> None:
+        """`workers` are those here, ascending. Their distances from the start go along, if noted."""
         self.layout, self.slices, self.link = sums.layout, group.held[group.rank], group
         self._sums, self._group, self._slots = sums, group, slots
-        totals = sums.totals(slots, sums.start) if with_distances else np.zeros(len(slots))
-        # A row for each input: two doubles, which travel as four floats, and its scales.
-        head, scales = np.column_stack((workers, totals)).view(np.float32), sums.scales(slots)
-        tables = group.all_to_all([np.concatenate((head, scales[:, cut]), axis=1) for cut in group.cuts])
-        table = np.concatenate(tables)
-        everyone, totals = table[:, : head.shape[1]].copy().view(np.float64).T
+        is_noted = sums.notebook.point is not None
+        totals = sums.totals(slots, sums.start)[0] if is_noted else np.zeros(len(slots))
+        tables = group.all_gather(np.column_stack((workers, totals)))
+        everyone, totals = np.concatenate(tables).T
         order = np.argsort(everyone)
         self.workers = everyone[order].astype(np.int64)
         self._ranks = np.repeat(np.arange(group.size), [len(each) for each in tables])[order]
-        self.scales = np.ascontiguousarray(table[order, head.shape[1] :].T)
-        self._from_start = totals[order] if with_distances else None
+        self._from_start = totals[order] if is_noted else None
         self.additions: list[Addition] = []  # that led to `result`
         self.result: Floats | None = None  # of the last weighted sum
         self.holds: list[Array] = []  # the blocks that the additions refer to
 
-    def select(self, rows: NDArray[np.int64]) -> Self:
+    @property
+    def identity(self) -> object:
+        return self._sums.identity, self._slots.tobytes()
+
+    def select(self, rows: Ids) -> Self:
         if len(rows) == len(self):
             return self
-        pieces, is_here = copy.copy(self), self._ranks == self._group.rank
-        pieces.workers, pieces._ranks = self.workers[rows], self._ranks[rows]
-        pieces.scales, pieces._from_start = self.scales.take(rows, axis=1), None
+        pieces, is_here = copy.copy(self), self._is_here
+        pieces.workers, pieces._ranks, pieces._from_start = self.workers[rows], self._ranks[rows], None
         pieces.additions, pieces.holds, pieces.result = [], [], None
         pieces._slots = self._slots[(is_here.cumsum() - 1)[rows[is_here[rows]]]]
         return pieces
 
+    # Distances
+
     def distances(self, point: Floats | None) -> Doubles:
-        here = self._sums.distances(self._slots, self._whole(point))
-        return np.ascontiguousarray(
-            self._by_worker(self._group.all_to_all([here[:, cut] for cut in self._group.cuts])).T
-        )
+        group, (here, again) = self._group, self._sums.distances(self._slots, self._whole(point))
+        everyone = self._by_worker(group.all_to_all([here[cut].T for cut in group.cuts]))
+        distances = np.ascontiguousarray(everyone.T)
+        self._enter_by_worker(plain(again), plain(distances))
+        return distances
 
     def decide_on_distances(
         self, scope: Scope, point: Callable[[], Floats | None], choose: Callable[[Doubles], Array]
     ) -> Array:
+        """For a decision on whole vectors only each input's total travels."""
         if scope == "slice":
-            return choose(self.distances(point()))
+            return twice(self, choose, self.distances(point()))
         group, whole = self._group, self._whole(point())
-        totals = self._from_start if whole is self._sums.start else None
-        if totals is None:
-            totals = self._by_worker(group.all_gather(self._sums.totals(self._slots, whole)))
-        group.plans.append(np.asarray(choose(totals[None])))
+        here, again = self._sums.totals(self._slots, whole)
+        if whole is self._sums.start and self._from_start is not None:
+            totals = self._from_start
+            group.balance.doubt(np.flatnonzero(self._sums.notebook.spoilt_slices()))
+        else:
+            totals = self._by_worker(group.all_gather(here))
+        self._enter_by_worker(plain(again[None]), plain(totals[None]))
+        group.plans.append(np.asarray(twice(self, choose, totals[None])))
         return group.plans[-1]
 
-    def integer_sums(self, weights: Weights) -> NDArray[np.int32]:
+    def squared_lengths(self, vector: Floats) -> Doubles:
+        return twice(self, super().squared_lengths, vector)
+
+    def _whole(self, point: Floats | None) -> Floats | None:
+        """All slices of a point, of which each holder has its own."""
+        start = self._sums.start
+        if point is None or self._is_start(point):
+            return None if point is None else start
+        if self._group.size == 1:
+            return point
+        whole = np.empty_like(start)
+        self._group.join(point, whole, like=start)
+        self._group.balance.enter_copies(checksums(whole), checksums(point))
+        return whole
+
+    # Sums
+
+    def integer_sums(
+        self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
+    ) -> tuple[Integers, Doubles]:
         """The machines' sums arrive where the owners can read them."""
         group, layout, count = self._group, self.layout, len(self.slices)
+        rows, groups = self._sums.rows(self._slots), self.workers[self._is_here] // layout.group
+        adding = Adding(rows, groups, self._weights_here(weights, scope), sets, len(self))
+        notebook = self._sums.notes_for(self._slots, sets)
+        given, is_wrong = adding.check_with(notebook.struct)
+
         # This machine's sums end with the slices here, and the other machines' for those follow.
-        shape = layout.slices + (group.size - 1) * count, len(weights), layout.width
-        sums, leading, call = self._sums.arena.take(shape, np.int32), self.slices.stop, group.next_call()
-        parts = sums[layout.slices - count :].reshape(group.size, count, *shape[1:])
-        receive = group.expect_packed(call, list(parts[1:]))  # none can be under way before its weights are
-        with self._sums.adding_up(self._slots, self._weights_here(weights), sums[: layout.slices], leading):
-            for rank in group.others:
-                part = sums[(group.held[rank].start - leading) % layout.slices :][: len(group.held[rank])]
-                group.send(rank, call, [sent := group.packed(part)], sent.shape)
+        sums = self._sums.arena.take((layout.slices + (group.size - 1) * count, sets, layout.width), np.int32)
+        parts = sums[layout.slices - count :].reshape(group.size, count, sets, -1)
+        call, leading, cut = group.next_call(), self.slices.stop, group.cuts[group.rank]
+        receive = group.expect_packed(call, list(parts[1:]))  # none is under way before the units are agreed
+        units = adding.add_up(*self._limits(adding, rounding), sums[: layout.slices], leading)
+        for rank in group.others:
+            part = sums[(group.held[rank].start - leading) % layout.slices :][: len(group.held[rank])]
+            group.send(rank, call, [sent := group.packed(part)], sent.shape)
+        group.balance.doubt(np.flatnonzero(is_wrong))
+        group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
         receive()
-        return parts
+        used = checksums(parts.reshape(group.size * count, -1)).reshape(group.size, -1)
+        group.balance.enter(given, used.sum(axis=0, dtype=np.uint64))
+        return parts, units[:, cut]
+
+    def _limits(self, adding: Adding, rounding: Rounding) -> tuple[Doubles, Doubles]:
+        """For all slices, the largest weights on any machine and the coarsest units."""
+        own, variances = twice(self, adding.largest), rounding.variances
+        told = self._group.all_gather(np.append(own, () if variances is None else variances))
+        if variances is not None:
+            rounding = rounding._replace(variances=np.concatenate([each[own.size :] for each in told]))
+
+        def limits() -> tuple[Doubles, Doubles]:
+            largest = np.maximum.reduce([each[: own.size] for each in told]).reshape(own.shape)
+            return largest, rounding.coarsest(largest, self.groups)
+
+        return twice(self, limits)
+
+    def _weights_here(self, weights: Doubles, scope: Scope) -> Doubles:
+        """(slices or 1, inputs here), for each holder's weights of its own slices."""
+        group = self._group
+        if scope == "whole":
+            return weights[:, self._is_here]
+        given = group.all_to_all([weights[:, self._ranks == rank] for rank in range(group.size)])
+        self._enter_by_worker(here := np.concatenate(given), weights)
+        return here
 
     def finish_sum(
         self,
-        parts: NDArray[np.int32],
+        parts: Integers,
         units: Doubles,
         point: Floats | None,
         keep: Doubles | None,
@@ -190,7 +225,11 @@ class SpreadPieces(Pieces):
         least = NO_ARRAY if least_units is None else arena.offset(factors[2])
         self.additions.append(Addition(arena.offset(parts), len(parts), len(units), *offsets, source, least))
         self.result = super().finish_sum(parts, units, point, keep, least_units)
+        differs = checksums(self.result) != checksums(finish_sum(parts, units, point, keep, least_units))
+        self._group.balance.doubt(self.slices.start + np.flatnonzero(differs))
         return self.result
+
+    # For the lab and the owners
 
     def begin_all(self, holds: bool) -> Callable[[], bool]:
         finish = self._group.begin_all_to_all([np.array([holds])] * self._group.size)
@@ -198,10 +237,11 @@ class SpreadPieces(Pieces):
 
     def begin_bringing(self, indexes: Sequence[int]) -> Callable[[], Brought]:
         """Send these slices' pieces to their holders, and return the function that waits for those here."""
-        group, everything = self._group, self.layout.pieces(self._sums.arena.slots)
+        group, layout, inputs = self._group, self.layout, self._sums.arena.slots
         mine: dict[int, tuple[int, Array]] = {}
         for call, index in enumerate(indexes, group.next_call(len(indexes))):
-            pieces = everything[self._slots, index : index + 1]
+            scales = layout.scales(inputs)[self._slots, index : index + 1].view(np.int8)
+            pieces = np.hstack((layout.pieces(inputs)[self._slots, index], scales))
             if index in self.slices:
                 mine[index] = call, pieces
             else:
@@ -213,23 +253,17 @@ class SpreadPieces(Pieces):
         group, brought = self._group, {}
         for index, (call, pieces) in mine.items():
             by_rank = dict(zip(group.others, group.receive(group.others, call), strict=True))
-            matrix = self._sums.arena.take((len(self), 1, self.layout.width), np.int8)
-            np.concatenate([by_rank.get(rank, pieces) for rank in range(group.size)], out=matrix)
-            brought[index] = matrix, self._rows()
+            joined = np.concatenate([by_rank.get(rank, pieces) for rank in range(group.size)])
+            values, scales = np.hsplit(joined, [self.layout.width])
+            rows = self._rows()
+            brought[index] = self._sums.arena.share(values[:, None]), rows, scales[rows].view(np.float32).T
         return brought
 
-    def _weights_here(self, weights: Weights) -> Weights:
-        """(sets, slices, inputs here), for each holder's weights of its own slices."""
-        given = self._group.all_to_all([weights[..., columns] for columns in self._columns()])
-        return np.concatenate(given, axis=1)
+    # Where the inputs are
 
-    def _columns(self) -> list[slice] | list[Array]:
-        """The positions of each host's inputs."""
-        ranks = np.arange(self._group.size)
-        if (np.diff(self._ranks) < 0).any():
-            return [np.flatnonzero(self._ranks == rank) for rank in ranks]
-        borders = [*np.searchsorted(self._ranks, ranks).tolist(), len(self)]
-        return [slice(first, end) for first, end in pairwise(borders)]
+    @property
+    def _is_here(self) -> Array:
+        return np.equal(self._ranks, self._group.rank)
 
     def _is_start(self, point: Floats) -> bool:
         return bool(point.ctypes.data == self._sums.start[self.slices.start :].ctypes.data)
@@ -242,13 +276,8 @@ class SpreadPieces(Pieces):
         """Where each worker's row lies when those of all hosts are joined."""
         return np.argsort(np.argsort(self._ranks, kind="stable"))
 
-    def _whole(self, point: Floats | None) -> Floats | None:
-        """All slices of a point, of which each holder has its own."""
-        start = self._sums.start
-        if point is None:
-            return None
-        if self._is_start(point):
-            return start
-        whole = np.empty_like(start)
-        self._group.join(point, whole, like=start)
-        return whole
+    def _enter_by_worker(self, given: Doubles, used: Doubles) -> None:
+        """(slices or 1, inputs here) against (S or 1, m), with each value tied to its worker."""
+        by_worker = keys(2 * self.layout.slices).reshape(-1, 2)[self.workers]
+        here = by_worker[self._is_here]
+        self._group.balance.enter(checksums(given, here.ravel()), checksums(used, by_worker.ravel()))

@@ -9,8 +9,7 @@ from typing import Protocol
 
 import numpy as np
 
-from turncoat.defenses import Pieces
-from turncoat.exchange.checked import CheckedSpread
+from turncoat.defenses import LocalPieces, Pieces
 from turncoat.exchange.choice import are_stripes_quicker, may_use_sums
 from turncoat.exchange.group import Group
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
@@ -19,6 +18,7 @@ from turncoat.host.owner_work import Handout, hand_out_pieces, hand_out_sums
 from turncoat.host.statistics import next_statistics
 from turncoat.host.step import Encoded, Rules, Step
 from turncoat.kernels.examine import Examined, examine
+from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.messages import Attempt
@@ -32,7 +32,7 @@ from turncoat.worker.hooks import Lab, Seen, Sent
 class Exchange(Protocol):
     """How a host gets at its slices of everyone's inputs. One lasts for one step of one attempt."""
 
-    def gather(self, group: Group, inputs: Mapping[int, Bytes], sealed: bool) -> Pieces:
+    def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> Pieces:
         """Contribute this host's inputs, and return its slices of everyone's."""
 
     def expect(self, inputs: Sequence[Bytes]) -> None:
@@ -55,6 +55,8 @@ class Combining:
         self._rules = Rules(manifest, bundle, lab)
         self._may_sum = may_use_sums(manifest.spec, self._rules.defense, lab)
         self._exchange: tuple[tuple[Attempt, bytes], Exchange] | None = None
+        self._pages, self._noted_basis = Pages(manifest.layout, arena.slots), b""
+        self._notebook: Notebook | None = None
         self._reserved = 0 if self._may_sum else reserved_bytes(manifest.layout, most_slices)
 
     def prepare(self) -> None:
@@ -62,15 +64,24 @@ class Combining:
         if self._reserved:
             self._arena.reserve(self._reserved, MATRICES)
 
+    def notebook_for(self, version: Version) -> Notebook | None:
+        """For the inputs on top of a version, if sums can serve. Called on the loop's thread."""
+        rules, standing = self._rules, version.standing
+        if self._may_sum and self._noted_basis != standing.basis:
+            wants_distances = rules.defense.rule.uses_start and rules.defense.scope == "whole"
+            point = rules.start_of(version.state) if wants_distances else None
+            self._notebook = Notebook(self._pages, point, has_squares=bool(rules.lab.held(standing.step + 1)))
+            self._noted_basis = standing.basis
+        return self._notebook
+
     def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange:
         """What the preview and the seals on top of a version share. Called on the loop's thread."""
         key, layout, arena = (attempt, version.standing.basis), self._layout, self._arena
         if self._exchange is None or self._exchange[0] != key:
             self._exchange = None  # so that its blocks can serve again
-            start, wants_distances = self._rules.start_of(version.state), self._rules.defense.rule.uses_start
             exchange: Exchange = (
-                Sums(layout, arena, start, wants_distances, CheckedSpread)
-                if self._takes_sums(version, group)
+                Sums(arena, self._rules.start_of(version.state), notebook)
+                if self._takes_sums(version, group) and (notebook := self.notebook_for(version))
                 else Stripes(layout, arena, group.held[group.rank], self._reserved)
             )
             self._exchange = key, exchange
@@ -85,11 +96,12 @@ class Combining:
         on_crafted: Callable[[list[Examined], Seen], None],
     ) -> None:
         """Report the lab's vectors as whole encoded inputs, and what it saw."""
-        layout, step = self._layout, self._step(version, exchange.gather(group, inputs, sealed=False))
+        layout, step = self._layout, self._step(version, exchange.gather(group, inputs))
         encoded = step.craft(partial(self._room, len(step.pieces.slices)))
         crafted = [self._arena.take_input("crafted") for _ in encoded]
         settle = group.begin_settling(step.number)
         self._share(group, encoded, crafted)
+        self._pages.forget(map(self._arena.slot, crafted))
         settle()
         on_crafted([examine(layout, data) for data in crafted], Seen(tuple(step.pieces.workers.tolist()), ()))
         exchange.expect(crafted)
@@ -104,7 +116,7 @@ class Combining:
         progress: Progress,
     ) -> None:
         began_at = time.monotonic()
-        pieces = exchange.gather(group, {each.worker: each.data for each in sent}, sealed=True)
+        pieces = exchange.gather(group, {each.worker: each.data for each in sent})
         drawn = redone_slices(self._spec, version.standing.basis)
         brought = pieces.begin_bringing(drawn) if isinstance(pieces, SpreadPieces) else dict
         step = self._step(version, pieces)
@@ -118,8 +130,8 @@ class Combining:
         if isinstance(pieces, SpreadPieces):
             usual = hand_out_sums(pieces, start, combined.aggregate)
         else:
-            assert isinstance(exchange, Stripes)
-            usual = hand_out(slices.start, exchange.matrix, exchange.rows_of(pieces.workers))
+            assert isinstance(exchange, Stripes) and isinstance(pieces, LocalPieces)
+            usual = hand_out(slices.start, exchange.matrix, exchange.rows_of(pieces.workers), pieces.scales)
         statistics = next_statistics(self._layout, version.state, (each.data for each in sent), group)
         state = step.next_state(entries, combined, self._arena.take, statistics)
         whole, last = self._rules.start_of(state), self._rules.start_of(version.state)

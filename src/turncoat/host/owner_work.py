@@ -33,6 +33,7 @@ def hand_out_pieces(
     first: int,
     matrix: Array,
     rows: Array,
+    scales: Floats,
 ) -> Handout:
     """`matrix` has the slices from `first` on. It and `start` lie in the arena."""
     position = first - pieces.slices.start
@@ -40,13 +41,13 @@ def hand_out_pieces(
     arrays = (
         start[cut],
         arena.share(pieces.workers),
-        arena.share(pieces.scales[cut]),
+        arena.share(scales),
         matrix,
         arena.share(rows),
     )
     shared_plans = [arena.share(plan) for plan in plans]
-    start_ref, workers, scales, matrix_ref, rows_ref = map(arena.ref, arrays)
+    start_ref, workers, scales_ref, matrix_ref, rows_ref = map(arena.ref, arrays)
     work = PiecesWork(
-        first, start_ref, workers, scales, matrix_ref, rows_ref, list(map(arena.ref, shared_plans))
+        first, start_ref, workers, scales_ref, matrix_ref, rows_ref, list(map(arena.ref, shared_plans))
     )
     return Handout(work, (arrays, shared_plans))

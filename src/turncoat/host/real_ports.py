@@ -163,7 +163,7 @@ class RealPorts:
         self._audit_requests = AuditRequests(services, self.referees, self._mesh)
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
         most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
-        combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
+        self._combining = combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
         self._preparing = Pool("prepare", 1)
         self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases
@@ -443,6 +443,8 @@ class RealPorts:
         step = version.standing.step + 1
         self.phases.open(step)
         self._intake.ask(version, parents, patience_s)
+        if notebook := self._combining.notebook_for(version):  # before the loop reads any answer
+            self._services.checks.note_in(notebook)
         self._ledger_calls.offer(version)
         self._at(step, "send")
 

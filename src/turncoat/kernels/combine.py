@@ -19,9 +19,7 @@ from turncoat.spec.schema import MAX_WORKERS
 Array = NDArray[Any]
 Doubles = NDArray[np.float64]
 Marks = NDArray[np.bool_]
-Weights = NDArray[np.int16 | np.int32]  # from `quantise`
 
-LARGEST_VALUE = 128
 WORD_BITS = 32
 AT_RANDOM = -1.0  # in place of a least unit
 
@@ -38,6 +36,7 @@ _POINTER_TYPES = {
         (np.int32, "int32_t"),
         (np.int64, "int64_t"),
         (np.uint32, "uint32_t"),
+        (np.uint64, "uint64_t"),
         (np.bool_, "uint8_t"),
     ]
 }
@@ -150,33 +149,6 @@ class Block:
         self._pass(point=self._point(point), distances=_pointer(out))
         return out
 
-    def integer_sums(
-        self,
-        weights: Weights,
-        out: NDArray[np.int32] | None = None,
-        leading: int = 0,
-        distances: tuple[Floats, Doubles] | None = None,
-    ) -> NDArray[np.int32]:
-        """(slices, sets, width) exact sums, for (sets, slices, rows) weights. A second set weighs squares.
-
-        Weights of 32 bits have a fraction, and each term is then rounded to an integer: to the nearest
-        if they are odd, and at random if all are even.
-        The sums start with the slice `leading`, and those before it follow the last.
-        `distances` are a point, and an array to fill with the distances from it in the same pass.
-        """
-        self._expect(is_float=False)
-        shape = self.slices, len(weights), self.width
-        out = np.empty(shape, np.int32) if out is None else out
-        names = "weights", "square_weights"
-        dtype = np.int32 if weights.dtype == np.int32 else np.int16
-        arrays = {name: self._per_row(each, dtype) for name, each in zip(names, weights, strict=False)}
-        arrays["has_fractions"] = dtype is np.int32
-        if distances:
-            arrays["point"] = self._point(distances[0])
-            arrays["distances"] = _output(distances[1], np.float64, self.slices, self.rows)
-        self._pass(leading=range(self.slices + 1)[leading], sums=_output(out, np.int32, *shape), **arrays)
-        return out
-
     def float_sum(self, weights: Doubles, point: Floats | None, keep: Doubles | None) -> Floats:
         self._expect(is_float=True)
         out = self._vector()
@@ -240,22 +212,6 @@ def _kept(point: Floats | None, keep: Doubles | None, slices: int, width: int) -
         return {}
     each = keep if len(keep) == slices else keep.repeat(slices)
     return {"point": _input(point, np.float32, slices, width), "keep": _input(each, np.float64, slices)}
-
-
-def quantise(
-    weights: Doubles, grid: Doubles | None = None, largest_value: int = LARGEST_VALUE, dithered: bool = False
-) -> tuple[Weights, Doubles]:
-    """Integer weights, and each slice's unit, such that no sum of products can overflow 32 bits.
-
-    With a `grid`, no unit is finer than its slice's entry there, and the weights have a fraction.
-    Their last bit tells `integer_sums` whether the terms are `dithered`, on whichever machine it runs.
-    """
-    slices, rows = weights.shape
-    kernel, dtype = (lib.quantise, np.int16) if grid is None else (lib.quantise_for_grid, np.int32)
-    out, units = np.empty((slices, rows), dtype), np.zeros(slices) + (0 if grid is None else grid)
-    given = _input(weights, np.float64, slices, rows)
-    kernel(given, slices, rows, largest_value, _pointer(out), _output(units, np.float64, slices))
-    return out & ~1 if dithered else out, units
 
 
 def add_runs(values: Doubles, runs: Sequence[range]) -> Doubles:

@@ -9,6 +9,7 @@ from nacl import _sodium
 from numpy.typing import NDArray
 
 from turncoat.kernels.isa import native
+from turncoat.kernels.notebook import Notebook
 from turncoat.kernels.parallel import lend_threads
 from turncoat.spec.layout import Bytes, Layout
 
@@ -60,6 +61,11 @@ class Checks:
         loop.add_reader(self._event, self._collect)
         self._added: list[tuple[tuple[Any, ...], Bytes | None, Verdict]] = []
         self._started: list[_Started] = []
+
+    def note_in(self, notebook: Notebook) -> None:
+        """For all copies from now on, which must lie among its inputs."""
+        self._shape = ffi.gc(_shape(self._layout), lambda _: notebook)  # which so lasts as long
+        self._shape.notebook = notebook.struct
 
     def __len__(self) -> int:
         return len(self._added) + len(self._started)

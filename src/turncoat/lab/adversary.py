@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from turncoat.defenses import Combined, LocalPieces, Pieces, from_honest_mean, make_defense
+from turncoat.defenses import Combined, Pieces, from_honest_mean, make_defense
 from turncoat.defenses.weights import weights_to_average
 from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.attacks.view import SealedView, View, may_ask, may_read_pieces
@@ -281,7 +281,4 @@ def _positions(pieces: Pieces, workers: Collection[int]) -> np.typing.NDArray[np
 
 def _identity(step: int, pieces: Pieces) -> object:
     """Tells these inputs from others that the same workers send in the same step, after a change of plan."""
-    contents = pieces.scales.tobytes()
-    if isinstance(pieces, LocalPieces) and pieces.layout.encoding == "float32":
-        contents = pieces.part(0).distances(None).tobytes()
-    return step, pieces.slices, pieces.workers.tobytes(), contents
+    return step, pieces.slices, pieces.workers.tobytes(), pieces.identity

@@ -5,6 +5,7 @@ from itertools import accumulate
 
 from turncoat.protocol.messages import Member
 from turncoat.protocol.ports import Setting
+from turncoat.spec.layout import group_for
 
 
 def borders(total: int, weights: Sequence[float]) -> list[int]:
@@ -24,14 +25,20 @@ def working_machines(setting: Setting) -> Sequence[int]:
 def place_workers(
     setting: Setting, members: Sequence[int] = (), gone: Collection[int] = (), before: Sequence[int] = ()
 ) -> list[int]:
-    """Each worker's machine: its home, or if that is gone where it was `before`, or else a member."""
-    placement = _share(setting, setting.spec.workers, working_machines(setting))
+    """Each worker's machine: its home, or if that is gone where it was `before`, or else a member.
+
+    A group of workers whose sum is rounded as one stays together.
+    """
+    workers = setting.spec.workers
+    size = group_for(workers, setting.spec.flaws) or 1
+    placement = _share(setting, -(-workers // size), working_machines(setting))
     if before:
-        placement = [last if home in gone else home for home, last in zip(placement, before, strict=True)]
-    homeless = [worker for worker, machine in enumerate(placement) if machine in gone]
-    for worker, machine in zip(homeless, _share(setting, len(homeless), members), strict=True):
-        placement[worker] = machine
-    return placement
+        pairs = zip(placement, before[::size], strict=True)
+        placement = [last if home in gone else home for home, last in pairs]
+    homeless = [group for group, machine in enumerate(placement) if machine in gone]
+    for group, machine in zip(homeless, _share(setting, len(homeless), members), strict=True):
+        placement[group] = machine
+    return [placement[worker // size] for worker in range(workers)]
 
 
 def assign_stripes(setting: Setting, boots: Mapping[int, int], slow: Collection[int] = ()) -> list[Member]:

@@ -90,7 +90,7 @@ class Engine:
         self.spec, self.layout = spec, layout = manifest.spec, manifest.layout
         watch_only_if(bool(plugin_files(spec)))
         self._manifest, self._bundle = manifest, bundle
-        if manifest.arithmetic != VERSION:
+        if manifest.arithmetic > VERSION:
             raise CannotReproduce(
                 f"the run has arithmetic version {manifest.arithmetic}, and this release {VERSION}"
             )

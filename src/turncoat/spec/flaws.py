@@ -263,7 +263,7 @@ FLAWS = (
         "a plug-in's patch to a library reaches all code in the processes that load it",
     ),
     Flaw("uncalled_poison", "attack", lambda spec: any(table.file for table in spec.attack), ""),
-    Flaw("grid_by_default", "defense", lambda spec: spec.exchange.precision == "grid", ""),
+    Flaw("term_sums", "defense", lambda spec: True, ""),  # arithmetic version 1
     Flaw(
         "last_pick_by_id",
         "defense",

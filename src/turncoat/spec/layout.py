@@ -5,6 +5,7 @@ so the vector is padded with zeros. An encoded input is one scale per piece, any
 Its digest covers the extras, and no defense sees them.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -18,6 +19,7 @@ Bytes = NDArray[np.uint8]
 Floats = NDArray[np.float32]
 
 ALIGN = 64  # a cache line, and one 512-bit vector of 8-bit values
+LARGEST_GROUP = 8
 FEW_STRIPES, MAX_STRIPES = 64, 256
 SLICES_PER_STRIPE = 16  # beyond a few stripes: each has its own partial sums, which cost time
 
@@ -25,6 +27,11 @@ SLICES_PER_STRIPE = 16  # beyond a few stripes: each has its own partial sums, w
 def stripes_for(workers: int) -> int:
     """For a new run. It can use as many machines, and keeps the number, which fixes the order of its sums."""
     return min(MAX_STRIPES, max(FEW_STRIPES, workers // SLICES_PER_STRIPE))
+
+
+def group_for(workers: int, flaws: Collection[str]) -> int:
+    """Machines get whole groups, so there are as many as there can be machines."""
+    return 0 if "term_sums" in flaws else min(LARGEST_GROUP, max(1, workers // FEW_STRIPES))
 
 
 def aligned(count: int, to: int = ALIGN) -> int:
@@ -38,6 +45,7 @@ class Layout:
     encoding: Encoding = "int8"
     most_stripes: int = FEW_STRIPES
     statistics: int = 0  # running ones, which lie at the end of a model's padding
+    group: int = 1  # workers, by id, whose sum is rounded as one. 0 in a run of arithmetic version 1
 
     @cached_property
     def width(self) -> int:
@@ -106,5 +114,5 @@ class Layout:
 
 def layout_of(spec: Spec, size: int, most_stripes: int = FEW_STRIPES, statistics: int = 0) -> Layout:
     """Of 8 bits, while the encoding is not chosen."""
-    encoding = spec.exchange.encoding
-    return Layout(spec.workers, size, "int8" if encoding == "auto" else encoding, most_stripes, statistics)
+    encoding = "int8" if spec.exchange.encoding == "auto" else spec.exchange.encoding
+    return Layout(spec.workers, size, encoding, most_stripes, statistics, group_for(spec.workers, spec.flaws))

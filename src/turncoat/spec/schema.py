@@ -88,7 +88,7 @@ class ExchangeSpec(Table, frozen=True, kw_only=True):
     encoding: Literal["auto", Encoding] = "auto"  # a run stores what was chosen
     late: Literal["drop", "wait"] = "drop"
     path: Literal["auto", "stripes", "sums"] = "auto"
-    precision: Precision | None = None  # None: exact, or what the run that it goes on from has
+    precision: Precision | None = None  # None: grid, or what the run that it goes on from has
 
 
 class StorageSpec(Table, frozen=True, kw_only=True):

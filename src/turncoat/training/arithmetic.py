@@ -16,7 +16,9 @@ from turncoat.kernels import isa
 from turncoat.system.plugin_process import OURS, first_surroundings
 from turncoat.system.warm import UNPINNED
 
-VERSION = 1  # rises with any change to the bits of an input, an aggregate or a state
+VERSION = (
+    2  # of the bits of inputs, aggregates and states. A run of an earlier one keeps its own, by its flaws
+)
 
 ONE_THREAD = {"OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 AVX2_KERNELS = {

@@ -114,7 +114,7 @@ def _conduct(
 
 
 def _why_refused(plan: Plan, task: "Task") -> str:
-    if plan.arithmetic != arithmetic.VERSION:
+    if plan.arithmetic > arithmetic.VERSION:
         return f"the run has arithmetic version {plan.arithmetic}, and this release has {arithmetic.VERSION}"
     if (probe := task.probe()) != plan.probe:
         return (

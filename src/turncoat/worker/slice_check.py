@@ -1,10 +1,12 @@
 """An owner's side of the combine, when its host has put the pieces of its slice in the arena."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from turncoat.defenses import Defense, LocalPieces
 from turncoat.defenses.plans import redo_slice
-from turncoat.spec.layout import Floats, Layout
+from turncoat.spec.layout import Floats, Layout, group_for
 from turncoat.worker.arena import ArenaView
 from turncoat.worker.frames import PiecesWork
 
@@ -17,5 +19,6 @@ def combine_slice(
     rows, by_row = arena.array(work.rows), np.empty((1, layout.slices), np.float32)
     by_row[:, rows] = arena.array(work.scales)[cut]
     values = arena.array(work.matrix).swapaxes(0, 1)[cut]
+    layout = replace(layout, group=group_for(layout.slices, defense.flaws))
     pieces = LocalPieces(layout, range(index, index + 1), values, by_row, rows, arena.array(work.workers))
     return redo_slice(defense, pieces, arena.array(work.start)[cut], step, map(arena.array, work.plans))

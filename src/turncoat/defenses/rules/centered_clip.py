@@ -51,7 +51,7 @@ class CenteredClip(Rule, frozen=True):
             (weights, distances), radius = np.hsplit(decision[:, :-1], 2), decision[:, -1]
             from_start = distances if from_start is None else from_start
             keep = 1 - total(weights)
-            point = pieces.weighted_sum(weights, point, keep, rounding)
+            point = pieces.weighted_sum(weights, point, keep, rounding, scope)
             reach = weights + keep[:, None] * reach if iteration else weights
         return Combined(point, reach, radius, from_start)
 

@@ -20,7 +20,7 @@ class NormClip(Rule, frozen=True):
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         factors, radius = NormClipping(radius=self.radius).factors(pieces, f, scope)
         weights = factors / len(pieces)
-        return Combined(pieces.weighted_sum(weights, rounding=context.rounding), weights, radius)
+        return Combined(pieces.weighted_sum(weights, rounding=context.rounding, scope=scope), weights, radius)
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         """What is clipped off the honest inputs, and what the bad ones pull."""

@@ -44,6 +44,12 @@ INLINE void decode_run(const struct block *block, int64_t slice, int64_t row, in
     }
 }
 
+/* Of an 8-bit piece from a rounded point (products.h). */
+INLINE double distance_of(double scale, int64_t squares, double unit, int64_t point_squares, int64_t products) {
+    double distance = scale * scale * squares + unit * unit * point_squares - 2 * scale * unit * products;
+    return distance < 0 ? 0 : distance;
+}
+
 /* Pieces lie pages apart, and the processor's own prefetching starts afresh at each page. */
 INLINE void prefetch(const void *from, int64_t bytes) {
     for (int64_t offset = 0; offset < bytes; offset += LINE_BYTES)

@@ -11,16 +11,13 @@ void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
 #include "each_isa.h"
 #define KERNELS "combine_sums.h"
 #include "each_isa.h"
-#include "combine_choices.h"
 
 void decode(const struct block *block, int64_t slice, float *out) { DISPATCH(decode)(block, slice, out); }
 
-/* Slice by slice, so that a second measurement finds the pieces in the second-level cache. */
 static void pass_over(void *job, int64_t first, int64_t end) {
     struct pass *pass = job;
     const struct block *block = pass->block;
     for (int64_t at = first; at < end; at++) {
-        if (pass->sums) DISPATCH(integer_sums)(pass, at);
         if (pass->float_sum)
             DISPATCH(float_sum)(block, at, at + 1, pass->float_weights, pass->point, pass->keep, pass->float_sum);
         if (pass->mean) DISPATCH(float_moments)(block, at, at + 1, pass->mean, pass->deviation);

@@ -14,8 +14,6 @@ struct block {
     int is_float;
 };
 
-#define FRACTION_BITS 15
-
 extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
 
 /* What to measure in one reading of the pieces. Only the outputs that are not null are made. */
@@ -23,11 +21,6 @@ struct pass {
     const struct block *block;
     const float *point;
     double *distances; /* from the point, or from zero */
-
-    const void *weights, *square_weights; /* of int8 pieces, and of their squares if not null */
-    int has_fractions; /* they are int16, or else int32 with FRACTION_BITS, and each term is rounded */
-    int32_t *sums;
-    int64_t leading; /* the slice whose sums come first. Those before it follow the last */
 
     const double *float_weights, *keep; /* of float32 pieces, and of the point */
     float *float_sum;
@@ -68,7 +61,3 @@ void scale_and_add(float factor, const float *values, const float *addends, floa
 
 /* Row r of `out` is the sum, in order, of the rows from borders[r] up to borders[r + 1], which is larger. */
 void add_runs(const double *values, int64_t columns, const int64_t *borders, int64_t runs, double *out);
-void quantise(const double *weights, int64_t slices, int64_t rows, int64_t largest_value, int16_t *out,
-              double *units);
-void quantise_for_grid(const double *weights, int64_t slices, int64_t rows, int64_t largest_value, int32_t *out,
-                       double *units);

@@ -1,56 +1,12 @@
-/* Squared distances of pieces from a point.
- *
- * For 8-bit pieces the point is rounded to 16 bits, 256 times finer than they are. The products are
- * then exact integers, and only three doubles are added. For float32 pieces differences come first.
- */
+/* Squared distances of pieces from a point. For float32 pieces differences come first. */
 
-#define DOT_RUN 512 /* products of 8 by 16 bits whose sum always fits 32 bits */
+#include "products.h"
 
 static void PER_ISA(decode)(const struct block *block, int64_t slice, float *out) {
     for (int64_t row = 0; row < block->rows; row++)
         for (int64_t column = 0; column < block->width; column += CHUNK)
             decode_run(block, slice, row, column, LEAST(CHUNK, block->width - column),
                        out + row * block->width + column);
-}
-
-/* Rounds `point` to multiples of the unit that it returns. */
-static double PER_ISA(round_point)(const float *point, int64_t width, int16_t *restrict rounded,
-                                   int64_t *squares) {
-    uint32_t largest_bits = 0; /* without their signs, floats order as integers do */
-    for (int64_t k = 0; k < width; k++) {
-        uint32_t bits;
-        memcpy(&bits, point + k, sizeof bits);
-        bits &= INT32_MAX;
-        largest_bits = bits > largest_bits ? bits : largest_bits;
-    }
-    float largest;
-    memcpy(&largest, &largest_bits, sizeof largest);
-    double inverse = largest > 0 ? INT16_MAX / (double)largest : 0;
-    int64_t sum = 0;
-    for (int64_t k = 0; k < width; k++) {
-        int32_t value = (int32_t)rint(point[k] * inverse);
-        rounded[k] = (int16_t)value;
-        sum += value * value;
-    }
-    *squares = sum;
-    return (double)largest / INT16_MAX;
-}
-
-static void PER_ISA(integer_products)(const int8_t *values, const int16_t *point, int64_t width,
-                                      const int8_t *next, int64_t *squares, int64_t *products) {
-    *squares = *products = 0;
-    for (int64_t column = 0; column < width; column += DOT_RUN) {
-        int count = LEAST(DOT_RUN, width - column) / LINE_BYTES * LINE_BYTES;
-        int32_t square = 0, product = 0;
-        prefetch(next + column, count);
-        for (int k = 0; k < count; k++) {
-            int16_t value = values[column + k];
-            square += value * value;
-            product += value * point[column + k];
-        }
-        *squares += square;
-        *products += product;
-    }
 }
 
 static int PER_ISA(distances)(const struct block *block, int64_t first, int64_t end, const float *point,
@@ -72,10 +28,9 @@ static int PER_ISA(distances)(const struct block *block, int64_t first, int64_t 
                 distance = PER_ISA(float_distance)(values, scale, from, width, next);
             } else {
                 PER_ISA(integer_products)(values, rounded, width, next, &squares, &products);
-                distance =
-                    scale * scale * squares + unit * unit * point_squares - 2 * scale * unit * products;
+                distance = distance_of(scale, squares, unit, point_squares, products);
             }
-            out[slice * rows + row] = distance < 0 ? 0 : distance;
+            out[slice * rows + row] = distance;
         }
     }
     free(zeros);

@@ -9,6 +9,8 @@
 
 #include "blake3.h"
 #include "scales.h"
+#include "sums.h"
+#include "notes.h"
 
 #define RUN_BYTES 4096 /* its int8 squares fit 32 bits */
 #define TILE_BYTES (CHUNKS_AT_ONCE * CHUNK_BYTES)

@@ -8,6 +8,7 @@ extern int (*open_signed)(uint8_t *, unsigned long long *, const uint8_t *, unsi
 typedef struct {
     size_t slices, scales_bytes, piece_bytes;
     int is_float32;
+    const void *notebook; /* of sums.h, or null. It gets a page for each copy */
 } Shape;
 
 typedef struct {

@@ -38,18 +38,23 @@ static double PER_ISA(judge)(Window *window, const Check *check, const Shape *sh
         memcpy((uint8_t *)scales + at, PER_ISA(take_run)(window, check, bytes), bytes);
     }
     double total = 0;
+    Noting noting = {check->copy ? shape->notebook : NULL};
+    if (noting.book) noting.page = page_of(noting.book, (check->copy - noting.book->inputs) / noting.book->input_bytes);
     for (size_t slice = 0; slice < shape->slices; slice++) {
         double squares = 0;
         for (size_t at = 0, bytes; at < shape->piece_bytes; at += bytes) {
             bytes = MIN(shape->piece_bytes - at, RUN_BYTES);
             const uint8_t *run = PER_ISA(take_run)(window, check, bytes);
             squares += shape->is_float32 ? PER_ISA(float32_squares)((const float *)run, bytes / sizeof(float))
+                       : noting.book     ? PER_ISA(note_run)(&noting, (const int8_t *)run, slice, at, bytes)
                                          : PER_ISA(int8_squares)((const int8_t *)run, bytes);
         }
         float scale = scales[slice];
+        if (noting.book) close_piece(&noting, slice, scale);
         int is_valid = shape->is_float32 ? scale == 1 : is_valid_scale(scale) && (scale == 0 || squares >= LEAST_SQUARES);
         total += is_valid ? (double)scale * scale * squares : NAN;
     }
+    if (noting.book) close_page(&noting);
     v_end_streams();
     return isfinite(total) ? sqrt(total) : NAN;
 }

@@ -6,7 +6,7 @@
  * Included once per instruction set.
  */
 
-#ifndef LANES
+#ifndef VECTOR_BYTES
 #define LANES 16
 #define VECTOR_BYTES 64
 #define MAGNITUDE_BITS 0x7fffffff
@@ -38,11 +38,11 @@ typedef union {
     int8_t bytes[VECTOR_BYTES];
 } Vector;
 
-#define EACH_LANE for (size_t i = 0; i < LANES; i++)
+#define ALL_LANES for (size_t i = 0; i < LANES; i++)
 
 INLINE Vector v_all(float value) {
     Vector v;
-    EACH_LANE v.lane[i] = value;
+    ALL_LANES v.lane[i] = value;
     return v;
 }
 INLINE Vector v_load(const float *from, size_t count) {
@@ -57,11 +57,11 @@ INLINE Vector v_load_int8(const int8_t *from, size_t count) {
 }
 INLINE void v_store(float *to, Vector v, size_t count) { memcpy(to, v.lane, count * sizeof(float)); }
 INLINE Vector v_mul(Vector a, Vector b) {
-    EACH_LANE a.lane[i] *= b.lane[i];
+    ALL_LANES a.lane[i] *= b.lane[i];
     return a;
 }
 INLINE Vector v_fma(Vector a, Vector b, Vector c) {
-    EACH_LANE c.lane[i] = fmaf(a.lane[i], b.lane[i], c.lane[i]);
+    ALL_LANES c.lane[i] = fmaf(a.lane[i], b.lane[i], c.lane[i]);
     return c;
 }
 /* Adds the upper half of the lanes to the lower half until one is left. */
@@ -72,7 +72,7 @@ INLINE float v_sum(Vector v) {
 }
 /* The larger magnitude. Compared as integers, infinities and NaNs are the largest. */
 INLINE Vector v_peak(Vector peak, Vector v) {
-    EACH_LANE {
+    ALL_LANES {
         uint32_t magnitude = v.bits[i] & MAGNITUDE_BITS;
         peak.bits[i] = magnitude > peak.bits[i] ? magnitude : peak.bits[i];
     }
@@ -80,18 +80,18 @@ INLINE Vector v_peak(Vector peak, Vector v) {
 }
 /* Zero where the magnitude is below `least`. */
 INLINE Vector v_flush(Vector v, Vector least) {
-    EACH_LANE v.lane[i] = fabsf(v.lane[i]) < least.lane[i] ? 0 : v.lane[i];
+    ALL_LANES v.lane[i] = fabsf(v.lane[i]) < least.lane[i] ? 0 : v.lane[i];
     return v;
 }
 /* Adds the lanes as integers that wrap. */
 INLINE Vector v_advance(Vector dither, Vector stride) {
-    EACH_LANE dither.bits[i] += stride.bits[i];
+    ALL_LANES dither.bits[i] += stride.bits[i];
     return dither;
 }
 /* Rounds four vectors of fixed-point values down to -127..127, after adding the top bits of their dithers. */
 INLINE Vector v_round(const Vector fixed[4], const Vector dither[4]) {
     Vector packed;
-    for (size_t k = 0; k < 4; k++) EACH_LANE {
+    for (size_t k = 0; k < 4; k++) ALL_LANES {
         int32_t dithered = (int32_t)lrintf(fixed[k].lane[i]) + (int32_t)(dither[k].bits[i] >> FRACTION_BITS);
         int32_t whole = MIN(dithered >> FRACTION_BITS, INT8_MAX);
         packed.bytes[k * LANES + i] = (int8_t)(whole < -INT8_MAX ? -INT8_MAX : whole);

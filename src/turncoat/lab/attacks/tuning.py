@@ -267,7 +267,8 @@ class _Trials:
         """The attack knows neither the root set nor the defense's memory. The mean stands in for the one."""
         mean, values, scales = self._mean[tries], self._values[tries], self._scales[tries]
         is_exact = scope == "whole" and self._firsts is not None  # so its padding is no part of it
-        layout = Layout(len(mean), self._layout.size if is_exact else mean.size, self._encoding)
+        size = self._layout.size if is_exact else mean.size
+        layout = Layout(len(mean), size, self._encoding, group=self._layout.group)
         pieces = LocalPieces(layout, range(len(mean)), values, scales, self._slots, self._workers)
         context = Context(self._step, root=mean.ravel, has_true_slices=False)
         return combine(replace(self._defense, scope=scope), pieces, self._start[tries], context).aggregate

@@ -14,9 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.defenses import Combined, Context, Defense, LocalPieces, Pieces, make_defense, plugin_files_of
-from turncoat.defenses.pieces import Doubles
+from turncoat.defenses.pieces import Doubles, Scope
 from turncoat.defenses.rounding import EXACT, Rounding
-from turncoat.kernels.combine import Weights
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.attacks.view import SealedView, Tried, View
 from turncoat.plugins import server
@@ -57,7 +56,7 @@ class _Elsewhere(_Absent, Pieces):
     def mean(self, rounding: Rounding = EXACT) -> Floats:
         return cast(Floats, _ask("mean", self._ranks) if rounding == EXACT else _give_up())
 
-    def integer_sums(self, weights: Weights) -> NoReturn:
+    def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> NoReturn:
         _give_up()
 
     def lack_values(self) -> NoReturn:

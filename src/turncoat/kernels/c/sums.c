@@ -1,0 +1,144 @@
+#include "notes.h"
+
+#define VALUES_PER_RUN (1 << 19) /* less is not worth waking a thread for */
+#define TILE (2 * SPAN)          /* columns whose running sums stay in the first-level cache */
+#define MOST_SHIFT 16
+#define LOW_BITS 8 /* of a weight, which is multiplied in two parts */
+
+void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
+
+/* Of values and of their squares: so large a weight that a group's sum just fits 32 bits, with room to round. */
+static const int64_t LARGEST_WEIGHT[2] = {(1 << 20) - 16, (1 << 14) - 1}, LARGEST_VALUE[2] = {1 << 7, 1 << 14};
+
+/* Weights are multiples of `unit` over 2^shift, and a group's sum is rounded to `unit`. */
+typedef struct {
+    double unit, inverse;
+    int shift;
+} Grid;
+
+/* A group's terms, in pairs. */
+typedef struct {
+    const int8_t *pieces[LARGEST_GROUP];
+    _Alignas(4) int16_t high[LARGEST_GROUP], low[LARGEST_GROUP], of_squares[LARGEST_GROUP];
+    int pairs;
+    uint32_t dither;
+} Terms;
+
+INLINE const int8_t *piece_of(const struct rows *rows, int64_t slice, int64_t row) {
+    return (const int8_t *)rows->values + slice * rows->slice_stride + rows->slots[row] * rows->slot_stride;
+}
+
+INLINE double scale_of(const struct rows *rows, int64_t slice, int64_t row) {
+    const char *at = rows->scales + slice * rows->scale_slice_stride + rows->scale_slots[row] * rows->scale_slot_stride;
+    return rows->has_double_scales ? *(const double *)at : *(const float *)at;
+}
+
+INLINE double weight_of(const struct adding *job, int set, int64_t slice, int64_t row) {
+    double scale = scale_of(job->rows, slice, row), weight = job->weights[slice * job->weight_stride + row] * scale;
+    return set ? weight * scale : weight;
+}
+
+/* One that is too large, or not a number, can only come of a fault or of a state that has diverged. */
+INLINE int32_t integer_weight(const struct adding *job, Grid grid, int set, int64_t slice, int64_t row) {
+    double weight = rint(weight_of(job, set, slice, row) * grid.inverse);
+    return fabs(weight) <= LARGEST_WEIGHT[set] ? (int32_t)weight : 0;
+}
+
+/* The coarsest that is allowed, unless the weights or the total of all groups would then overflow. */
+__attribute__((noinline)) static Grid grid_of(const struct adding *job, int set, int64_t slice) {
+    int64_t at = set * job->rows->slices + slice;
+    double finest = job->largest[at] / LARGEST_WEIGHT[set], coarsest = job->coarsest[at];
+    int shift = 0;
+    while ((job->inputs * LARGEST_VALUE[set] * LARGEST_WEIGHT[set] >> shift) + job->inputs > INT32_MAX) shift++;
+    while (shift < MOST_SHIFT && finest * (2 << shift) <= coarsest) shift++;
+    double step = fmax(finest, coarsest / (1 << shift));
+    return finest > 1e-300 ? (Grid){step * (1 << shift), 1 / step, shift} : (Grid){0};
+}
+
+/* The terms of the group that begins at `*row`, which is moved past it. Equal inputs make one term of a sum. */
+INLINE Terms terms_of(const struct adding *job, const Grid grids[2], int64_t slice, int64_t *row) {
+    Terms terms = {.pairs = 0};
+    int32_t weights[LARGEST_GROUP] = {0}, count = 0;
+    int64_t group = job->groups[*row], end = LEAST(job->rows->count, *row + LARGEST_GROUP);
+    uint64_t word;
+    memcpy(&word, &grids[0].unit, sizeof word);
+    for (word ^= group << 40; *row < end && job->groups[*row] == group; ++*row) {
+        const int8_t *piece = piece_of(job->rows, slice, *row);
+        int32_t weight = integer_weight(job, grids[0], 0, slice, *row);
+        int32_t of_square = job->sets > 1 ? integer_weight(job, grids[1], 1, slice, *row) : 0;
+        word += weight;
+        if (job->sets == 1 && count && terms.pieces[count - 1] == piece)
+            weights[count - 1] += weight;
+        else if (weight || of_square)
+            terms.pieces[count] = piece, terms.of_squares[count] = of_square, weights[count++] = weight;
+    }
+    UNROLLED(k, LARGEST_GROUP) {
+        terms.pieces[k] = terms.pieces[k] ? terms.pieces[k] : terms.pieces[0];
+        terms.high[k] = weights[k] >> LOW_BITS, terms.low[k] = weights[k] & ((1 << LOW_BITS) - 1);
+    }
+    terms.pairs = (count + 1) / 2, terms.dither = hash_of(word);
+    return terms;
+}
+
+struct measuring {
+    const struct rows *rows;
+    const float *point;
+    const int64_t *borders;
+    int64_t runs;
+    double *out;
+    int status;
+};
+
+struct page_work {
+    const struct notebook *book;
+    int64_t slot;
+    double (*by_stripe)[2];
+    uint8_t *is_wrong;
+};
+
+struct checksumming {
+    const int32_t *values;
+    int64_t width;
+    const uint64_t *keys;
+    uint64_t *out;
+};
+
+#define KERNELS "sums_kernels.h"
+#include "each_isa.h"
+
+static int64_t grain(int64_t values) { return 1 + VALUES_PER_RUN / (values + 1); }
+
+void find_largest(struct adding *job) {
+    spread(DISPATCH(find_largest), job, job->rows->slices, LANES * grain(32 * LANES * job->rows->count));
+}
+
+void add_up(struct adding *job) {
+    spread(DISPATCH(add_up), job, job->rows->slices, grain((job->rows->count + 8) * job->rows->width));
+}
+
+int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out) {
+    struct measuring job = {rows, point, borders, runs, out};
+    spread(DISPATCH(measure_twice), &job, runs, grain((rows->count + 8) * rows->width * rows->slices / runs));
+    return job.status;
+}
+
+void round_for_notes(const struct notebook *book) {
+    spread(DISPATCH(round_for_notes), &(struct page_work){book}, book->slices, grain(8 * book->width));
+}
+
+void check_rounded(const struct notebook *book, uint8_t *is_wrong) {
+    spread(DISPATCH(check_rounded), &(struct page_work){book, .is_wrong = is_wrong}, book->slices, grain(8 * book->width));
+}
+
+void fill_page(const struct notebook *book, int64_t slot) {
+    double by_stripe[MOST_STRIPES][2];
+    struct page_work job = {book, slot, by_stripe};
+    spread(DISPATCH(fill_stripes), &job, book->stripes, grain(2 * book->input_bytes / book->stripes));
+    Noting noting = {book, page_of(book, slot)};
+    for (int64_t stripe = 0; stripe < book->stripes; stripe++) UNROLLED(way, 2) noting.distances[way] += by_stripe[stripe][way];
+    close_page(&noting);
+}
+
+void checksums(const int32_t *values, int64_t rows, int64_t width, const uint64_t *keys, uint64_t *out) {
+    spread(DISPATCH(checksums), &(struct checksumming){values, width, keys, out}, rows, grain(4 * width));
+}

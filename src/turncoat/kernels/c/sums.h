@@ -1,0 +1,77 @@
+/* Weighted sums of 8-bit pieces, their distances from a point, and the checks of both. sums.py describes them. */
+
+extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
+
+#define LARGEST_GROUP 8
+#define MOST_STRIPES 256
+#define SPAN 1024 /* columns that share the keys */
+#define SUM_KEYS 2
+#define KEYS 5 /* the others are for squares */
+
+/* Strides count bytes. */
+struct rows {
+    const char *values;
+    int64_t slice_stride, slot_stride;
+    const int64_t *slots;
+    const char *scales;
+    int64_t scale_slice_stride, scale_slot_stride;
+    const int64_t *scale_slots;
+    int has_double_scales;
+    int64_t slices, count, width;
+};
+
+struct keys {
+    int16_t of_column[KEYS][SPAN];
+    uint64_t seed; /* of a factor for each key and span */
+};
+
+struct page {
+    int64_t tag;
+    double distances[2];
+    int64_t prints[][KEYS]; /* for each slice */
+};
+
+/* A page for each slot of the inputs, and what to write there. */
+struct notebook {
+    const uint8_t *inputs;
+    char *pages;
+    int64_t input_bytes, page_bytes, scales_bytes, slices, width, stripes, tag;
+    int key_count;
+    const struct keys *keys;
+    const float *point; /* or null for no distances */
+    int16_t *rounded;
+    double *units;
+    int64_t *squares;
+};
+
+struct adding {
+    const struct rows *rows;
+    const int64_t *groups;
+    const double *weights;
+    int64_t weight_stride; /* from slice to slice, in weights */
+    int64_t inputs;        /* on all machines */
+    int sets;              /* the second is of squares. The next three are (sets, slices) */
+    double *largest;
+    const double *coarsest;
+    double *units;
+    int32_t *sums;
+    int64_t leading; /* the slice whose sums come first. Those before it follow the last */
+
+    const struct notebook *notebook; /* or null for no check */
+    const uint64_t *checksum_keys;
+    uint64_t *checksums;
+    uint8_t *is_wrong;
+};
+
+void find_largest(struct adding *job);
+void add_up(struct adding *job);
+/* (2, runs, count): the squared distances over each run of slices, by two kernels. -1 if it cannot allocate. */
+int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out);
+
+void round_for_notes(const struct notebook *book);
+/* Rounds the point again, and marks the slices that differ. */
+void check_rounded(const struct notebook *book, uint8_t *is_wrong);
+void fill_page(const struct notebook *book, int64_t slot);
+
+/* For each of `rows` rows, the sum of its `width` values times the keys, modulo 2^64. */
+void checksums(const int32_t *values, int64_t rows, int64_t width, const uint64_t *keys, uint64_t *out);

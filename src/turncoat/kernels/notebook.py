@@ -1,0 +1,72 @@
+"""What a host notes of each 8-bit input while it has the bytes in cache (c/notes.h).
+
+That is its distance from the last aggregate, by two kernels, and fingerprints of its pieces. A wrong sum
+passes a key of b random bits with a chance of 2^-b. Sums have two keys of 16 bits, and squares three of 11.
+"""
+
+import itertools
+import mmap
+import os
+from collections.abc import Iterable
+
+import numpy as np
+
+from turncoat.kernels.combine import Doubles, Marks, _input, _pointer
+from turncoat.kernels.sums import Ids, ffi, lib
+from turncoat.spec.layout import Bytes, Floats, Layout
+
+SQUARE_KEY_BITS = 11
+MAP_NORESERVE = 0x4000
+
+
+class Pages:
+    """Room for notes on each of (slots, input_bytes) inputs. Only pages in use take memory."""
+
+    def __init__(self, layout: Layout, inputs: Bytes) -> None:
+        prints = "prints", np.int64, (layout.slices, lib.KEYS)
+        page = np.dtype([("tag", np.int64), ("distances", np.float64, (2,)), prints])
+        memory = mmap.mmap(-1, len(inputs) * page.itemsize, mmap.MAP_PRIVATE | MAP_NORESERVE)
+        self.layout, self.inputs, self.array = layout, inputs, np.frombuffer(memory, page)
+        self.keys = np.frombuffer(mmap.mmap(-1, ffi.sizeof("struct keys"), mmap.MAP_PRIVATE), np.int16)
+        self.keys[:] = np.frombuffer(os.urandom(self.keys.nbytes), np.int16)
+        self.keys[lib.SUM_KEYS * lib.SPAN : lib.KEYS * lib.SPAN] >>= 16 - SQUARE_KEY_BITS
+        self.tags = itertools.count(1)
+
+    def forget(self, slots: Iterable[int]) -> None:
+        """For bytes that have not come there by `examine`."""
+        self.array["tag"][list(slots)] = 0
+
+
+class Notebook:
+    """The notes of one step. A page counts only with this one's tag, which is written last."""
+
+    def __init__(self, pages: Pages, point: Floats | None, has_squares: bool) -> None:
+        layout, self._array = pages.layout, pages.array
+        self.pages, self.point, self.has_squares, self._tag = pages, point, has_squares, next(pages.tags)
+        slices = 0 if point is None else layout.slices
+        rounded = np.empty((slices, layout.width), np.int16), np.empty(slices), np.empty(slices, np.int64)
+        self._fields = (
+            *(ffi.cast("uint8_t *", pages.inputs.ctypes.data), ffi.cast("char *", self._array.ctypes.data)),
+            *(layout.input_bytes, self._array.itemsize, layout.scales_bytes),
+            *(layout.slices, layout.width, layout.stripes, self._tag),
+            *(lib.KEYS if has_squares else lib.SUM_KEYS, ffi.cast("struct keys *", pages.keys.ctypes.data)),
+            *(_input(point, np.float32, slices, layout.width), *(_pointer(each) for each in rounded)),
+        )
+        self.struct = ffi.new("struct notebook *", self._fields)
+        if point is not None:
+            lib.round_for_notes(self.struct)
+
+    def complete(self, slots: Ids) -> None:
+        """Note those that were not examined for this notebook."""
+        for slot in set(slots[self._array["tag"][slots] != self._tag].tolist()):
+            lib.fill_page(self.struct, slot)
+
+    def distances(self, slots: Ids) -> Doubles:
+        """(2, inputs), squared."""
+        return self._array["distances"][slots].T
+
+    def spoilt_slices(self) -> Marks:
+        """Where the point that both kernels have used is not what rounding gives now."""
+        out = np.empty(self.pages.layout.slices, np.bool_)
+        lib.check_rounded(self.struct, _pointer(out))
+        return out

@@ -1,0 +1,116 @@
+"""Typed access to c/sums.c: weighted sums of 8-bit pieces, and what a host checks them with.
+
+In each slice the weights, times the scales, become integers of up to 20 bits. Each group of inputs is added
+up exactly, and then rounded once, at random, to the slice's unit. The rounded integers add up alike however
+the groups are shared among machines. journal/group-sums.md has the figures.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from turncoat.kernels.combine import Array, Doubles, Marks, _call, _input, _output, _pointer
+from turncoat.kernels.isa import native
+from turncoat.kernels.parallel import lend_threads
+from turncoat.spec.layout import ALIGN, Floats
+from turncoat.spec.schema import MAX_WORKERS
+
+Checksums = NDArray[np.uint64]  # they add up as their values do, modulo 2^64
+Ids = NDArray[np.int64]
+Integers = NDArray[np.int32]
+
+ffi, lib = native("sums")
+lend_threads(ffi, lib)
+
+
+class Rows:
+    """The 8-bit pieces `values[:, slots]`, with the scales `scales[:, scale_slots]`. Nothing is copied."""
+
+    def __init__(self, values: Array, slots: Ids, scales: Array, scale_slots: Ids) -> None:
+        self.slices, self.count, self.width = len(values), len(slots), values.shape[2]
+        if values.dtype != np.int8 or values.strides[2] != 1 or self.width % ALIGN:
+            raise ValueError(f"each piece must be a contiguous multiple of {ALIGN} values of 8 bits")
+        if len(scales) != self.slices or scales.dtype not in (np.float32, np.float64):
+            raise ValueError(f"expected scales for {self.slices} slices")
+        for places, array in (slots, values), (scale_slots, scales):
+            if self.count > MAX_WORKERS or (places.view(np.uint64) >= array.shape[1]).any():
+                raise ValueError(f"expected at most {MAX_WORKERS} slots, each below {array.shape[1]}")
+        pointers = _input(slots, np.int64, self.count), _input(scale_slots, np.int64, self.count)
+        self._holds = values, scales, pointers
+        self.struct = ffi.new(
+            "struct rows *",
+            (
+                *(ffi.cast("char *", values.ctypes.data), *values.strides[:2], pointers[0]),
+                *(ffi.cast("char *", scales.ctypes.data), *scales.strides, pointers[1]),
+                *(scales.dtype == np.float64, self.slices, self.count, self.width),
+            ),
+        )
+
+    def distances(self, point: Floats | None, runs: Sequence[range] | None = None) -> Doubles:
+        """(2, runs, count): `Block.distances` by two kernels, added over runs of slices if any are given."""
+        borders = np.array([*(run.start for run in runs), runs[-1].stop] if runs else range(self.slices + 1))
+        if borders[0] < 0 or borders.max() > self.slices:
+            raise ValueError(f"expected runs within {self.slices} slices")
+        out = np.zeros((2, len(borders) - 1, self.count))
+        given = _input(point, np.float32, self.slices, self.width), _pointer(borders), len(borders) - 1
+        _call(lib.measure_twice, self.struct, *given, _pointer(out))
+        return out
+
+
+class Adding:
+    """The sums of rows times (slices or 1, count) weights. A second set is that of their squares."""
+
+    def __init__(self, rows: Rows, groups: Ids, weights: Doubles, sets: int, inputs: int) -> None:
+        """A group's rows are consecutive. `inputs` counts those on other machines too."""
+        is_shared = len(weights) == 1
+        given = _input(weights, np.float64, 1 if is_shared else rows.slices, rows.count)
+        fields = rows.struct, _input(groups, np.int64, rows.count), given, 0 if is_shared else rows.count
+        self._rows, self._holds, self._shape = rows, fields, (sets, rows.slices)
+        self._job = ffi.new("struct adding *", (*fields, inputs, range(1, 3)[sets - 1]))
+
+    def largest(self) -> Doubles:
+        """(sets, slices): the largest weight times its scale, or times the square of that."""
+        out = np.zeros(self._shape)
+        self._job.largest = _pointer(out)
+        lib.find_largest(self._job)
+        return out
+
+    def add_up(self, largest: Doubles, coarsest: Doubles, out: Integers, leading: int = 0) -> Doubles:
+        """Fill (slices, sets, width), from the slice `leading` on and then round to it. Return the units.
+
+        They are the `coarsest` that are allowed, or the finest with which the `largest` overflow nothing.
+        """
+        job, (sets, slices), units = self._job, self._shape, np.empty(self._shape)
+        holds = [_input(each, np.float64, sets, slices) for each in (largest, coarsest, units)]
+        job.largest, job.coarsest, job.units = holds
+        job.sums, job.leading = _output(out, np.int32, slices, sets, self._rows.width), leading % slices
+        lib.add_up(job)
+        return units
+
+    def check_with(self, notebook: Any) -> tuple[Checksums, Marks]:
+        """`add_up` will fill these: each slice's checksum, and whether it contradicts the fingerprints."""
+        job, (sets, slices) = self._job, self._shape
+        self._found = np.zeros(slices, np.uint64), np.zeros(slices, np.bool_)
+        self._keys = keys(sets * self._rows.width)
+        job.notebook = notebook
+        job.checksum_keys, job.checksums, job.is_wrong = map(_pointer, (self._keys, *self._found))
+        return self._found
+
+
+@lru_cache(maxsize=16)
+def keys(count: int) -> Checksums:
+    """Odd, so that no one wrong value leaves a checksum as it was. Every process has the same."""
+    return np.frombuffer(blake3(b"checksums").digest(8 * count), np.uint64) | np.uint64(1)
+
+
+def checksums(rows: Array, with_keys: Checksums | None = None) -> Checksums:
+    """Of the bits of each row, with one key for each 32."""
+    count, words = rows.shape[0], np.ascontiguousarray(rows).view(np.int32)
+    out, width = np.empty(count, np.uint64), words.shape[1]
+    given = _input(keys(width) if with_keys is None else with_keys, np.uint64, width)
+    lib.checksums(_input(words, np.int32, count, width), count, width, given, _pointer(out))
+    return out
