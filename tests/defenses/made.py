@@ -42,17 +42,17 @@ def padded(layout, vector):
     return result.reshape(layout.slices, layout.width)
 
 
-def encoded(rows, encoding, slices=None):
-    layout = Layout(slices or len(rows), rows.shape[1], encoding)
+def encoded(rows, encoding, slices=None, group=1):
+    layout = Layout(slices or len(rows), rows.shape[1], encoding, group=group)
     inputs = np.zeros((len(rows), layout.input_bytes), np.uint8)
     for worker, row in enumerate(rows):
         encode_input(layout, padded(layout, row).ravel(), inputs[worker], derive(0, worker))
     return layout, inputs
 
 
-def pieces_of(rows, encoding, slices=None):
+def pieces_of(rows, encoding, slices=None, group=1):
     """The pieces, and the padded rows that they stand for."""
-    layout, inputs = encoded(rows, encoding, slices)
+    layout, inputs = encoded(rows, encoding, slices, group)
     values = np.stack([decode_input(layout, buffer) for buffer in inputs]).astype(np.float64)
     return all_of(layout, inputs), values
 

@@ -1,14 +1,11 @@
 """A slice's bits do not depend on who computes it, with what, or beside which other slices."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from tests.defenses.made import TABLES, all_of, defense_of, encoded, gaussian_rows, holding, label, padded
-from turncoat.defenses import LocalPieces, Pieces, combine
+from turncoat.defenses import LocalPieces, combine
 from turncoat.defenses.pieces import add_in_order
-from turncoat.defenses.rounding import ROUNDINGS
 from turncoat.kernels import isa
 from turncoat.kernels.combine import Block
 from turncoat.kernels.parallel import set_threads
@@ -75,36 +72,6 @@ def test_owner_host_and_simulation_get_the_same_bits(table, encoding, scope):
         assert combine(defense, pieces, start[slices]).aggregate.tobytes() == expected[slices].tobytes()
 
 
-class Halves(Pieces):
-    """Two holders of half the inputs each, who share only distances and integer sums."""
-
-    def __init__(self, pieces):
-        self.layout, self.slices, self.link = pieces.layout, pieces.slices, None
-        self.workers, self.scales, self.pieces = pieces.workers, pieces.scales, pieces
-        self.parts = [(rows, pieces.select(rows)) for rows in np.array_split(np.arange(len(pieces)), 2)]
-
-    def select(self, rows):
-        return Halves(self.pieces.select(rows))
-
-    def distances(self, point):
-        return np.concatenate([part.distances(point) for _, part in self.parts], axis=1)
-
-    def integer_sums(self, weights):
-        return np.concatenate([part.integer_sums(weights[..., rows]) for rows, part in self.parts])
-
-
-@pytest.mark.parametrize("scope", ["slice", "whole"])
-@pytest.mark.parametrize("precision", ROUNDINGS)
-@pytest.mark.parametrize("name", ["mean", "centered_clip", "norm_clip"])
-def test_weighted_means_get_the_same_bits_from_partial_sums(name, precision, scope):
-    layout, inputs = encoded(gaussian_rows(WORKERS, 3000), "int8")
-    pieces, start = all_of(layout, inputs), padded(layout, 0.3)
-    defense = replace(defense_of(WORKERS, name=name, scope=scope), rounding=ROUNDINGS[precision])
-    assert defense.weighted_mean
-    direct, summed = (combine(defense, source, start).aggregate for source in (pieces, Halves(pieces)))
-    assert direct.tobytes() == summed.tobytes()
-
-
 @pytest.mark.parametrize("encoding", ["int8", "float32"])
 def test_moments_match_numpy_with_the_same_bits_everywhere(encoding):
     layout, inputs = encoded(gaussian_rows(300, 9000), encoding, slices=2)
@@ -119,51 +86,15 @@ def test_moments_match_numpy_with_the_same_bits_everywhere(encoding):
             assert np.array(pieces.moments()).tobytes() == np.array((mean, deviation)).tobytes()
 
 
-@pytest.mark.parametrize(("rows", "width"), [(0, 64), (1, 64), (7, 192), (9, 4160)])
-def test_integer_sums_are_exact_and_the_fused_pass_changes_no_bit(rows, width):
-    random = np.random.default_rng(rows)
-    values = random.integers(-128, 128, (3, 9, width), np.int8)
-    slots = random.integers(0, 9, rows)  # some twice
-    first, second = random.integers(-9000, 9000, (2, 3, rows), np.int16)
-    point = random.normal(size=(3, width)).astype(np.float32)
-    block, wide = Block(values, slots, random.random((3, rows))), values[:, slots].astype(np.int64)
-    expected = np.stack([np.einsum("sr,srw->sw", first, wide), np.einsum("sr,srw->sw", second, wide**2)], 1)
-    distances = block.distances(point)
-    for name in isa.available():
-        with isa.forced(name):
-            for weights in (first[None], np.stack([first, second])):
-                fused = np.empty_like(distances)
-                sums = block.integer_sums(weights, distances=(point, fused))
-                assert (
-                    np.array_equal(sums, expected[:, : len(weights)])
-                    and fused.tobytes() == distances.tobytes()
-                )
-
-
-@pytest.mark.parametrize("rows", [1, 7, 9])
-def test_weights_with_a_fraction_round_each_term_to_nearest(rows):
-    random = np.random.default_rng(rows)
-    values = random.integers(-128, 128, (3, rows, 192), np.int8)
-    weights = (
-        random.integers(-(2**28), 2**28, (2, 3, rows), np.int32) >> np.arange(rows, dtype=np.int32) * 2 | 1
-    )
-    block, wide = Block(values, np.arange(rows), np.ones((3, rows))), values.astype(np.int64)
-    terms = np.stack([wide, wide**2]) * weights[..., None] / 2**15
-    expected = np.floor(terms + 0.5).sum(axis=2).swapaxes(0, 1)
-    for name in isa.available():
-        with isa.forced(name):
-            for sets in (1, 2):
-                assert np.array_equal(block.integer_sums(weights[:sets]), expected[:, :sets])
-
-
+@pytest.mark.parametrize("group", [0, 1, 8])
 @pytest.mark.parametrize("count", [1, 511, 512, 513, 8192])
-def test_the_largest_values_cannot_overflow_a_sum(count):
+def test_the_largest_values_cannot_overflow_a_sum(count, group):
     values, scales, rows = (
         np.full((1, count, 1024), -128, np.int8),
         np.ones((1, count), np.float32),
         range(count),
     )
-    pieces = LocalPieces(Layout(1, 1024), range(1), values, scales, rows, rows)
+    pieces = LocalPieces(Layout(1, 1024, group=group), range(1), values, scales, rows, rows)
     mean, deviation = pieces.moments()
     np.testing.assert_allclose(mean, -128, rtol=1e-6)
     assert deviation.max() < 1e-3

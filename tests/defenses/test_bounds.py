@@ -18,7 +18,6 @@ from tests.defenses.made import (
     pieces_of,
 )
 from turncoat.defenses import Deviation, combine, from_honest_mean, from_honest_only
-from turncoat.defenses.rounding import BIASED_GRID, ROUNDINGS
 from turncoat.kernels.examine import examine
 
 WORKERS, F = 24, 5
@@ -42,13 +41,13 @@ def test_a_robust_defense_stays_within_its_bound(table, encoding, scope):
 
 @pytest.mark.parametrize("scope", ["slice", "whole"])
 @pytest.mark.parametrize("name", ["centered_clip", "norm_clip"])
-@pytest.mark.parametrize("grid", [ROUNDINGS["grid"], BIASED_GRID])
-def test_clipping_on_a_grid_stays_within_its_bound(name, scope, grid):
-    defense = replace(defense_of(WORKERS, name=name, scope=scope, f=F), rounding=grid)
-    check_bound_under_strikes(defense, "int8", tolerance=1e-2)
+@pytest.mark.parametrize(("group", "flaws"), [(8, ()), (0, ()), (0, ("biased_grid",))])
+def test_clipping_on_a_grid_stays_within_its_bound(name, scope, group, flaws):
+    defense = replace(defense_of(WORKERS, name=name, scope=scope, f=F), precision="grid", flaws=flaws)
+    check_bound_under_strikes(defense, "int8", tolerance=1e-2, group=group)
 
 
-def check_bound_under_strikes(defense, encoding, tolerance=1e-4):
+def check_bound_under_strikes(defense, encoding, tolerance=1e-4, group=1):
     random = np.random.default_rng(1)
     far_and_close = 1e4 + gaussian_rows(WORKERS, 150) / 100
     two_camps = np.where(np.arange(WORKERS) % 2, 1.0, -1.0)[:, None] * np.ones(150)
@@ -56,7 +55,7 @@ def check_bound_under_strikes(defense, encoding, tolerance=1e-4):
         for strike in strikes(clean[F:], random):
             rows, bad = clean.copy(), random.choice([0, 1, F, F, F])
             rows[:bad] = np.broadcast_to(strike, (F, 150))[:bad]
-            pieces, values = pieces_of(rows, encoding, slices=3)
+            pieces, values = pieces_of(rows, encoding, slices=3, group=group)
             start, honest = padded(pieces.layout, clean[-1] * random.choice([0, 1])), np.arange(bad, WORKERS)
             combined = combine(defense, pieces, start)
             for measure in (from_honest_only, from_honest_mean):
@@ -120,15 +119,16 @@ def test_a_huge_scale_on_tiny_values_cannot_round_the_honest_weights_away():
     assert np.linalg.norm(result - honest) < np.linalg.norm(honest) / 4
 
 
+@pytest.mark.parametrize("group", [0, 2])
 @pytest.mark.parametrize("precision", ["short", "grid"])
 @pytest.mark.parametrize("name", ["mean", "centered_clip", "norm_clip"])
-def test_the_bound_allows_for_short_precision_where_one_value_coarsens_a_wide_slice(name, precision):
+def test_the_bound_allows_for_short_precision_where_one_value_coarsens_a_wide_slice(name, precision, group):
     rows = gaussian_rows(4, 400_000) / 4
     rows[:3] = 0
     rows[:, 0] = [1e4, 1e4, 1e4, 0]
-    pieces, _ = pieces_of(rows, "int8", slices=1)
+    pieces, _ = pieces_of(rows, "int8", slices=1, group=group)
     exact, start = defense_of(4, name=name), padded(pieces.layout, rows.mean(axis=0))
-    short = replace(exact, rounding=ROUNDINGS[precision])
+    short = replace(exact, precision=precision)
     combined = combine(short, pieces, start)
     assert combined.aggregate.tobytes() != combine(exact, pieces, start).aggregate.tobytes()
     for measure in (from_honest_only, from_honest_mean):
@@ -136,15 +136,15 @@ def test_the_bound_allows_for_short_precision_where_one_value_coarsens_a_wide_sl
         assert deviation.distance <= deviation.bound
 
 
-@pytest.mark.parametrize("rounding", [ROUNDINGS["grid"], BIASED_GRID])
-def test_the_bound_allows_for_terms_that_are_all_rounded_one_way(rounding):
+@pytest.mark.parametrize("flaws", [(), ("biased_grid",)])
+def test_the_bound_allows_for_terms_that_are_all_rounded_one_way(flaws):
     """Just under half of the inputs are so small that they vanish, in every value but the largest."""
-    layout, inputs = encoded(np.ones((21, 4096)), "int8", slices=1)
+    layout, inputs = encoded(np.ones((21, 4096)), "int8", slices=1, group=0)
     layout.pieces(inputs)[..., 1:] = np.where(np.arange(21) < 10, 1, 0)[:, None, None]
     layout.scales(inputs)[:10] *= 0.24
     pieces, start = all_of(layout, inputs), padded(layout, 0)
     exact = defense_of(21, name="mean")
-    grid = replace(exact, rounding=rounding)
+    grid = replace(exact, precision="grid", flaws=flaws)
     combined, mean = combine(grid, pieces, start), pieces.mean()
     allowed, unrounded = (
         from_honest_mean(d, pieces, np.arange(21), start, combined, mean) for d in (grid, exact)

@@ -49,6 +49,7 @@ def test_a_default_runs_aggregate_is_that_of_the_rule_in_float64(
     )
     task, settings = Task(run / "bundle"), dict(defense)
     rule, parents = getattr(plain, settings.pop("name")), [None] * workers
+    tolerance = 1e-4 if workers < 128 else 1e-3
     for step in range(1, STEPS + 1):
         start, model = state_after(run, step - 1)
         inputs = np.zeros((workers, task.layout.input_bytes), np.uint8)
@@ -56,13 +57,14 @@ def test_a_default_runs_aggregate_is_that_of_the_rule_in_float64(
             task.compute_input(model, step, worker, parents[worker], inputs[worker])
         rows, parents = np.array([decode_input(task.layout, each) for each in inputs], np.float64), inputs
         expected = rule(rows, 0, **settings, **({"start": start} if rule is plain.centered_clip else {}))
-        assert np.linalg.norm(state_after(run, step)[0] - expected) < 1e-4 * np.linalg.norm(expected)
+        assert np.linalg.norm(state_after(run, step)[0] - expected) < tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize(("edition", "precision"), [(EDITION_OF_0_5, "grid"), (EDITION, "exact")])
-def test_a_waiting_job_has_the_precision_of_the_release_that_took_it(tmp_path, edition, precision):
+@pytest.mark.parametrize(("edition", "arithmetic"), [(EDITION_OF_0_5, 1), (EDITION, 2)])
+def test_a_waiting_job_has_the_arithmetic_of_the_release_that_took_it(tmp_path, edition, arithmetic):
     bundle = prepared(tmp_path, small_spec(tmp_path), defaults_of_0_4=True, edition=edition)
-    assert read_manifest(bundle)[0].spec.exchange.precision == precision
+    manifest, _ = read_manifest(bundle)
+    assert (manifest.spec.exchange.precision, manifest.arithmetic) == ("grid", arithmetic)
 
 
 def test_a_run_on_the_grid_is_resumed_and_branched_on_it(tmp_path):

@@ -5,7 +5,6 @@ from dataclasses import replace
 import pytest
 
 from tests.defenses.made import defense_of
-from turncoat.defenses.rounding import ROUNDINGS
 from turncoat.exchange.choice import are_stripes_quicker
 from turncoat.spec.layout import Layout
 
@@ -28,5 +27,5 @@ from turncoat.spec.layout import Layout
     ],
 )
 def test_stripes_win_with_many_machines_or_iterations(workers, size, iterations, machines, takes_stripes):
-    defense = replace(defense_of(workers, iterations=iterations), rounding=ROUNDINGS["grid"])
+    defense = replace(defense_of(workers, iterations=iterations), precision="grid")
     assert are_stripes_quicker(Layout(workers, size), defense, machines, workers // 4) == takes_stripes

@@ -66,3 +66,11 @@ def test_a_run_of_short_precision_goes_on_with_it_if_the_spec_names_none(experim
     experiment.run(*flags, "--set=steps=6")
     reached = experiment.read("summary")["model_hash"]
     assert reached == experiment.simulated_hash(*flags, short, "--set=steps=6")
+
+
+def test_groups_of_workers_give_the_bits_of_a_simulation(experiment):
+    """The last of the groups of two has one worker."""
+    sets = "workers=131", "steps=6", "exchange.late=wait", "attack=[{name='alie', share=0.2}]"
+    flags = [f"--set={each}" for each in (*sets, "audit.key=k")]
+    experiment.run(*flags, "--set=exchange.path=sums", "--machines=3")
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)

@@ -10,10 +10,11 @@ from tests.host.test_stripes import new_input
 from turncoat.defenses import Context
 from turncoat.defenses.rules.centered_clip import MAX_ITERATIONS, CenteredClip
 from turncoat.exchange.group import Group, Mailbox
-from turncoat.exchange.sums import SpreadPieces, Sums
+from turncoat.exchange.sums import Sums
 from turncoat.host.owner_work import hand_out_sums
 from turncoat.host.workers import MAX_ADOPTIONS, MAX_REQUESTS
 from turncoat.kernels.combine import SliceAdder
+from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt, Member, Ticket
 from turncoat.protocol.statements import NOTHING, Statement
 from turncoat.spec.layout import Layout
@@ -35,7 +36,7 @@ def test_owners_get_the_aggregate_from_few_blocks_and_a_request_that_fits(iterat
     begin = SimpleNamespace(members=[Member(0, 1, 0, layout.stripes)])
     group = Group(SimpleNamespace(is_on_one_computer=True), mailbox, layout, 0, begin, ticket)
     start = arena.share(np.zeros((layout.slices, layout.width), np.float32))
-    pieces = Sums(layout, arena, start, True, SpreadPieces).gather(group, inputs, sealed=True)
+    pieces = Sums(arena, start, Notebook(Pages(layout, arena.slots), start, False)).gather(group, inputs)
 
     rule = CenteredClip(iterations=iterations, radius=1.0)
     aggregate = rule.apply(pieces, start, 0, "whole", Context(1)).aggregate

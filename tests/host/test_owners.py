@@ -22,15 +22,19 @@ def finish_sum(self, *given, sound=SpreadPieces.finish_sum):
 SpreadPieces.finish_sum = finish_sum
 """
 WRONG_PART = f"""
-from turncoat.exchange.sums import SpreadPieces
+from turncoat.exchange.group import Group
 
-def integer_sums(self, weights, sound=SpreadPieces.integer_sums):
-    parts = sound(self, weights)
-    if {SLICE} in self.slices:
-        parts[-1, {SLICE} - self.slices.start, 0, 0] += 1 << 24  # as if another machine had sent that
-    return parts
+def expect_packed(self, call, targets, like=None, sound=Group.expect_packed):
+    receive, slices = sound(self, call, targets, like), self.held[self.rank]
 
-SpreadPieces.integer_sums = integer_sums
+    def spoilt():
+        receive()
+        if {SLICE} in slices and targets[-1].dtype == "int32":
+            targets[-1][{SLICE} - slices.start, 0, 0] += 1 << 24  # as if another machine had sent that
+
+    return spoilt
+
+Group.expect_packed = expect_packed
 """
 UNBALANCED = """
 from turncoat.exchange import group

@@ -46,7 +46,7 @@ class Hosts:
             self.mailboxes[rank].open(ticket)
             group = Group(self.mesh(rank), self.mailboxes[rank], self.layout, rank, begin, ticket)
             here = {w: data for w, data in inputs.items() if w % 3 == rank}
-            return self.stripes[rank].gather(group, here, sealed=True)
+            return self.stripes[rank].gather(group, here)
 
         with ThreadPoolExecutor(len(MEMBERS)) as pool:
             return list(pool.map(on, range(len(MEMBERS)), timeout=60))

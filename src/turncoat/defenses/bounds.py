@@ -127,7 +127,7 @@ def _chained_bound(defense: Defense, facts: Honest, combined: Combined) -> Doubl
 def _share_for_rounding(defense: Defense, pieces: Pieces) -> float:
     return (
         GRID_ROUNDING
-        if defense.precision == "grid" and pieces.layout.group
+        if defense.precision == "grid" and pieces.layout.group > 1
         else ROUNDING[pieces.layout.encoding]
     )
 

@@ -268,13 +268,13 @@ def combine(defense: Defense, pieces: Pieces, start: Floats, context: Context | 
 
 
 def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: Context) -> Combined:
-    """The rule alone, on the grid if its result is long enough for that."""
+    """The rule alone, on the grid if its result is long enough for that. Few workers gain nothing by it."""
 
     def apply(variances: Doubles | None) -> Combined:
         rounding = Rounding(defense.precision, False, defense.flaws, variances)
         return defense.rule.apply(pieces, start, f, defense.scope, replace(context, rounding=rounding))
 
-    if defense.precision != "grid" or not pieces.layout.group or not context.has_true_slices:
+    if defense.precision != "grid" or pieces.layout.group < 2 or not context.has_true_slices:
         return apply(None)
     last = pieces.squared_lengths(start)
     combined = apply(ERROR**2 / (defense.weighted_sums * pieces.layout.width) * last)

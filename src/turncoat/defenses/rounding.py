@@ -1,6 +1,6 @@
 """How coarsely the groups' sums of 8-bit pieces may be rounded (kernels/sums.py), to take few bits.
 
-Each group adds a variance of a sixth of a squared unit to a value, whatever the values are. So on the grid a
+Each group adds a variance of about a sixth of a squared unit to a value, or less. So on the grid a
 defense's unit follows the length of the last aggregate, slice by slice, and a step whose own turns out much
 shorter is combined again exactly. Together that keeps the error below 0.1%.
 """

@@ -157,28 +157,35 @@ class SpreadPieces(Pieces):
     def integer_sums(
         self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
     ) -> tuple[Integers, Doubles]:
-        """The machines' sums arrive where the owners can read them."""
-        group, layout, count = self._group, self.layout, len(self.slices)
-        rows, groups = self._sums.rows(self._slots), self.workers[self._is_here] // layout.group
-        adding = Adding(rows, groups, self._weights_here(weights, scope), sets, len(self))
+        group, cut = self._group, self._group.cuts[self._group.rank]
+        here = weights[:, self._is_here] if scope == "whole" else self._weights_here(weights)
+        if scope == "slice":
+            self._enter_by_worker(here, weights)
+        groups = self.workers[self._is_here] // self.layout.group
+        adding = Adding(self._sums.rows(self._slots), groups, here, sets, len(self))
         notebook = self._sums.notes_for(self._slots, sets)
         given, is_wrong = adding.check_with(notebook.struct)
+        parts, units = self._exchange_sums(adding, sets, rounding)
+        used = checksums(parts.reshape(group.size * len(self.slices), -1)).reshape(group.size, -1)
+        group.balance.doubt(np.flatnonzero(is_wrong))
+        group.balance.enter(given, used.sum(axis=0, dtype=np.uint64))
+        group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
+        return parts, units[:, cut]
 
+    def _exchange_sums(self, adding: Adding, sets: int, rounding: Rounding) -> tuple[Integers, Doubles]:
+        """The machines' sums arrive where the owners can read them."""
+        group, layout, count = self._group, self.layout, len(self.slices)
         # This machine's sums end with the slices here, and the other machines' for those follow.
         sums = self._sums.arena.take((layout.slices + (group.size - 1) * count, sets, layout.width), np.int32)
         parts = sums[layout.slices - count :].reshape(group.size, count, sets, -1)
-        call, leading, cut = group.next_call(), self.slices.stop, group.cuts[group.rank]
-        receive = group.expect_packed(call, list(parts[1:]))  # none is under way before the units are agreed
+        call, leading = group.next_call(), self.slices.stop
+        receive = group.expect_packed(call, list(parts[1:]))  # none is under way before the limits are known
         units = adding.add_up(*self._limits(adding, rounding), sums[: layout.slices], leading)
         for rank in group.others:
             part = sums[(group.held[rank].start - leading) % layout.slices :][: len(group.held[rank])]
             group.send(rank, call, [sent := group.packed(part)], sent.shape)
-        group.balance.doubt(np.flatnonzero(is_wrong))
-        group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
         receive()
-        used = checksums(parts.reshape(group.size * count, -1)).reshape(group.size, -1)
-        group.balance.enter(given, used.sum(axis=0, dtype=np.uint64))
-        return parts, units[:, cut]
+        return parts, units
 
     def _limits(self, adding: Adding, rounding: Rounding) -> tuple[Doubles, Doubles]:
         """For all slices, the largest weights on any machine and the coarsest units."""
@@ -193,14 +200,10 @@ class SpreadPieces(Pieces):
 
         return twice(self, limits)
 
-    def _weights_here(self, weights: Doubles, scope: Scope) -> Doubles:
-        """(slices or 1, inputs here), for each holder's weights of its own slices."""
-        group = self._group
-        if scope == "whole":
-            return weights[:, self._is_here]
-        given = group.all_to_all([weights[:, self._ranks == rank] for rank in range(group.size)])
-        self._enter_by_worker(here := np.concatenate(given), weights)
-        return here
+    def _weights_here(self, weights: Doubles) -> Doubles:
+        """(slices, inputs here), for each holder's weights of its own slices."""
+        by_rank = [weights[:, self._ranks == rank] for rank in range(self._group.size)]
+        return np.concatenate(self._group.all_to_all(by_rank))
 
     def finish_sum(
         self,

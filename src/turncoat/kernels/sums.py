@@ -32,7 +32,7 @@ class Rows:
 
     def __init__(self, values: Array, slots: Ids, scales: Array, scale_slots: Ids) -> None:
         self.slices, self.count, self.width = len(values), len(slots), values.shape[2]
-        if values.dtype != np.int8 or values.strides[2] != 1 or self.width % ALIGN:
+        if values.dtype != np.int8 or (values.size and values.strides[2] != 1) or self.width % ALIGN:
             raise ValueError(f"each piece must be a contiguous multiple of {ALIGN} values of 8 bits")
         if len(scales) != self.slices or scales.dtype not in (np.float32, np.float64):
             raise ValueError(f"expected scales for {self.slices} slices")

@@ -2,6 +2,11 @@
 
 #define VALUES_PER_RUN (1 << 19) /* less is not worth waking a thread for */
 #define TILE (2 * SPAN)          /* columns whose running sums stay in the first-level cache */
+/* Of the chances to round up, from column to column and from group to group: 2^32 times the fractions of the
+ * golden ratio and of the root of 2. Both spread evenly, so that the groups' errors partly cancel.
+ */
+#define DITHER_STRIDE 0x9e3779b9u
+#define GROUP_STRIDE 0x6a09e667u
 #define MOST_SHIFT 16
 #define LOW_BITS 8 /* of a weight, which is multiplied in two parts */
 
@@ -60,13 +65,10 @@ INLINE Terms terms_of(const struct adding *job, const Grid grids[2], int64_t sli
     Terms terms = {.pairs = 0};
     int32_t weights[LARGEST_GROUP] = {0}, count = 0;
     int64_t group = job->groups[*row], end = LEAST(job->rows->count, *row + LARGEST_GROUP);
-    uint64_t word;
-    memcpy(&word, &grids[0].unit, sizeof word);
-    for (word ^= group << 40; *row < end && job->groups[*row] == group; ++*row) {
+    for (; *row < end && job->groups[*row] == group; ++*row) {
         const int8_t *piece = piece_of(job->rows, slice, *row);
         int32_t weight = integer_weight(job, grids[0], 0, slice, *row);
         int32_t of_square = job->sets > 1 ? integer_weight(job, grids[1], 1, slice, *row) : 0;
-        word += weight;
         if (job->sets == 1 && count && terms.pieces[count - 1] == piece)
             weights[count - 1] += weight;
         else if (weight || of_square)
@@ -76,7 +78,9 @@ INLINE Terms terms_of(const struct adding *job, const Grid grids[2], int64_t sli
         terms.pieces[k] = terms.pieces[k] ? terms.pieces[k] : terms.pieces[0];
         terms.high[k] = weights[k] >> LOW_BITS, terms.low[k] = weights[k] & ((1 << LOW_BITS) - 1);
     }
-    terms.pairs = (count + 1) / 2, terms.dither = hash_of(word);
+    uint64_t unit_bits; /* which are new in each step and slice, and the same on every machine */
+    memcpy(&unit_bits, &grids[0].unit, sizeof unit_bits);
+    terms.pairs = (count + 1) / 2, terms.dither = hash_of(unit_bits) + (uint32_t)group * GROUP_STRIDE;
     return terms;
 }
 

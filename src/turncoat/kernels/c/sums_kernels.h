@@ -1,7 +1,5 @@
 /* The loops of sums.c, compiled once per instruction set. */
 
-#define DITHER_STRIDE 0x9e3779b9u /* 2^32 over the golden ratio, which spreads neighbouring columns evenly */
-
 typedef uint32_t PER_ISA(words) __attribute__((vector_size(4 * VECTOR_LANES)));
 
 static void PER_ISA(find_largest)(void *given, int64_t first, int64_t end) {
