@@ -3,7 +3,7 @@
     python bench/steps.py [CASE ...] [--steps N] [--seed N]
 
 It needs nothing but the `turncoat` command, so an earlier release's Python can run it too. Each run has an
-uneven split, and its first steps and its chain are verified. Runs go in a temporary folder in the current one.
+uneven split, and its first steps and its chain are verified. Runs go in a temporary folder in this one.
 """
 
 import argparse
