@@ -25,11 +25,12 @@ class Bench:
     workers: int
     sets: list[str]
     random: random.Random
+    machines: int | None = 4  # None: as `run` has them by default
     missed: bool = False
 
-    def run(self, name: str, *sets: str, machines: int = 4) -> WatchedRun:
+    def run(self, name: str, *sets: str, machines: int | None = None) -> WatchedRun:
         sets = (*BASE, f"workers={self.workers}", *sets, *self.sets)
-        return WatchedRun(HEADLINE, self.folder / name, sets, machines, self.records / name)
+        return WatchedRun(HEADLINE, self.folder / name, sets, machines or self.machines, self.records / name)
 
     def target(self, is_met: bool, text: str) -> None:
         self.missed |= not is_met

@@ -1,15 +1,20 @@
 """Scenarios of `faults.py` in which workers and machines are paused or killed."""
 
+import shutil
 import signal
 import time
 from collections import Counter
+from collections.abc import Callable
+from itertools import pairwise
 
+import psutil
 from fault_bench import AWAY_S, PAUSED_SHARE, TURNS, WARM_STEPS, Bench, calm, compare_turns, during, verify
 from watched_run import POLL_S, Line, Pace, WatchedRun
 
 PAUSES, PAUSE_S, PAUSE_EVERY_S = 5, 2.0, 5.0
 KILLS, KILLED_WORKERS, KILLED_STEPS = 50, 64, 300
 HASTY_SHARE, RECOVERY_S = 0.5, 3.0  # of the kills, which do not wait for the recovery from the last
+BETWEEN_STEPS = 60
 VICTIMS = ("worker", "referee", "host", "leader", "keeper", "etcd", "machine")
 
 
@@ -83,6 +88,52 @@ def lose_machine(bench: Bench, run: WatchedRun, number: signal.Signals, of_leade
     what = f"{number.name} to {'the leading' if of_leader else 'a following'} machine, {machine}:"
     bench.target(gap_s <= 1.5, f"{what} the longest wait for a commit is {gap_s:.2f} s; at most 1.5")
     bench.target(back_s <= 10, f"{what} all workers are in {back_s:.1f} s after its return; at most 10")
+
+
+def lost_leader(bench: Bench) -> None:
+    """What each fault costs in this layout: the longest wait for a commit, and the time until all are in."""
+
+    def pause(victims: list[psutil.Process], seconds: float) -> None:
+        run.signal(victims, signal.SIGSTOP)
+        time.sleep(seconds)
+        run.signal(victims, signal.SIGCONT)
+
+    def leader() -> list[psutil.Process]:
+        return run.until(lambda: run.processes(run.listed(leader=True)), "a leader")
+
+    def wipe() -> None:
+        disk = run.out / "machines" / str(run.listed(leader=True)[0]["machine"])
+        shutil.rmtree(disk.rename(run.out.with_name("lost-disk")), ignore_errors=True)
+
+    def keeper() -> list[psutil.Process]:
+        return run.processes(run.listed(role="keeper", machine=1))
+
+    faults: dict[str, Callable[[], None]] = {
+        "the leading host is killed": lambda: run.signal(leader(), signal.SIGKILL),
+        "it is paused for 3 s": lambda: pause(leader(), AWAY_S),
+        "its disk is lost": wipe,
+        "a keeper is killed": lambda: run.signal(keeper(), signal.SIGKILL),
+        "everything is killed and resumed": lambda: run.lose_everything(),
+        "the leading host is paused for good": lambda: run.signal(leader(), signal.SIGSTOP),
+    }
+    with bench.run("lost-leader") as run:
+        for what, strike in faults.items():
+            run.await_step(len(run.steps()) + BETWEEN_STEPS)
+            first, struck_at = len(run.steps()), time.time()
+            strike()
+            run.await_step(len(run.steps()) + WARM_STEPS)
+            run.until(lambda: run.steps()[-1]["inputs"] == bench.workers, "all workers return")
+            lines = run.steps()[first - 1 :]
+            gap_s = Pace(lines).longest_s
+            back_at = max(
+                after["time"]
+                for before, after in pairwise(lines)
+                if before["inputs"] < bench.workers or after["time"] - before["time"] == gap_s
+            )
+            short = sum(line["inputs"] < bench.workers for line in lines)
+            back = f"all are in after {back_at - struck_at:.1f} s, {short} steps lack inputs"
+            print(f"{what}: a gap of {gap_s:.2f} s, {back}, median {Pace(lines).median_s:.3f} s", flush=True)
+    verify(bench, run)
 
 
 def kills(bench: Bench) -> None:

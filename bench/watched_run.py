@@ -38,10 +38,13 @@ class WatchedRun:
     Its logs, and who had the processors meanwhile, are kept in `record` whatever becomes of it.
     """
 
-    def __init__(self, spec: Path, out: Path, sets: Iterable[str], machines: int, record: Path) -> None:
+    def __init__(
+        self, spec: Path, out: Path, sets: Iterable[str], machines: int | None, record: Path
+    ) -> None:
         record.mkdir(parents=True)
         self.out, self._record, self._log = out, record, record / "printed.log"
-        flags = [f"--out={out}", f"--machines={machines}", *(f"--set={each}" for each in sets)]
+        flags = [f"--out={out}", *(f"--set={each}" for each in sets)]
+        flags += [f"--machines={machines}"] if machines else []
         self._command = [*COMMAND, "run", str(spec), *flags]
         self._steps: list[Line] = []  # each as it was first announced
         self._read_bytes = 0

@@ -19,6 +19,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |
 | [early-seal](early-seal.md) | Must a seal wait for the last commit? |
 | [next-step](next-step.md) | How is the next step to run, on one computer and on many? |
+| [one-host](one-host.md) | How many hosts does one computer need, and what does a fault cost with one? |
 | [group-sums](group-sums.md) | How can sums be short, within 0.1% and checked by algebra? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
 | [slice-owners](slice-owners.md) | What can an owner check when pieces do not travel? |

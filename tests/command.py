@@ -20,6 +20,7 @@ class Experiment:
     def __init__(self, spec, out):
         self.spec = spec
         self.out = out
+        self.machines = 4  # of a new run whose flags name none. None leaves them to `run`: one host
         self._environment = {**os.environ, MARK: uuid.uuid4().hex}
         self._launched = []
 
@@ -46,7 +47,7 @@ class Experiment:
         return done.stdout
 
     def run(self, *flags, code=0):
-        return self.turncoat("run", self.spec, "--out", self.out, *flags, code=code)
+        return self.turncoat("run", self.spec, "--out", self.out, *self._sized(flags), code=code)
 
     def simulated_hash(self, *flags):
         out = self.out.with_name("simulated")
@@ -55,7 +56,13 @@ class Experiment:
 
     def launch(self, *flags):
         """Start `turncoat run` in the background."""
-        return self.start("run", self.spec, "--out", self.out, *flags)
+        return self.start("run", self.spec, "--out", self.out, *self._sized(flags))
+
+    def _sized(self, flags):
+        is_sized = any(str(flag).startswith(("--machines", "--cores")) for flag in flags)
+        if is_sized or self.machines is None or (self.out / "bundle").exists():
+            return flags
+        return *flags, f"--machines={self.machines}"
 
     def start(self, *arguments):
         self._launched.append(subprocess.Popen([*COMMAND, *map(str, arguments)], env=self._environment))

@@ -14,8 +14,9 @@ def test_the_default_benchmark_is_the_headline_example():
 
 
 @pytest.mark.cluster
-def test_the_figures_agree_with_the_run_that_they_measure(experiment):
-    printed = experiment.turncoat("bench", experiment.spec, "--out", experiment.out, "--json")
+@pytest.mark.parametrize(("flags", "hosts"), [([], 1), (["--machines=4"], 4)])
+def test_the_figures_agree_with_the_run_that_they_measure(experiment, flags, hosts):
+    printed = experiment.turncoat("bench", experiment.spec, "--out", experiment.out, "--json", *flags)
     figures = json.loads(printed.splitlines()[-1])
 
     times = [line["time"] for line in experiment.lines("steps")]
@@ -26,6 +27,9 @@ def test_the_figures_agree_with_the_run_that_they_measure(experiment):
     assert figures["ratio_to_bare"] == pytest.approx(figures["median_step_ms"] / figures["bare_step_ms"])
     assert (figures["workers"], figures["parameters"], figures["machines"]) == (8, 404, 4)
     assert {"worker", "host", "keeper", "etcd"} <= figures["cpu_ms_per_step"].keys()
-    assert min(figures["bytes_per_step"], figures["memory_bytes"], figures["phase_ms"]["send"]) > 0
+    assert (figures["hosts"], figures["bytes_per_step"] > 0) == (hosts, hosts > 1)
+    floor_ms = sum(figures["roofline_ms"].values())
+    assert figures["ratio_to_floor"] == pytest.approx(figures["median_step_ms"] / floor_ms)
+    assert min(figures["memory_bytes"], figures["phase_ms"]["send"]) > 0
     assert min(figures["roofline_ms"][stage] for stage in ("gradients", "checks", "defense", "wake-ups")) > 0
     assert experiment.survivors() == []

@@ -97,7 +97,7 @@ FLAGS = ("--set", "workers=12", "--set", "steps=1000000", "--set", "audit.expel=
 
 
 def host_logs(experiment):
-    return "".join(path.read_text() for path in experiment.out.rglob("host.log"))
+    return "".join(path.read_text() for path in experiment.out.glob("machines/*/runs/*/host.log"))
 
 
 def replayed_steps(logs):

@@ -1,5 +1,6 @@
 """The rolling copy of parents, and what hosts and keepers keep for a replay from it."""
 
+import operator
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from tests.ledger.rig import GENESIS, make_step
 from tests.support import eventually
 from turncoat.host import parent_copies
+from turncoat.host.lone_copy import LoneCopy
 from turncoat.host.parent_copies import AGGREGATE, Copy, CopyFolder, Get, Holders, Put, Reply
 from turncoat.host.rolling_copy import COPY_STEPS, RollingCopy
 from turncoat.ledger.store import Store, store_folder
@@ -54,6 +56,30 @@ def test_every_parent_is_copied_early_in_each_period_to_another_machine_that_ans
     assert {(copy.step // COPY_PERIOD, holder) for holder, copy in copied} == {(0, 3), (1, 4), (2, 0)}
     assert len(copied) == 3 * WORKERS and all(copy.step % COPY_PERIOD <= COPY_STEPS for _, copy in copied)
     assert all(copy.digest == digest(copy.worker, copy.step) for _, copy in copied)
+
+
+def test_a_lone_host_keeps_each_workers_last_two_copies_on_two_disks_however_often_it_dies(tmp_path):
+    def standing(step):
+        return replace(standing_at(step), parents=[hash_of(digest(w, step)) for w in range(WORKERS)])
+
+    disks = [tmp_path / str(machine) for machine in range(3)]
+    for disk in disks[:2]:  # the last is away
+        disk.mkdir()
+    folder = CopyFolder(tmp_path / "3/runs/run", disks)
+    inputs = SimpleNamespace(find=lambda worker, _: digest(worker, step), step_of=lambda *_: step)
+    at_once = SimpleNamespace(post=operator.call, submit=operator.call)
+    for step in range(1, 8 * COPY_PERIOD):
+        if step % 30 == 1:
+            rolling = LoneCopy(SPEC, 3, inputs, folder, None, at_once)
+            rolling._sender = at_once
+            rolling.place(range(20))
+        rolling.on_committed(standing(step), 0, [3])
+
+    kept_from = rolling.oldest(standing(step)) - COPY_PERIOD
+    assert step - kept_from <= 5 * COPY_PERIOD and not disks[2].exists()
+    for each in folder.beside[:2]:
+        recent = [copy for copy in each.copies() if copy.step >= kept_from]
+        assert {copy.worker for copy in recent if folder.read(copy)} == set(range(20))
 
 
 def test_hosts_take_turns_to_keep_the_aggregates(tmp_path):

@@ -51,7 +51,7 @@ def test_crashing_hosts_stop_a_run_only_while_no_step_commits(monkeypatch, strid
         follower.step += stride
 
     machine = SimpleNamespace(host_state=lambda run: "running", crash_loop=lambda run: "a segfault")
-    me = SimpleNamespace(_machines=[machine], _list_processes=commit)
+    me = SimpleNamespace(_hosting=[machine], _list_processes=commit)
     manifest = SimpleNamespace(run="run")
     end = launcher.Launcher._await_end(me, manifest, b"", None, follower, lambda *_: follower.step > 3)
     assert words in end.reason
@@ -82,7 +82,7 @@ def test_hosts_that_live_long_between_crashes_stop_a_run_too(monkeypatch, how, s
         own = crashes if state == "running" else []
         return SimpleNamespace(host_state=lambda _: state, crash_loop=lambda _: "", crashes=lambda _: own)
 
-    me = SimpleNamespace(_machines=[machine(other), machine("running")], _list_processes=crash)
+    me = SimpleNamespace(_hosting=[machine(other), machine("running")], _list_processes=crash)
     manifest = SimpleNamespace(run="run")
     end = launcher.Launcher._await_end(me, manifest, b"", None, follower, lambda *_: len(crashes) > 8)
     assert words in end.reason and len(crashes) >= 4

@@ -26,7 +26,7 @@ from turncoat.host.phases import PHASES
 from turncoat.launch import local
 from turncoat.launch.launcher import Watch
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
-from turncoat.ledger.cluster import read_machines
+from turncoat.ledger.cluster import hosts_among, read_machines
 from turncoat.ledger.history import FolderHistory
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import read_manifest
@@ -61,6 +61,7 @@ class Figures(Struct, frozen=True, kw_only=True):
     workers: int
     parameters: int
     machines: int
+    hosts: int
     cores: int
     steps: int  # timed
     first_commit_s: float
@@ -71,6 +72,8 @@ class Figures(Struct, frozen=True, kw_only=True):
     ratio_to_bare: float  # of the medians
     phase_ms: dict[str, float]  # the median over steps and hosts
     roofline_ms: dict[str, float]  # each stage by itself, on all cores
+    floor_ms: float  # their sum
+    ratio_to_floor: float  # of the median
     sync_ms: float
     cpu_ms_per_input: float
     cpu_ms_per_step: dict[str, float]  # by role
@@ -159,7 +162,8 @@ def bench(
     commits = [line.time for line in read_steps(out)]
     step_ms = 1000 * np.diff(commits[first.step - 1 : last.step])
     bare_ms = 1000 * time_bare_gradients(out / BUNDLE)
-    manifest, machines = read_manifest(out / BUNDLE)[0], len(read_machines(out / CLUSTER_FILE))
+    manifest, listed = read_manifest(out / BUNDLE)[0], read_machines(out / CLUSTER_FILE)
+    hosts = len(hosts_among(listed))
     distinct = len({entry.digest for entry in decode_record(FolderHistory(out).record(last.step)).entries})
     logs = out.glob(f"machines/*/runs/*/{PHASES_FILE}")
     lines = [
@@ -169,11 +173,14 @@ def bench(
     cpu_ms: defaultdict[str, float] = defaultdict(float)
     for (role, pid), spent_s in last.cpu_s.items():
         cpu_ms[role] += (spent_s - first.cpu_s.get((role, pid), 0.0)) / span_s * float(step_ms.mean())
+    roofline_ms = time_stages(out / BUNDLE, last.step, distinct, hosts)
+    floor_ms = sum(roofline_ms.values())
 
     return Figures(
         workers=spec.workers,
         parameters=manifest.size,
-        machines=machines,
+        machines=len(listed),
+        hosts=hosts,
         cores=len(os.sched_getaffinity(0)),
         steps=steps,
         first_commit_s=commits[0] - began,
@@ -183,7 +190,9 @@ def bench(
         bare_step_ms=bare_ms,
         ratio_to_bare=float(np.median(step_ms)) / bare_ms,
         phase_ms=phases,
-        roofline_ms=time_stages(out / BUNDLE, last.step, distinct, machines),
+        roofline_ms=roofline_ms,
+        floor_ms=floor_ms,
+        ratio_to_floor=float(np.median(step_ms)) / floor_ms,
         sync_ms=time_sync(out, 4 * manifest.layout.padded),
         cpu_ms_per_input=sum(cpu_ms.values()) / spec.workers,
         cpu_ms_per_step=dict(sorted(cpu_ms.items(), key=lambda item: -item[1])),

@@ -33,6 +33,7 @@ PYTORCH_BYTES = 300 * MIB
 INPUTS_PER_WORKER = 4  # the one being written, its checked copy, its parent, and a candidate parent
 WORKER_BYTES = 8 * MIB  # a forked process's own pages
 MACHINE_BYTES = 300 * MIB  # host, referees, keeper and etcd
+KEEPER_BYTES = 60 * MIB  # keeper and etcd, on a machine with no host
 STATES_PER_MACHINE = 3
 ETCD_DISK_BYTES = 130 * MIB  # two preallocated log segments
 FILES_PER_WORKER = 2
@@ -46,8 +47,11 @@ class Needs:
     open_files: int  # in one host
 
 
-def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0) -> Needs:
-    """For a model of `size` parameters. `logged_bytes` is as for `store_bytes`."""
+def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keepers_apart: int = 0) -> Needs:
+    """For a model of `size` parameters. `logged_bytes` is as for `store_bytes`.
+
+    Each of the `machines` has a host. The keepers are among them, unless there are `keepers_apart`.
+    """
     layout = layout_of(spec, size)
     inputs_bytes = spec.workers * layout.input_bytes
     vector_bytes = 4 * layout.padded
@@ -56,13 +60,18 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0) -> Nee
     memory_bytes = INPUTS_PER_WORKER * inputs_bytes + spec.workers * WORKER_BYTES
     memory_bytes += _tried_bytes(spec, size) + spec.workers * _dense_vectors(spec) * vector_bytes
     memory_bytes += machines * (MACHINE_BYTES + STATES_PER_MACHINE * state_bytes)
+    memory_bytes += keepers_apart * KEEPER_BYTES
 
-    keeper_bytes = ETCD_DISK_BYTES + store_bytes(spec, size, machines, logged_bytes)
-    disk_bytes = local_keepers(machines) * keeper_bytes + (machines + 1) * vector_bytes
+    keeper_bytes = ETCD_DISK_BYTES + store_bytes(spec, size, machines + keepers_apart, logged_bytes)
+    disk_bytes = (keepers_apart or local_keepers(machines)) * keeper_bytes + (machines + 1) * vector_bytes
     if spec.origin:
         disk_bytes += (machines + 1) * inputs_bytes  # its bundle holds the workers' parents
 
-    return Needs(memory_bytes, disk_bytes, FILES_PER_WORKER * -(-spec.workers // machines) + FILES_PER_HOST)
+    return Needs(memory_bytes, disk_bytes, open_files(spec, machines))
+
+
+def open_files(spec: Spec, hosts: int) -> int:
+    return FILES_PER_WORKER * -(-spec.workers // hosts) + FILES_PER_HOST
 
 
 def _dense_vectors(spec: Spec) -> int:
@@ -81,9 +90,9 @@ def check_folder(out: Path) -> None:
         raise SpecError("--out", f"accepts a folder, and {file} is a file.")
 
 
-def check_room(spec: Spec, size: int, machines: int, folder: Path | None) -> None:
+def check_room(spec: Spec, size: int, machines: int, folder: Path | None, keepers_apart: int = 0) -> None:
     """Refuse a run that this computer cannot hold. Without a `folder`, disk is not checked."""
-    needs = estimate(spec, size, machines)
+    needs = estimate(spec, size, machines, keepers_apart=keepers_apart)
     _require_room(spec, size, needs.memory_bytes, needs.disk_bytes, folder)
     if needs.open_files > (limit := raise_open_files_limit()):
         shortfall = f"need {needs.open_files:,} open files in each host, and the limit is {limit:,}"

@@ -60,11 +60,12 @@ def figures_text(figures: "Figures") -> str:
     rows = {
         "speed": f"{figures.steps_per_s:.2f} steps/s",
         "step time": f"median {figures.median_step_ms:.1f} ms, p99 {figures.p99_step_ms:.1f} ms",
+        "floor": f"{figures.floor_ms:.1f} ms if no core waited, beside a sync of {figures.sync_ms:.1f}",
+        "  by stage": listed(figures.roofline_ms),
+        "ratio to floor": f"{figures.ratio_to_floor:.2f}",
         "bare gradients": f"median {figures.bare_step_ms:.1f} ms",
         "ratio to bare": f"{figures.ratio_to_bare:.2f}",
         "phases": f"{listed(figures.phase_ms)} (audit and commit overlap the next step)",
-        "roofline": f"{sum(figures.roofline_ms.values()):.1f} ms, beside a sync of {figures.sync_ms:.1f}",
-        "  by stage": listed(figures.roofline_ms),
         "processor time": f"{figures.cpu_ms_per_input:.2f} ms per input",
         "  per step": listed(figures.cpu_ms_per_step),
         "  leader": f"{figures.leader_share_of_core:.1%} of a core",
@@ -78,6 +79,6 @@ def figures_text(figures: "Figures") -> str:
     }
     title = (
         f"{figures.steps} steps of {figures.workers:,} workers and {figures.parameters:,} parameters, "
-        f"on {figures.machines} machines that have {figures.cores} cores in all"
+        f"on {figures.cores} cores, with a host on {figures.hosts} of {figures.machines} machines"
     )
     return "\n".join([title, *(f"  {name:<23} {value}" for name, value in rows.items() if value)])

@@ -24,7 +24,10 @@ Sets = Annotated[
     typer.Option("--set", metavar="KEY=VALUE", help="Change one key of the spec, as in attack.0.share=0.1."),
 ]
 Machines = Annotated[
-    int | None, typer.Option(metavar="N", help="How many machines to start here (default 4).")
+    int | None,
+    typer.Option(
+        metavar="N", help="Start so many machines here, each with a host (default: one host, three keepers)."
+    ),
 ]
 MachineCores = Annotated[
     str | None,

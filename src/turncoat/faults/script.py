@@ -162,6 +162,14 @@ def reaches_other_runs(spec: Spec) -> bool:
     return any(fault.target in ("keeper", "etcd", "machine") for fault in check_faults(spec))
 
 
+def scripts_machines(spec: Spec) -> bool:
+    """Whether a fault names a machine or strikes one's programs, so that each needs a host."""
+    return any(
+        fault.machine is not None or fault.target not in (*WORKER_TARGETS, "referee")
+        for fault in check_faults(spec)
+    )
+
+
 def read_strikes(host_folder: Path) -> list[Strike]:
     return salvage_lines(host_folder / STRIKES_FILE, Strike)
 

@@ -37,11 +37,17 @@ class Handed(Struct, frozen=True, tag=True, array_like=True):
 
 class Handover:
     def __init__(
-        self, mesh: Mesh, arena: Arena, inbox: Inbox, timing: Timing, donors: Callable[[int], list[int]]
+        self,
+        mesh: Mesh,
+        arena: Arena,
+        inbox: Inbox,
+        timing: Timing,
+        donors: Callable[[int], list[int]],
+        has_peers: bool = True,
     ) -> None:
         """`donors` lists the machines that have reached a step. It is called on the loop's thread."""
         self._mesh, self._arena, self._inbox, self._timing = mesh, arena, inbox, timing
-        self._donors = donors
+        self._donors, self._has_peers = donors, has_peers
         self._awaited: tuple[int, threading.Event, queue.SimpleQueue[Version]] | None = None
         self._tries = 0
         self._next_try_at = 0.0
@@ -49,7 +55,7 @@ class Handover:
     def await_donor(self, step: int) -> None:
         """A host that has just started may read the ledger a moment before it hears the others."""
         until = time.monotonic() + self._timing.silence_s
-        while not self._list_donors(step) and time.monotonic() < until:
+        while self._has_peers and not self._list_donors(step) and time.monotonic() < until:
             time.sleep(Timing.tick_s)
 
     def fetch(self, step: int) -> Version | None:

@@ -8,7 +8,7 @@ import contextlib
 import shutil
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -54,11 +54,18 @@ class Copy(NamedTuple):
 class CopyFolder:
     """Blocks, and is safe on any thread."""
 
-    def __init__(self, host_folder: Path) -> None:
-        self._folder = host_folder / FOLDER
+    def __init__(
+        self, host_folder: Path, disks_beside: Sequence[Path] = (), disk: Path | None = None
+    ) -> None:
+        """The same folder on the `disks_beside` counts as a part of it. A `disk` is another machine's."""
+        self._folder, self._disk = host_folder / FOLDER, disk
+        self.beside = [CopyFolder(each.joinpath(*host_folder.parts[-2:]), disk=each) for each in disks_beside]
         self._in_memory: dict[Copy, bytes] = {}  # those that the disk would not take
 
     def copies(self) -> list[Copy]:
+        return [*self._own_copies(), *(copy for each in self.beside for copy in each.copies())]
+
+    def _own_copies(self) -> list[Copy]:
         on_disk = (copy for name in names_in(self._folder) if (copy := Copy.named(name)))
         return [*self._in_memory.copy(), *on_disk]
 
@@ -70,6 +77,8 @@ class CopyFolder:
             self._in_memory[copy] = data
 
     def write(self, copy: Copy, data: Any, durable: bool = True) -> None:
+        if self._disk:
+            self._disk.stat()  # one that is being swapped must not be made anew
         make_folder(self._folder)
         write_atomically(self._folder / copy.name, memoryview(data), durable=durable)
 
@@ -82,13 +91,15 @@ class CopyFolder:
             if hash_of(data := path.read_bytes()) == copy.digest:
                 return data
             path.unlink()
-        return None
+        return next(filter(None, (each.read(copy) for each in self.beside)), None)
 
     def thin(
         self, needed_from: int, kept_from: int, parents: Collection[bytes], aggregates_from: int
     ) -> None:
         """Nobody needs what is older than `needed_from`. Before `kept_from`, keep only what saves most."""
-        copies = sorted(self.copies())
+        for each in self.beside:
+            each.thin(needed_from, kept_from, parents, aggregates_from)
+        copies = sorted(self._own_copies())
         newest = {copy.worker: copy for copy in copies}
         for copy in copies:
             is_best = copy == newest[copy.worker] or copy.digest in parents
@@ -100,6 +111,8 @@ class CopyFolder:
 
     def discard(self) -> None:
         shutil.rmtree(self._folder, ignore_errors=True)
+        for each in self.beside:
+            each.discard()
 
 
 class Call(Struct, frozen=True, tag=True, array_like=True):

@@ -27,6 +27,8 @@ from turncoat.host.inputs import Inputs
 from turncoat.host.intake import Intake, Outboxes
 from turncoat.host.jobs import Jobs
 from turncoat.host.ledger_calls import LedgerCalls
+from turncoat.host.left_parents import LeftParents
+from turncoat.host.lone_copy import LoneCopy
 from turncoat.host.lost_marks import LostMarks
 from turncoat.host.parent_copies import CopyFolder, Holders
 from turncoat.host.phases import Phases
@@ -98,6 +100,8 @@ class Config:
     fork_server_command: Sequence[str]
     replay: Replay
     check_code: Callable[[], None]  # raises OSError if this machine's copy of a plug-in is damaged
+    disks_beside: Sequence[Path] = ()  # of the keepers on this computer that have no host
+    shelf: Sequence[int] = ()
 
 
 class RealPorts:
@@ -178,8 +182,10 @@ class RealPorts:
         self._crash_loop, self._would_crash = CrashLoop(config.folder), False
 
         scale = self.timing.scale
-        self.copies, holders = CopyFolder(config.folder), partial(Holders, cluster, self._directory, scale)
-        self._rolling = RollingCopy(spec, self._machine, self.inputs, self.copies, holders(), self._inbox)
+        self.copies = CopyFolder(config.folder, config.disks_beside)
+        holders = partial(Holders, cluster, self._directory, scale)
+        rolling = LoneCopy if config.disks_beside else RollingCopy
+        self._rolling = rolling(spec, self._machine, self.inputs, self.copies, holders(), self._inbox)
         self._copy_server = CopyServer(
             self.inputs, self.copies, self._inbox, config.replay, self._directory, self._fail, scale
         )
@@ -195,11 +201,15 @@ class RealPorts:
             self._fail,
             scale,
             self._troubles,
+            LeftParents(config.shelf, self._arena, self.inputs, self._ledger.history()),
         )
         self._marks = LostMarks(spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed)
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
-        self._handover = Handover(self._mesh, self._arena, self._inbox, self.timing, self.agent.donors)
+        has_peers = bool(self._peers(setting))
+        self._handover = Handover(
+            self._mesh, self._arena, self._inbox, self.timing, self.agent.donors, has_peers
+        )
         self._restoring = Restoring(
             spec,
             config.bundle,

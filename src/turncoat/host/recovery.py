@@ -18,6 +18,7 @@ from itertools import chain, compress
 
 from turncoat.exchange.threads import Inbox, start_thread
 from turncoat.host.inputs import Inputs
+from turncoat.host.left_parents import LeftParents
 from turncoat.host.parent_copies import Failure, Holders, Rebuild
 from turncoat.host.troubles import RECOVER, Troubles
 from turncoat.protocol.messages import Begin
@@ -48,11 +49,12 @@ class Recovery:
         fail: Callable[[str], None],
         scale: float = 1.0,
         troubles: Troubles | None = None,
+        left: LeftParents | None = None,
     ) -> None:
         """`homes` has each worker's machine while all are well."""
         self._spec, self._machine, self._homes = spec, machine, homes
         self._inputs, self._inbox, self._make_holders = inputs, inbox, make_holders
-        self._fail, self._scale, self._troubles = fail, scale, troubles
+        self._fail, self._scale, self._troubles, self._left = fail, scale, troubles, left
         self.shuns_slow_links = input_bytes * len(homes) > SLOW_LINK_BYTES * len(set(homes))
         self._away_since: dict[int, float] = {}  # by machine. Only the last member keeps it
         self._latest: Standing | None = None
@@ -66,6 +68,9 @@ class Recovery:
     def on_committed(self, standing: Standing, begin: Begin) -> None:
         """Have the parents of a machine that stays away replayed, before it returns or its workers move."""
         self._latest = standing
+        if self._left:
+            start_thread("let-go", self._left.let_go)  # freeing gigabytes takes a while
+            self._left = None
         members, now = [member.machine for member in begin.members], time.monotonic()
         away = set(begin.placement).difference(members) if members[-1] == self._machine else set()
         self._away_since = {machine: self._away_since.get(machine, now) for machine in away}
@@ -81,7 +86,8 @@ class Recovery:
 
     def _recover(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         wanted = {w: standing.parents[w] for w in workers}
-        if found := self.obtain(standing.step, wanted, is_past=False):
+        found = left.take(standing.step, wanted) if (left := self._left) else []
+        if found := found or self.obtain(standing.step, wanted, is_past=False):
             reached("the host has lost parents back")
         self._tell_trouble(self._current(standing.step, wanted).values())
         for sent_step, sent in found:

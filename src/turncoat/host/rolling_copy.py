@@ -63,9 +63,10 @@ class RollingCopy:
             return
 
         def write() -> None:
-            with contextlib.suppress(OSError):
-                for index, vector in enumerate(vectors):
-                    self._folder.write(Copy(step, -1 - index, step, vector.digest), vector.data)
+            for folder in self._crafted_folders(step):
+                with contextlib.suppress(OSError):
+                    for index, vector in enumerate(vectors):
+                        folder.write(Copy(step, -1 - index, step, vector.digest), vector.data)
 
         self._crafted = {step - 1: self._crafted.get(step - 1, ()), step: digests}
         if (members.index(self._machine) - step) % len(members) < CRAFTED_COPIES:
@@ -81,7 +82,7 @@ class RollingCopy:
             self._aggregate_writer.submit(write)
 
     def on_committed(self, standing: Standing, replay_from: int, members: Sequence[int]) -> None:
-        share = len(self._copied) / COPY_STEPS
+        share = len(self._copied) * self._share()
         self._credit = min(self._credit + share, 1 + MAX_CREDIT_STEPS * share)
         if self._credit >= 1 and not self._is_sending:
             self._send_due(standing, members)
@@ -92,15 +93,30 @@ class RollingCopy:
                 partial(self._folder.thin, replay_from, at_most, standing.parents, aggregates_from)
             )
 
+    def _share(self) -> float:
+        """Of the workers, whose parents this step copies."""
+        return 1 / COPY_STEPS
+
+    def _fresh_from(self, step: int) -> int:
+        """A worker with a copy of that step or later needs none now."""
+        return max(1, step - step % COPY_PERIOD)
+
+    def _crafted_folders(self, step: int) -> list[CopyFolder]:
+        return [self._folder]
+
+    def _on_copied(self, worker: int, step: int) -> None:
+        if worker in self._copied:
+            self._copied[worker] = step
+
     def _send_due(self, standing: Standing, members: Sequence[int]) -> None:
         due, needless = [], {NOTHING, *self._crafted.get(standing.step, ())}
         expelled, period = standing.expelled(self._spec), standing.step // COPY_PERIOD
         for worker in sorted(self._copied, key=self._copied.__getitem__):
             digest = standing.parents[worker]
-            if self._credit < 1 or self._copied[worker] >= max(1, period * COPY_PERIOD):
+            if self._credit < 1 or self._copied[worker] >= self._fresh_from(standing.step):
                 break
             if digest in needless or worker in expelled:
-                self._copied[worker] = standing.step
+                self._on_copied(worker, standing.step)
             elif (data := self._inputs.find(worker, digest)) is not None:  # or it is being recovered
                 sent_step = self._inputs.step_of(worker, digest) or standing.step
                 due.append((Copy(standing.step, worker, sent_step, digest), data))
@@ -123,4 +139,5 @@ class RollingCopy:
         self._is_sending = False
         self._failures += unsent > 0
         self._credit += unsent
-        self._copied.update((copy.worker, copy.step) for copy in synced if copy.worker in self._copied)
+        for copy in synced:
+            self._on_copied(copy.worker, copy.step)

@@ -16,6 +16,7 @@ from turncoat.host.real_ports import Config
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.launch.briefing import Briefing
+from turncoat.ledger.local_disks import disk_of
 from turncoat.protocol.manifest import hold_manifest
 from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
@@ -34,6 +35,7 @@ def main() -> None:
     parser.add_argument("--machines", type=json.loads, default=[], help="all of the run's, as a JSON list")
     parser.add_argument("--cores", type=float)
     parser.add_argument("--home", type=json.loads, default=[], help="processors for the host itself")
+    parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/left_parents.py")
     arguments = parser.parse_args()
     try:
         _serve(arguments)
@@ -65,8 +67,11 @@ def _serve(arguments: argparse.Namespace) -> None:
 
     code = tuple(name for name in manifest.files if not name.startswith(ARRAYS))
     check_code = partial(check_arrays, bundle, manifest, code)
-    where = cluster, machine, arguments.machines, bundle, disk, folder, cores, arguments.home
-    serve(Config(*where, briefing.worker_keys, lab, faults.at, fork_server, replay, check_code))
+    hosts = arguments.machines or cluster.hosts
+    where = cluster, machine, hosts, bundle, disk, folder, cores, arguments.home
+    disks = [disk_of(cluster.path, keeper) for keeper in cluster.keepers if keeper not in cluster.hosts]
+    parts = briefing.worker_keys, lab, faults.at, fork_server, replay, check_code
+    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.optimizer.worker_momentum else ()))
 
 
 if __name__ == "__main__":

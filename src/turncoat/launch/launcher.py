@@ -19,6 +19,7 @@ import psutil
 from turncoat.bundle.rot import check_arrays
 from turncoat.launch.crashes import loop_in
 from turncoat.launch.machine import Machine
+from turncoat.launch.standby import Standby
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import load_cluster
@@ -49,11 +50,13 @@ Watch = Callable[[Status, Progress], bool | None]
 class Launcher:
     """The machines of the cluster file in `out`. Inside the `with` block their keepers run."""
 
-    def __init__(self, out: Path, cpus: Cpus) -> None:
+    def __init__(self, out: Path, cpus: Cpus, standby: Standby | None = None) -> None:
         self.cluster = load_cluster(out / CLUSTER_FILE)
         self._out = out
         self._cpus = cpus
+        self._standby = standby
         self._machines: list[Machine] = []
+        self._hosting: list[Machine] = []  # those with a host
         self._listed: list[ProcessEntry] | None = None
 
     def __enter__(self) -> Self:
@@ -63,6 +66,7 @@ class Launcher:
             cpus = self._cpus[index] if self._cpus else None
             notify = partial(log_event, self._out)
             self._machines.append(Machine(self.cluster.path, index, folder, machine.keeper, notify, cpus))
+        self._hosting = [self._machines[index] for index in self.cluster.hosts]
         self._list_processes(None)
         return self
 
@@ -91,8 +95,11 @@ class Launcher:
         sync(self._out)
         bundle = self._out / BUNDLE
         check = partial(check_arrays, bundle, manifest)
-        for machine, home in zip(self._machines, homes_for(len(self._machines)), strict=True):
-            if self._cpus:
+        for machine, home in zip(self._hosting, homes_for(len(self._hosting)), strict=True):
+            if self._standby:
+                pause_s = Timing.away_s * Timing.for_size(manifest.size).scale
+                machine.start_host(manifest.run, bundle, check=check, standby=self._standby, pause_s=pause_s)
+            elif self._cpus:
                 machine.start_host(manifest.run, bundle, len(self._cpus[machine.index]), check=check)
             else:
                 machine.start_host(manifest.run, bundle, home=home, check=check)
@@ -120,10 +127,10 @@ class Launcher:
                 with suppress(Unavailable):
                     ledger.create(genesis, manifest.spec.storage, is_scored=True)
             self._list_processes(follower.lead)
-            able = [machine for machine in self._machines if machine.host_state(manifest.run) != "refused"]
+            able = [machine for machine in self._hosting if machine.host_state(manifest.run) != "refused"]
             if not able:
                 return Status(
-                    "stopped", f"every machine was turned away: {self._machines[0].refusal(manifest.run)}"
+                    "stopped", f"every machine was turned away: {self._hosting[0].refusal(manifest.run)}"
                 )
             committed_at = committed_at if follower.step == step else time.monotonic()
             crashes = [_crash_loop(machine, manifest.run, committed_at) for machine in able]
@@ -157,10 +164,10 @@ class Launcher:
         """Let every worker adopt the last step. No fault outlasts the run, if it would keep one from that."""
         self._await_hosts(run_id)
         last = follower.lead.step if follower.lead else follower.step
-        folders = [machine.host_folder(run_id) / ADOPTED_FOLDER for machine in self._machines]
+        folders = [machine.host_folder(run_id) / ADOPTED_FOLDER for machine in self._hosting]
         done = {log.stem for each in folders for log in each.glob("*.log") if last_adopted(log) == last}
         if len(done) < read_manifest(self._out / BUNDLE)[0].spec.workers:
-            for machine in self._machines:
+            for machine in self._hosting:
                 machine.release_host(run_id)
             self._await_hosts(run_id)
 
@@ -168,7 +175,7 @@ class Launcher:
         """A host that has just been restarted needs a moment before it ends by itself."""
         stopwatch = Stopwatch()
         while stopwatch.read() < Timing.muster_s:
-            for machine in self._machines:
+            for machine in self._hosting:
                 machine.wake_host(run_id)
             if not any(machine.is_host_awake(run_id) for machine in self._machines):
                 return

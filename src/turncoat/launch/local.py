@@ -2,13 +2,16 @@
 
 Everything that can be refused is refused before the folder is made. The bundle appears by one rename,
 so a folder with a bundle is a run to resume, and one without holds nothing worth keeping.
+
+Unless the machines are asked for, the last has the only host, and the three before it only a keeper each
+(journal/one-host.md).
 """
 
 import os
 import secrets
 import shutil
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -17,13 +20,15 @@ from msgspec.structs import replace
 
 from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, with_encoding
 from turncoat.bundle.extending import check_extension, extend
-from turncoat.bundle.needs import check_any_encoding, check_folder, check_room
+from turncoat.bundle.needs import check_any_encoding, check_folder, check_room, open_files
 from turncoat.bundle.rot import refuse_rotten
-from turncoat.faults.script import check_faults
+from turncoat.faults.script import check_faults, scripts_machines
 from turncoat.launch.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
 from turncoat.launch.reopening import give_parents_back, take_end_back
+from turncoat.launch.standby import standing_by
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import (
+    hosts_among,
     local_keepers,
     read_machines,
     write_local_cluster,
@@ -55,7 +60,8 @@ from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.system.claims import Claims
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, salvage_lines, write_atomically
-from turncoat.system.processes import PROCESSES_FILE
+from turncoat.system.processes import PROCESSES_FILE, raise_open_files_limit
+from turncoat.system.room import usable_cores
 
 DEFAULT_MACHINES = 4
 MAX_MACHINES = 64
@@ -84,17 +90,26 @@ def run(
     try:
         if (out / BUNDLE).exists():
             return _resume(spec, base, out, machines, cpus, watch)
-        return _begin(spec, base, out, DEFAULT_MACHINES if machines is None else machines, cpus, watch, fork)
+        hosts = _default_hosts(spec) if machines is None else machines
+        machines = DEFAULT_MACHINES if machines is None else machines
+        return _begin(spec, base, out, machines, hosts, cpus, watch, fork)
     finally:
         tidy_up(out)
 
 
+def _default_hosts(spec: Spec) -> int:
+    needs_several = scripts_machines(spec) or open_files(spec, 1) > raise_open_files_limit()
+    return DEFAULT_MACHINES if needs_several else 1
+
+
 def _begin(
-    spec: Spec, base: Path, out: Path, machines: int, cpus: Cpus, watch: Watch, fork: Fork | None
+    spec: Spec, base: Path, out: Path, machines: int, hosts: int, cpus: Cpus, watch: Watch, fork: Fork | None
 ) -> Summary:
     _check_new(spec, out, machines)
-    with CleanProcess(flaws=spec.flaws) as preparer:
-        check = partial(check_room, size=check_spec(spec, base, preparer), machines=machines, folder=out)
+    standing = standing_by(spec.flaws) if hosts < machines else nullcontext()
+    with CleanProcess(flaws=spec.flaws) as preparer, standing as standby:
+        size = check_spec(spec, base, preparer)
+        check = partial(check_room, size=size, machines=hosts, folder=out, keepers_apart=machines - hosts)
         check_any_encoding(check, spec, partial(preparer.call, with_encoding, spec, base))
         check_etcd(local_keepers(machines))
         make_folder(out)
@@ -102,11 +117,11 @@ def _begin(
             if (out / BUNDLE).exists():
                 raise FolderBusy(f"Another turncoat command has just begun a run in {out}.")
             try:
-                _write_cluster(out, machines, cpus)
+                _write_cluster(out, machines, hosts, cpus)
                 run_id = secrets.token_hex(8)
                 secret = keep_secret(run_id)
                 # Its keepers start while the bundle is prepared.
-                with passing_keys(out), Launcher(out, cpus) as launcher:
+                with passing_keys(out), Launcher(out, cpus, standby) as launcher:
                     preparer.call(
                         build_any_bundle, spec, base, out / BUNDLE, run_id, secret, fork and fork.run
                     )
@@ -134,24 +149,29 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
         elif summary:
             write_status(out, summary.state, summary.steps, summary.reason)
             return summary
-        had = len(read_machines(out / CLUSTER_FILE))
+        listed = read_machines(out / CLUSTER_FILE)
+        had, hosts = len(listed), len(hosts_among(listed))
+        if machines is not None and hosts < had:
+            raise SpecError(
+                "--machines", f"the run in {out} began without it or --cores, and resumes only so."
+            )
         if machines not in (None, had):
             raise SpecError(
                 "--machines", f"the run in {out} has {had} machines, and resumes only with those."
             )
-        check_room(
-            replace(manifest.spec, steps=more_steps or 1), manifest.size, had, out if more_steps else None
-        )
+        rest = replace(manifest.spec, steps=more_steps or 1)
+        check_room(rest, manifest.size, hosts, out if more_steps else None, had - hosts)
         check_etcd(local_keepers(had), out.glob("machines/*"))
         signing_secret(out, manifest)  # refuses a run whose keys are elsewhere
         _check_not_torn(out, manifest.run)
-        with passing_keys(out), closing(Claims()) as claims:
+        standing = standing_by(manifest.spec.flaws) if hosts < had else nullcontext()
+        with standing as standby, passing_keys(out), closing(Claims()) as claims:
             refresh_local_cluster(out / CLUSTER_FILE, claims)
             if more_steps:
                 give_parents_back(out, manifest)
                 take_end_back(out, cpus, manifest.run)
                 extend(out, spec.steps)
-            with Launcher(out, cpus) as launcher:
+            with Launcher(out, cpus, standby) as launcher:
                 return launcher.run(watch)
 
 
@@ -196,11 +216,16 @@ def _final_summary(out: Path, steps: int) -> Summary | None:
     return None
 
 
-def _write_cluster(out: Path, machines: int, cpus: Cpus) -> None:
+def _write_cluster(out: Path, machines: int, hosts: int, cpus: Cpus) -> None:
     _remove_false_start(out)
     write_atomically(out / FALSE_START_FILE, b"")
     path = write_local_cluster(out, machines)
-    if cpus:
+    if hosts < machines:
+        *keepers, last = read_machines(path)
+        write_machines(
+            path, [*(replace(k, host=False) for k in keepers), replace(last, cores=usable_cores())]
+        )
+    elif cpus:
         sized = zip(read_machines(path), cpus, strict=True)
         write_machines(path, [replace(machine, cores=len(own)) for machine, own in sized])
 

@@ -5,6 +5,7 @@ bundle is checked before every start, and when the folder's marker file is no lo
 made, everything here starts again, as after a reboot.
 """
 
+import math
 import os
 import shutil
 import signal
@@ -30,6 +31,7 @@ from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
 from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file
+from turncoat.launch.standby import Standby
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.permit import permit_for
@@ -42,6 +44,7 @@ from turncoat.system.family import await_death, family, is_paused
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync, write_atomically
 from turncoat.system.processes import ProcessEntry, Role, read_processes
 from turncoat.system.room import memory_kills
+from turncoat.system.stopwatch import Stopwatch
 
 HostState = Literal["absent", "running", "stopping", "stopped", "ended", "refused"]
 
@@ -64,6 +67,9 @@ class Host:
     memory_kills: int = field(default_factory=memory_kills)  # of this computer, as of its last end
     outcome: Literal["ended", "refused"] | None = None
     refusal: str = ""
+    standby: Standby | None = None
+    pause_s: float = math.inf  # after which it is replaced
+    paused: Stopwatch | None = None
 
 
 class Machine:
@@ -118,11 +124,14 @@ class Machine:
         home: Sequence[int] = (),
         check: Callable[[], None] = lambda: None,
         edition: int = EDITION,
+        standby: Standby | None = None,
+        pause_s: float = math.inf,
     ) -> None:
         """Does nothing unless the host is absent or stopped. Without `machines` the run has them all.
 
         The host keeps to the processors of its `home`, if it has one, and its workers do not. `check`
-        makes the bundle sound before each start, or raises OSError. `edition` is a job's.
+        makes the bundle sound before each start, or raises OSError. `edition` is a job's. A host that
+        stays paused for `pause_s` is replaced.
         """
         with self._lock:
             if self.host_state(run_id) not in ("absent", "stopped"):
@@ -136,12 +145,15 @@ class Machine:
                 cores=cores,
                 machines=list(machines),
                 home=list(home),
+                shelf=standby and standby.shelf,
             )
             is_job = bool(machines)  # only the queue places a run
             prepare = partial(self._prepare_host, run_id, check, is_job, edition)
             exited = partial(self._on_host_exit, run_id)
             child = Child(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
-            self._hosts[run_id] = Host(folder, bundle.resolve(), child, Strikes(folder))
+            self._hosts[run_id] = Host(
+                folder, bundle.resolve(), child, Strikes(folder), standby=standby, pause_s=pause_s
+            )
             child.start()
 
     def stop_host(self, run_id: str, grace_s: float = HOST_GRACE_S) -> None:
@@ -285,7 +297,7 @@ class Machine:
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
         except (ClusterError, FormatError) as error:
             raise OSError(str(error)) from error
-        return Terms(sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws)
+        return Terms(sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws, *host.standby or ())
 
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]
@@ -323,10 +335,22 @@ class Machine:
                 self._read_strikes()
                 for host in self._hosts.values():
                     host.strikes.tick()
+                    self._check_pause(host)
                 busy = any(host.strikes.active for host in self._hosts.values())
                 self._check_disk()
             if os.access(self.folder / SHOWN_FOLDER, os.F_OK):
                 show_cluster_file(self._cluster_file, self.folder)
+
+    def _check_pause(self, host: Host) -> None:
+        if host.pause_s == math.inf or not ((pid := host.child.pid) and is_paused(pid)):
+            host.paused = None
+        elif host.paused is None:
+            host.paused = Stopwatch()
+        elif host.paused.read() > host.pause_s:
+            text = f"the only host has been paused for {host.pause_s:.0f} s, and is replaced"
+            self._notify(Event(kind="exit", machine=self.index, text=text))
+            host.paused = None
+            host.child.kill()
 
     def _read_strikes(self) -> None:
         with self._lock:

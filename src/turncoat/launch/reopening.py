@@ -9,7 +9,7 @@ from turncoat.host.inputs import save_input
 from turncoat.launch.launcher import MACHINES_FOLDER, Cpus, Launcher
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
-from turncoat.ledger.cluster import read_machines
+from turncoat.ledger.cluster import hosts_among, read_machines
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import CannotReproduce, run_apart
@@ -50,8 +50,9 @@ def take_end_back(out: Path, cpus: Cpus, run_id: str) -> None:
 
 
 def _save_parents(out: Path, manifest: Manifest) -> None:
-    spec, capacities = manifest.spec, [machine.cores for machine in read_machines(out / CLUSTER_FILE)]
-    homes = place_workers(Setting(spec, manifest.layout.stripes, capacities, keepers=()))
+    spec, machines = manifest.spec, read_machines(out / CLUSTER_FILE)
+    capacities = [machine.cores for machine in machines]
+    homes = place_workers(Setting(spec, manifest.layout.stripes, capacities, (), hosts_among(machines)))
     admitted = last_admitted(out, spec.steps)
     with replayed(out, spec.steps, min(usable_cores(), spec.workers), admitted) as engine:
         for worker, step in admitted.items():

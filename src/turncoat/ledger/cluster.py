@@ -42,6 +42,7 @@ class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cores: Annotated[float, Meta(gt=0, le=4096)] = 1.0  # its capacity
     replaced: Annotated[int, Meta(ge=0)] = 0  # how many machines have held this place before
     etcd_peer_port: Annotated[int, Meta(ge=1024, le=65535)] | msgspec.UnsetType = msgspec.UNSET
+    host: bool | msgspec.UnsetType = msgspec.UNSET  # false for a keeper beside the only host of `run`
 
     @property
     def keeper_port(self) -> int:
@@ -98,6 +99,10 @@ class Cluster:
         return [index for index, machine in enumerate(self.machines) if machine.keeper]
 
     @property
+    def hosts(self) -> list[int]:
+        return hosts_among(self.machines)
+
+    @property
     def majority(self) -> int:
         return len(self.keepers) // 2 + 1
 
@@ -142,6 +147,10 @@ class Cluster:
         with contextlib.suppress(ClusterError, OSError):
             added = _machines_while(self.path, self.path.read_bytes())[len(self.machines) :]
             self.machines.extend(takewhile(lambda machine: not machine.keeper, added))
+
+
+def hosts_among(machines: Sequence[Machine]) -> list[int]:
+    return [index for index, machine in enumerate(machines) if machine.host is not False]
 
 
 @lru_cache(maxsize=4)

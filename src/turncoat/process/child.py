@@ -8,6 +8,7 @@ would override the workers' low priority.
 
 import os
 import signal
+import socket
 import sys
 import threading
 import time
@@ -42,6 +43,8 @@ class Terms(NamedTuple):
     sandbox: Sandbox | None
     handed: bytes
     flaws: Collection[str] = ()  # of its run
+    starter: socket.socket | None = None
+    descriptors: Sequence[int] = ()
 
 
 class Child:
@@ -168,11 +171,13 @@ class Child:
         process = spawn(
             self._command,
             outputs,
+            terms.descriptors,
             env=environment,
             leads=True,
             cold=not self._warm,
             sandbox=terms.sandbox,
             handed=terms.handed,
+            starter=terms.starter,
         )
         with self._lock:
             self.pid = process.pid

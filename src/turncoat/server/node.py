@@ -71,6 +71,8 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     start_log()
     raise_open_files_limit()
     return_freed_memory()
+    if len(cluster.hosts) < len(cluster.machines):
+        raise ClusterError(f"{cluster.path}: `host = false` is only for the file that `turncoat run` writes")
     _refuse_others_files(folder)
     make_folder(folder)
     owner = DiskOwner(cluster, index, folder)

@@ -27,7 +27,7 @@ import tempfile
 import threading
 import time
 import traceback
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -53,6 +53,7 @@ _ARGUMENTS = slice(
 )  # their first and last address, among the fields after the name in proc_pid_stat(5)
 
 _starter: socket.socket | None = None
+_for_good = contextlib.ExitStack()
 _unawaited: "list[subprocess.Popen[bytes]]" = []
 
 
@@ -108,15 +109,35 @@ class Process:
 def keep_warm(module: str, env: Mapping[str, str]) -> None:
     """From now on this process has a starter, which has imported this module."""
     global _starter
-    _starter, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    _starter = _for_good.enter_context(kept_starter(module, env))
+
+
+@contextlib.contextmanager
+def kept_starter(modules: str, env: Mapping[str, str]) -> Iterator[socket.socket]:
+    """The socket of a starter, which is started again whenever it dies. It ends with the block."""
+    ours, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    is_over, starting = threading.Event(), threading.Lock()
+    latest: list[subprocess.Popen[bytes]] = []
 
     def supervise() -> None:
         while True:
             with contextlib.suppress(OSError):
-                _start(requests, module, {**env, **PRINTS_ANYTHING}).wait()
+                with starting:
+                    if is_over.is_set():
+                        return
+                    latest[:] = [_start(requests, modules, {**env, **PRINTS_ANYTHING})]
+                latest[0].wait()
             time.sleep(RESTART_S)
 
     threading.Thread(target=supervise, name="starter", daemon=True).start()
+    try:
+        yield ours
+    finally:
+        with starting, ours, requests:
+            is_over.set()
+            for process in latest:
+                process.kill()
+                process.wait()
 
 
 def new_starter(modules: str, env: Mapping[str, str]) -> tuple[socket.socket, int]:
@@ -144,12 +165,14 @@ def spawn(
     cold: bool = False,
     sandbox: Sandbox | None = None,
     handed: bytes = b"",
+    starter: socket.socket | None = None,
 ) -> Process:
     """Start `python -P -m MODULE ...` or `python -P -c PROGRAM`. Without a starter it starts `cold`.
 
     The process dies with this one, and the caller must keep its handle. One that `leads` has its own
     process group. A call waits while the starter is still importing. What is `handed` to the process
-    passes through no file on a disk, and not through the starter's memory.
+    passes through no file on a disk, and not through the starter's memory. A `starter` takes the place
+    of this process's own.
     """
     with contextlib.ExitStack() as held:
         rules, stdin, env = None, None, {**(env or os.environ), **PRINTS_ANYTHING}
@@ -159,11 +182,11 @@ def spawn(
         if handed:
             stdin = held.enter_context(os.fdopen(os.memfd_create("turncoat-handed"), "w+b")).fileno()
             write_all(stdin, memoryview(handed))
-        if _starter and not cold and UNPINNED not in env:
+        if (starter := starter or _starter) and not cold and UNPINNED not in env:
             files = {number: number for number in pass_fds} | ({} if stdin is None else {0: stdin})
             files |= {1: outputs[0], 2: outputs[1]}
             # A forked starter may have died, and a process with threads cannot fork another.
-            if process := ask_starter(_starter, command, env, files, leads, rules):
+            if process := ask_starter(starter, command, env, files, leads, rules):
                 return process
         options = {
             "stdout": outputs[0],
