@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import time
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,16 +16,17 @@ from turncoat.exchange.threads import Inbox
 from turncoat.host.inputs import Inputs
 from turncoat.host.intake import Intake, Outboxes
 from turncoat.host.services import Services
-from turncoat.host.workers import Workers
+from turncoat.host.workers import Live, Workers
 from turncoat.kernels.codec import encode_input
-from turncoat.kernels.examine import Checks
+from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import NOTHING, Signer, hash_of
 from turncoat.spec import spec_from_dict
+from turncoat.worker.adoptions import BULLETIN_BYTES, Bulletin
 from turncoat.worker.arena import Arena, ArenaView
-from turncoat.worker.frames import MAX_ORDER_BYTES, Answer, Start, decode_order, encode
+from turncoat.worker.frames import MAX_ORDER_BYTES, Start, decode_order, encode_answer
 from turncoat.worker.hooks import Lab
 
 WORKER = 0
@@ -38,8 +40,20 @@ async def until(condition):
         await asyncio.sleep(0.001)
 
 
+class SlowSwitchboard(Switchboard):
+    """Each check's verdict waits among the `checks` until the test lets it through."""
+
+    def listen(self, answer, on_news):
+        def put_off(line, token, said):
+            tell = partial(on_news, line, token, said)
+            self.checks.append(tell) if isinstance(token, Live) else tell()
+
+        self.checks = []
+        super().listen(answer, put_off)
+
+
 class Rig:
-    """Also stands in for the fork server, and for the checks, which wait until the test runs them."""
+    """Also stands in for the fork server."""
 
     def __init__(self, folder, script=b""):
         self.manifest = Manifest(
@@ -58,22 +72,24 @@ class Rig:
         self.outbox = np.frombuffer(mmap.mmap(self._outboxes.descriptor, layout.input_bytes), np.uint8)
         self.inputs = Inputs(self.arena, folder)
         self.heard = []  # each commitment that reached the protocol, or None for an absence
-        self.checks, self.bodies, self._sockets = [], [], []
-        self._checks = Checks(layout, asyncio.get_running_loop())
+        self.switchboard = SlowSwitchboard(self.manifest.public_keys, 2)
+        self.bodies, self._sockets = [], []
         self.has_caught_up = True
         self.host_workers = Workers(
             self,
+            self.switchboard,
+            Bulletin(memoryview(bytearray(BULLETIN_BYTES))),
             lambda worker: Start(worker, b"", script, ""),
             lambda: None,
+            lambda worker: None,
             lambda worker: False,
             None,
             self._outboxes.slate,
             lambda: self.has_caught_up,
         )
         inbox = Inbox(asyncio.get_running_loop())
-        services = Services(
-            self.manifest, Lab(), self.arena, self.inputs, self.host_workers, inbox, self, None
-        )
+        services = Services(self.manifest, Lab(), self.arena, self.inputs, self.host_workers, inbox)
+        self.checks = self.switchboard.checks
         self.lab = services.lab
         self.intake = Intake(services, self._outboxes, lambda worker, signed, norm: self.heard.append(signed))
         self.host_workers.place([WORKER])
@@ -104,13 +120,9 @@ class Rig:
         self.socket.close()
         await until(lambda: len(self.bodies) > lives)
 
-    def add(self, *check):
-        self.checks.append(check)
-
     async def run_check(self):
         await until(lambda: self.checks)
-        self._checks.add(*self.checks.pop(0))
-        await until(lambda: not len(self._checks))
+        self.checks.pop(0)()
 
     async def ask(self, fill=0.0):
         """Ask for an input on a model that nothing else refers to, and return the worker's request."""
@@ -125,8 +137,7 @@ class Rig:
     async def request(self):
         if not self._has_started:
             self._has_started = bool(await self._receive())
-        [request] = decode_order(await self._receive()).requests
-        return request
+        return decode_order(await self._receive())
 
     def write(self, value):
         encode_input(self.layout, np.full(self.layout.padded, value, np.float32), self.outbox, b"")
@@ -134,7 +145,7 @@ class Rig:
     def answer(self, request, signer=WORKER, **changes):
         """The frame that commits to the outbox as it is now."""
         signed = SIGNERS[signer].sign(replace(request.claim, result=hash_of(self.outbox), **changes))
-        return encode(Answer(request.number, signed.statement.result, signed.signature))
+        return encode_answer(request.number, signed.statement.result, signed.signature)
 
     async def say(self, *frames):
         for frame in frames:

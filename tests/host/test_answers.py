@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.host.rig import WORKER, Rig, until
+from turncoat.kernels._switchboard import MAX_ANSWER_BYTES
 from turncoat.kernels.examine import examine
 from turncoat.protocol.statements import hash_of
-from turncoat.worker.frames import MAX_ANSWER_BYTES
 from turncoat.worker.hooks import Seen
 
 
@@ -96,7 +96,9 @@ def test_a_second_answer_is_dropped(play):
 def test_junk_and_unasked_answers_are_dropped_and_a_good_answer_still_counts(play):
     async def scene(rig):
         request, draw = await rig.ask(), random.Random(0)
-        unasked = [rig.answer(replace(request, number=number)) for number in (-1, 0, request.number + 1)]
+        unasked = [
+            rig.answer(replace(request, number=number)) for number in (2**64 - 1, 0, request.number + 1)
+        ]
         good = rig.answer(request)
         await rig.say(*unasked, good[:-1], good + bytes(MAX_ANSWER_BYTES))
         await rig.say(*(draw.randbytes(draw.randrange(1, 300)) for _ in range(100)))
@@ -186,7 +188,7 @@ def test_a_commitment_to_a_crafted_vector_needs_no_copy_but_a_signature_and_soun
         rig.write(7)
         await rig.say(frame)
         await until(lambda: rig.checks)
-        assert rig.checks[0][-2:] == (None, None)  # nothing to copy
+        assert not rig.checks[0].args[1].intake[2].any()  # nothing was copied
         await rig.run_check()
         assert bool(rig.heard[0]) == heard
         assert rig.inputs.find(WORKER, crafted.digest) is (crafted.data if heard else None)

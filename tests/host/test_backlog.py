@@ -1,4 +1,4 @@
-"""A worker is told every committed step, however long it does not listen or is not asked."""
+"""A worker logs every committed step, however long it does not listen or is not asked."""
 
 import asyncio
 
@@ -6,9 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.host.rig import Rig, until
+from turncoat.host.workers import TELL_STEPS
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
-from turncoat.protocol.statements import NOTHING
+from turncoat.protocol.statements import NOTHING, hash_of
+from turncoat.worker.adoptions import BULLETIN_BYTES, BULLETIN_ENTRIES, AdoptionLog, Bulletin, read_adoptions
 from turncoat.worker.frames import MAX_ORDER_BYTES, decode_order
 
 
@@ -18,28 +20,36 @@ def adopt(rig, steps):
         rig.host_workers.adopt(Version(replace(standing, step=step), None, NOTHING, NOTHING))
 
 
-@pytest.mark.parametrize("steps", [1500, 30_000])
-def test_a_paused_worker_skips_no_step(tmp_path, steps):
-    async def scene():
-        rig = Rig(tmp_path)
-        try:
-            adopt(rig, [0])
-            await rig.ask()
-            adopt(rig, range(1, steps + 1))
-            told = []
-            while not told or told[-1].step < steps:
-                rig.host_workers.tell_everyone()
-                told += decode_order(rig.socket.recv(MAX_ORDER_BYTES)).adoptions
-            return told
-        finally:
-            rig.close()
+def logged(folder, *stretches):
+    """By a worker who is paused for each stretch of steps."""
+    bulletin, log = Bulletin(memoryview(bytearray(BULLETIN_BYTES))), AdoptionLog(folder / "0.log")
+    for steps in stretches:
+        for step in steps:
+            bulletin.post(step, hash_of(b"record %d" % step), hash_of(b"model %d" % step))
+        log.follow(bulletin)
+    return read_adoptions(folder / "0.log")
 
-    assert [(each.step, each.joined) for each in asyncio.run(scene())] == [
-        (step, False) for step in range(1, steps + 1)
+
+@pytest.mark.parametrize("steps", [1500, 30_000, BULLETIN_ENTRIES - 1])
+def test_a_paused_worker_skips_no_step(tmp_path, steps):
+    assert logged(tmp_path, [], [0], [], range(1, steps + 1), range(steps + 1, steps + 9)) == [
+        (step, hash_of(b"record %d" % step)[:8], hash_of(b"model %d" % step)[:8], step == 0)
+        for step in range(steps + 9)
     ]
 
 
-def test_a_new_worker_joins_at_the_end_of_its_hosts_replay(tmp_path):
+def test_a_worker_joins_at_the_latest_step_and_wherever_its_host_leaps(tmp_path):
+    entries = logged(tmp_path, range(5), [5, 20, 21])
+    assert [(each.step, each.joined) for each in entries] == [(4, True), (5, False), (20, True), (21, False)]
+
+
+def test_a_worker_too_far_behind_ends_rather_than_log_other_steps(tmp_path):
+    with pytest.raises(LookupError, match="too far behind"):
+        logged(tmp_path, [0], range(1, BULLETIN_ENTRIES + 1))
+    assert [each.step for each in read_adoptions(tmp_path / "0.log")] == [0]
+
+
+def test_a_new_worker_is_woken_at_the_end_of_its_hosts_replay_and_then_now_and_again(tmp_path):
     async def scene():
         rig = Rig(tmp_path)
         try:
@@ -49,11 +59,15 @@ def test_a_new_worker_joins_at_the_end_of_its_hosts_replay(tmp_path):
             adopt(rig, range(530))
             rig.host_workers.tell_everyone()  # as a host that is stopped does
             assert not rig.host_workers.listeners
+            with pytest.raises(BlockingIOError):
+                rig.socket.recv(MAX_ORDER_BYTES)
             rig.has_caught_up = True
-            adopt(rig, range(530, 540))
             rig.host_workers.tell_everyone()
-            return decode_order(rig.socket.recv(MAX_ORDER_BYTES)).adoptions
+            assert decode_order(rig.socket.recv(MAX_ORDER_BYTES)) == 0
+            rig.has_caught_up = False
+            adopt(rig, range(530, 530 + TELL_STEPS))
+            assert decode_order(rig.socket.recv(MAX_ORDER_BYTES)) == 0
         finally:
             rig.close()
 
-    assert [each.step for each in asyncio.run(scene())] == [539]
+    asyncio.run(scene())

@@ -12,15 +12,13 @@ from turncoat.defenses.rules.centered_clip import MAX_ITERATIONS, CenteredClip
 from turncoat.exchange.group import Group, Mailbox
 from turncoat.exchange.sums import Sums
 from turncoat.host.owner_work import hand_out_sums
-from turncoat.host.workers import MAX_ADOPTIONS, MAX_REQUESTS
 from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt, Member, Ticket
 from turncoat.protocol.statements import NOTHING, Statement
 from turncoat.spec.layout import Layout
-from turncoat.worker.adoptions import PREFIX_BYTES, Adoption
 from turncoat.worker.arena import Arena, ArenaView, Ref
-from turncoat.worker.frames import MAX_ORDER_BYTES, Order, PiecesWork, SliceRequest, encode
+from turncoat.worker.frames import MAX_ORDER_BYTES, PiecesWork, SliceRequest, encode
 
 
 @pytest.mark.parametrize("iterations", [3, 16, 17, MAX_ITERATIONS])
@@ -42,7 +40,7 @@ def test_owners_get_the_aggregate_from_few_blocks_and_a_request_that_fits(iterat
     aggregate = rule.apply(pieces, start, 0, "whole", Context(1)).aggregate
     work, holds = hand_out_sums(pieces, start, aggregate)
 
-    assert MAX_REQUESTS * len(encode(work)) < MAX_ORDER_BYTES // 2
+    assert len(encode(work)) < MAX_ORDER_BYTES // 2
     assert sum(block.nbytes for block in holds) < 20 * start.nbytes
     adder = SliceAdder(view.memory, layout.width)
     for index in range(layout.slices):
@@ -53,5 +51,4 @@ def test_a_full_order_fits_its_frame_with_a_plan_for_each_iteration():
     ref = Ref(1 << 40, "<f8", (1, 1025))
     work = PiecesWork(511, ref, ref, ref, ref, ref, [ref] * MAX_ITERATIONS)
     request = SliceRequest(1 << 40, Statement("slice", 511, 1 << 20, NOTHING, 511, NOTHING, NOTHING), work)
-    adoptions = [Adoption(1 << 20, bytes(PREFIX_BYTES), bytes(PREFIX_BYTES), False)] * MAX_ADOPTIONS
-    assert len(encode(Order(adoptions, [request] * MAX_REQUESTS))) <= MAX_ORDER_BYTES
+    assert len(encode(request)) <= MAX_ORDER_BYTES

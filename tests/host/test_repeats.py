@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -27,17 +28,27 @@ class Bench:
         pids, asked = itertools.count(1), self.asked
 
         class Child:
-            def __init__(self, fork_server, start, on_answer, on_ready, owes):
-                self.pid, self.on_answer = next(pids), on_answer
-
-            def send(self, frame):
-                asked.append(self)
-                return True
+            def __init__(self, fork_server, switchboard, line, start, on_started):
+                self.pid = next(pids)
 
             def restart(self):
-                asked.remove(self)
+                pass
+
+        class Switchboard:
+            def __init__(self, keys, threads):
+                self.flush = lambda: None
+
+            def listen(self, answer, on_news):
+                self._on_news = on_news
+
+            def ask(self, job, line, number, frame):
+                asked.append(SimpleNamespace(pid=line + 1, on_answer=partial(self._on_news, line, job)))
+
+            def withdraw(self, line, number):
+                asked[:] = [each for each in asked if each.pid != line + 1]
 
         monkeypatch.setattr(module, "Child", Child)
+        monkeypatch.setattr(module, "Switchboard", Switchboard)
         monkeypatch.setattr(asyncio, "get_running_loop", lambda: self)
         spec = Spec(workers=8, steps=9, **tables)
         self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append)

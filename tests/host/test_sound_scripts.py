@@ -9,8 +9,7 @@ from tests.host.rig import WORKER, Rig, until
 from tests.host.test_answers import assert_only_the_next_is_heard
 from turncoat.host import children
 from turncoat.host.roll_call import MAX_DEATHS, RollCall
-from turncoat.protocol.statements import NOTHING, SIGNATURE_BYTES
-from turncoat.worker.frames import Answer, decode_order, encode
+from turncoat.worker.frames import decode_order, encode_answer
 
 
 def play(folder, scene):
@@ -38,15 +37,14 @@ def test_an_empty_frame_is_only_junk(tmp_path):
     assert play(tmp_path, scene) == []
 
 
-def test_junk_is_not_read_slowly_while_the_last_step_waits(tmp_path, monkeypatch):
-    monkeypatch.setattr(children, "JUNK_FRAME_S", 1000)
-
+def test_junk_is_not_read_slowly_while_the_last_step_waits(tmp_path):
     async def scene(rig):
+        rig.switchboard.slow_floods(1000)
         await assert_only_the_next_is_heard(rig, await rig.ask())
         present = []
         rig.host_workers.after_hooks(lambda: present.append(True))
-        number = decode_order(await rig._receive()).roll_call
-        await rig.say(*[b"junk"] * 20, encode(Answer(number, NOTHING, bytes(SIGNATURE_BYTES))))
+        number = decode_order(await rig._receive())
+        await rig.say(*[b"junk"] * 2000, encode_answer(number))
         await until(lambda: rig.host_workers.on_tick(0.0) or present)
 
     assert play(tmp_path, scene) == []

@@ -1,17 +1,13 @@
-"""The native BLAKE3 is the library's, and background checks give each answer its own verdict."""
-
-import asyncio
+"""The native BLAKE3 is the library's, and an examined input is its copy."""
 
 import numpy as np
 import pytest
 from blake3 import blake3
 
-from tests.host.rig import until
 from turncoat.kernels import isa
 from turncoat.kernels.codec import encode_input
-from turncoat.kernels.examine import Checks, examine, hash_rows
+from turncoat.kernels.examine import examine, hash_rows
 from turncoat.kernels.parallel import set_threads
-from turncoat.protocol.statements import NOTHING, Signer, Statement
 from turncoat.spec.layout import Layout
 
 
@@ -48,24 +44,3 @@ def test_an_examined_input_has_the_digest_of_its_copy(slices, size, encoding):
             examined = examine(layout, source, np.zeros_like(source))
         assert examined.data.tobytes() == source.tobytes()
         assert examined.digest == blake3(source.tobytes()).digest()
-
-
-def test_each_check_gets_its_own_verdict():
-    asyncio.run(check_forty())
-
-
-async def check_forty():
-    layout, signer, verdicts = Layout(4, 5000), Signer(bytes(32)), {}
-    checks = Checks(layout, asyncio.get_running_loop())
-    sources = [an_input(layout, seed) for seed in range(40)]
-    for index, source in enumerate(sources):
-        signed = signer.sign(Statement("input", 0, index, NOTHING, 0, NOTHING, NOTHING)).joined()
-
-        def then(is_true, examined, index=index):
-            verdicts[index] = is_true and examined.digest
-
-        checks.add(signed if index % 3 else signed + b"x", signer.public, then, source, np.empty_like(source))
-        if index % 7 == 4:
-            await asyncio.sleep(0)
-    await until(lambda: not len(checks))
-    assert verdicts == {i: bool(i % 3) and blake3(each.tobytes()).digest() for i, each in enumerate(sources)}

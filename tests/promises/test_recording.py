@@ -40,11 +40,11 @@ def test_a_mirror_sees_a_torn_entry_cut_off_between_two_looks(tmp_path):
     log.parent.mkdir()
     mirror = Mirror(log.parent, tmp_path / "copies", "1")
     before, after = (Adoption(step, b"r" * 8, b"m" * 8, True) for step in (7, 9))
-    AdoptionLog(log).append([before])
+    AdoptionLog(log).join(before)
     with log.open("ab") as file:
         file.write(bytes(9))
     mirror.catch_up()
-    AdoptionLog(log).append([after])
+    AdoptionLog(log).join(after)
     mirror.catch_up()
     assert [read_log(copy) for copy in sorted(tmp_path.glob("copies/*/*"))] == [[before], [before, after]]
 
@@ -52,7 +52,7 @@ def test_a_mirror_sees_a_torn_entry_cut_off_between_two_looks(tmp_path):
 def test_zeros_that_a_power_loss_left_are_no_adoption(tmp_path):
     log, adoption = tmp_path / "0.log", Adoption(7, b"r" * 8, b"m" * 8, True)
     log.write_bytes(bytes(40))
-    AdoptionLog(log).append([adoption])
+    AdoptionLog(log).join(adoption)
     assert read_log(log) == [adoption]
 
 

@@ -41,7 +41,7 @@ def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, took_
     host_seal.on_combined(range(WORKERS))
     host_seal.on_built(Built(None, outcome, lambda _: NOTHING, 0, took_s))
     host_seal.on_noted(b"")
-    for _, claim in (call.args for call in ports.ask_owner.call_args_list[silent:]):
+    for claim in ports.ask_owners.call_args.args[1][silent:]:
         host_seal.on_owner(claim.signer, claim.subject, Signed(claim, bytes(64)))
 
     reports = {}
@@ -85,7 +85,7 @@ def test_peers_are_asked_at_the_seal_and_owners_before_the_candidate_is_built(tm
     host_seal.on_combined(range(4))
     host_seal.on_built(Built(None, Outcome(NOTHING, NOTHING, NOTHING), lambda _: NOTHING, 0, 0.0))
     asked = [call[0] for call in ports.mock_calls[3:] if call[0] != "now"]
-    assert asked == [*["ask_owner"] * 4, "go_ahead"]
+    assert asked == ["ask_owners", "go_ahead"] and len(ports.ask_owners.call_args.args[1]) == 4
 
 
 def test_a_parent_is_lent_only_to_a_machine_where_no_sealed_worker_has_it(tmp_path):

@@ -238,9 +238,10 @@ class Node:
         else:
             self._await((ticket, claim.subject), [lender], ask)
 
-    def ask_owner(self, ticket, claim):
-        then = partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
-        self._ask(Request(claim, slice_of(self._pooled, claim.subject), then))
+    def ask_owners(self, ticket, claims):
+        for claim in claims:
+            then = partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
+            self._ask(Request(claim, slice_of(self._pooled, claim.subject), then))
 
     def recheck_slice(self, ticket, index):
         self._referee(

@@ -1,6 +1,6 @@
 """Puts a seal's audits and slices before peers, owners and referees, and brings back what they sign."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
 import msgspec
@@ -23,6 +23,8 @@ from turncoat.worker.frames import Answer, AuditRequest, SliceRequest
 
 PACKING_THREADS = 2
 
+Hearer = Callable[[Statement, Signed | None], None]  # gets a claim, and what was signed if that is authentic
+
 
 class Lent(Struct, frozen=True, tag=True, array_like=True):
     """The header of a parent on its way to the peer who audits its worker. A short one is packed."""
@@ -38,7 +40,8 @@ class AuditRequests:
         self._input_bytes = layout.input_bytes
         self._packs = layout.encoding == "int8" and not mesh.is_on_one_computer
         self._packer = Pool("lend", PACKING_THREADS)
-        self._live: list[Live] = []
+        self._live: dict[int, Live] = {}  # by number, of peers and owners who have not answered
+        self._refereed: list[Live] = []
         self._claims: list[Statement] = []  # of peers and owners
         self._lent: dict[Lent, Bytes] = {}  # may arrive before their seal
         self._borrowers: dict[Lent, Callable[[Bytes], None]] = {}
@@ -50,12 +53,14 @@ class AuditRequests:
         return sorted({claim.signer for claim in self._claims if claim.kind == kind})
 
     def is_at_work(self, workers: Collection[int]) -> bool:
-        return self._services.host_workers.is_at_work(live for live in self._live if live.worker in workers)
+        return self._services.host_workers.is_at_work(workers, on_inputs=False)
 
     def abandon(self) -> None:
-        for live in self._live:
+        for live in self._live.values():
             self._services.host_workers.withdraw(live)
-        self._live, self._claims, self._borrowers, self._borrowed = [], [], {}, {}
+        for live in self._refereed:
+            live.withdrawn = True
+        self._live, self._refereed, self._claims, self._borrowers, self._borrowed = {}, [], [], {}, {}
         self.handouts = {}
 
     def on_ticket(self, ticket: Ticket) -> None:
@@ -92,14 +97,12 @@ class AuditRequests:
         version: Version,
         claim: Statement,
         lent: bool,
-        then: Callable[[Signed | None], None],
+        then: Hearer,
     ) -> None:
         def ask(parent: Bytes | None) -> None:
             if lent and parent is not None:
                 self._borrowed[claim.subject] = parent
-            self._services.host_workers.ask(
-                self._audit(version, claim, parent, partial(self._on_answer, then))
-            )
+            self._ask([self._audit(version, claim, parent, partial(self._on_answer, then))])
 
         self._claims.append(claim)
         key = Lent(ticket, claim.subject)
@@ -110,13 +113,14 @@ class AuditRequests:
         else:
             self._borrowers[key] = ask
 
-    def ask_owner(self, claim: Statement, then: Callable[[Signed | None], None]) -> None:
-        self._claims.append(claim)
-        self._services.host_workers.ask(self._slice(claim, partial(self._on_answer, then)))
+    def ask_owners(self, claims: Sequence[Statement], then: Hearer) -> None:
+        self._claims += claims
+        on_answer = partial(self._on_answer, then)
+        self._ask([self._slice(claim, on_answer) for claim in claims])
 
     def recheck_slice(self, step: int, index: int, then: Callable[[bytes], None]) -> None:
         claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
-        self._referees.ask(self._slice(claim, lambda _, answer: then(answer.result)))
+        self._ask_referee(self._slice(claim, lambda _, answer: then(answer.result)))
 
     def recompute(self, version: Version, recheck: Recheck, then: Callable[[bytes, bool], None]) -> None:
         standing, (worker, parent) = version.standing, recheck.subject
@@ -128,7 +132,15 @@ class AuditRequests:
             self._parent(claim),
             lambda _, answer: then(answer.result, answer.finite or is_poisoned),
         )
-        self._referees.ask(live, recheck.again)
+        self._ask_referee(live, recheck.again)
+
+    def _ask(self, lives: Sequence[Live]) -> None:
+        self._live |= {live.request.number: live for live in lives}
+        self._services.host_workers.ask(lives)
+
+    def _ask_referee(self, live: Live, again: bool = False) -> None:
+        self._refereed.append(live)
+        self._referees.ask(live, again)
 
     def _unpack(self, lent: Lent, packed: Bytes) -> None:
         data = self.room_for_lent(self._input_bytes)
@@ -154,16 +166,15 @@ class AuditRequests:
         on_answer: Callable[[Live, Answer], None],
     ) -> Live:
         arena = self._services.arena
-        refs = arena.ref(version.state[1]), None if parent is None else arena.ref(parent)
+        refs = arena.ref(version.state[1]), None if parent is None else arena.slot(parent)
         request = AuditRequest(next(self._services.host_workers.numbers), claim, *refs)
-        self._live.append(Live(request, (version.state, parent), on_answer))
-        return self._live[-1]
+        return Live(request, (version.state, parent), on_answer)
 
     def _slice(self, claim: Statement, on_answer: Callable[[Live, Answer], None]) -> Live:
         handout = self.handouts[claim.subject]
         request = SliceRequest(next(self._services.host_workers.numbers), claim, handout.work)
-        self._live.append(Live(request, handout.holds, on_answer))
-        return self._live[-1]
+        return Live(request, handout.holds, on_answer)
 
-    def _on_answer(self, then: Callable[[Signed | None], None], live: Live, answer: Answer) -> None:
-        self._services.check(live, answer, lambda signed, _: then(signed))
+    def _on_answer(self, then: Hearer, live: Live, answer: Answer) -> None:
+        del self._live[answer.number]
+        then(live.request.claim, live.signed(answer))

@@ -9,28 +9,15 @@ import socket
 from collections import deque
 from collections.abc import Callable, Sequence
 
+from turncoat.kernels.switchboard import Switchboard
 from turncoat.system.family import was_killed
-from turncoat.system.packets import PacketReader
 from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import worker_environment
 from turncoat.worker.fork_server import READY
-from turncoat.worker.frames import (
-    MAX_ANSWER_BYTES,
-    MAX_ORDER_BYTES,
-    Answer,
-    Plan,
-    Start,
-    decode_answer,
-    encode,
-    send_whole,
-)
+from turncoat.worker.frames import MAX_ORDER_BYTES, Plan, Start, encode, send_whole
 
-JUNK_PAUSE_S = 0.008  # for which a process is not read after unasked frames
-JUNK_FRAME_S = 0.0002  # and for each of them
 RESTART_S = 0.02  # doubles while a process keeps dying young
 MAX_RESTART_S = 2.0
-
-_packets = PacketReader(MAX_ANSWER_BYTES + 1)
 
 
 def _socket_pair() -> tuple[socket.socket, socket.socket]:
@@ -115,43 +102,38 @@ class Child:
     def __init__(
         self,
         fork_server: ForkServer,
+        switchboard: Switchboard,
+        line: int,
         start: Start,
-        on_answer: Callable[[Answer], bool],
-        on_ready: Callable[[bool], None],
-        owes: Callable[[], bool],
+        on_started: Callable[[bool], None],
     ) -> None:
-        """`on_answer` says whether the answer was asked for, and `owes` whether any is.
-
-        `on_ready` is called when frames can be sent again, with True if it is to a new process.
-        """
+        """`on_started` hears of each new process, and whether the last one ended with a request in hand."""
         self._loop = asyncio.get_running_loop()
-        self._fork_server, self._start = fork_server, start
-        self._on_answer, self._on_ready, self._owes = on_answer, on_ready, owes
-        self._muted = False
-        self.is_awaited = False  # then its junk is read without pauses
+        self._fork_server, self._switchboard, self._line = fork_server, switchboard, line
+        self._start, self._on_started = start, on_started
         self.pid: int | None = None  # None until the process has started
+        self.has_joined = False  # whether this process is known to follow the committed steps
         self.was_killed = False  # the last process that had started, as against ending by itself
+        self._had_request = False
         self._pidfd: int | None = None
         self._socket: socket.socket | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._restart_s = RESTART_S
         self._fork()
 
-    def send(self, frame: bytes) -> bool:
-        """Whether the frame went out. If not, `on_ready` will follow."""
-        if self._socket is None or self.pid is None:
-            return False
-        if self._muted:  # all that it has sent since is unasked
-            _packets.discard(self._socket)
-            self._listen()
-        try:
-            self._socket.send(frame)
-        except BlockingIOError:
-            self._loop.add_writer(self._socket, self._on_writable)
-            return False
-        except ConnectionError:
-            return False
-        return True
+    def wake(self, is_last_word: bool) -> None:
+        """With an order to do nothing. After the last word it can send no more, so no flood holds it up."""
+        if self._socket and self.pid:
+            self.has_joined = True
+            with contextlib.suppress(BlockingIOError, ConnectionError):  # it has orders enough, or has died
+                self._socket.send(encode(0))
+            if is_last_word:
+                self._socket.shutdown(socket.SHUT_RD)
+
+    def on_closed(self) -> None:
+        if self.pid:
+            self.was_killed = was_killed(self.pid)
+            self.restart()
 
     def restart(self) -> None:
         self.stop()
@@ -168,71 +150,31 @@ class Child:
             os.close(self._pidfd)
         if self._socket:
             self._loop.remove_reader(self._socket)
-            self._loop.remove_writer(self._socket)
+            self._had_request |= self._switchboard.attach(self._line, -1)
             self._socket.close()
+        self.has_joined = False
         self._socket = self._timer = self._pidfd = self.pid = None
 
     def _fork(self) -> None:
         self._forked_at = self._loop.time()
         self._socket = self._fork_server.fork()
         send_whole(self._socket, encode(self._start))
-        self._listen()
+        self._loop.add_reader(self._socket, self._on_first_frame, self._socket)
 
-    def _listen(self) -> None:
-        assert self._socket
-        self._muted = False
-        self._loop.add_reader(self._socket, self._on_readable, self._socket)
-
-    def _on_writable(self) -> None:
-        assert self._socket
-        self._loop.remove_writer(self._socket)
-        self._on_ready(False)
-
-    def _on_readable(self, sock: socket.socket) -> None:
-        """One plain `recv`, the cheapest way to one frame. Only junk is read in batches, by `_sift`."""
+    def _on_first_frame(self, sock: socket.socket) -> None:
+        """The pid, which is sent before any conduct runs and so can be believed."""
         try:
-            frame = sock.recv(MAX_ANSWER_BYTES + 1)
+            frame = sock.recv(MAX_ORDER_BYTES)
         except BlockingIOError:
             return
         except ConnectionError:
             frame = b""
-        if not frame and (self.pid is None or _has_hung_up(sock)):  # or else it is an empty packet
-            if self.pid is not None:
-                self.was_killed = was_killed(self.pid)
-            self.restart()
-        elif self.pid is None:
-            self._on_started(sock, int(frame))
-        elif not self._take(frame):
-            self._on_junk(sock, 1)
-
-    def _on_started(self, sock: socket.socket, pid: int) -> None:
-        """The first frame is sent before any conduct runs, so it can be believed."""
-        if (pidfd := _open_process(pid, sock)) is None:
+        if not frame or (pidfd := _open_process(int(frame), sock)) is None:
             self.restart()
             return
-        self._pidfd, self.pid = pidfd, pid
-        self._on_ready(True)
-
-    def _on_junk(self, sock: socket.socket, frames: int) -> None:
-        """Stop reading a process that owes nothing. Any other only waits a little: its answer may follow."""
         self._loop.remove_reader(sock)
-        if self._owes():
-            pause_s = 0.0 if self.is_awaited else JUNK_PAUSE_S + frames * JUNK_FRAME_S
-            self._timer = self._loop.call_later(pause_s, self._sift, sock)
-        else:
-            self._muted = True
-
-    def _sift(self, sock: socket.socket) -> None:
-        """Take the answers out of all that has queued up. Listening finds out whether the process died."""
-        frames = _packets.read(sock)
-        junk = sum(not self._take(frame) for frame in frames if frame and self._socket is sock)
-        if self._socket is not sock:
-            return
-        if junk:
-            self._on_junk(sock, junk)
-        else:
-            self._listen()
-
-    def _take(self, frame: bytes) -> bool:
-        answer = decode_answer(frame)
-        return answer is not None and self._on_answer(answer)
+        self._pidfd, self.pid = pidfd, int(frame)
+        had_request, self._had_request = self._had_request, False
+        self._on_started(had_request)  # which may yet withdraw what was meant for the last process
+        if self._socket is sock:
+            self._switchboard.attach(self._line, sock.fileno())

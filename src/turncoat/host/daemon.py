@@ -139,7 +139,7 @@ class Daemon:
         stopwatch, heard_at, told_at = Stopwatch(), 0.0, -RETELL_S
         while behind and (now := stopwatch.read()) - heard_at < FAREWELL_S:
             if now - told_at >= RETELL_S:  # a socket may have been full
-                node.host_workers.tell_everyone()
+                node.host_workers.tell_everyone(is_last_word=True)
                 told_at = now
             time.sleep(node.timing.tick_s)
             count, behind = len(behind), {w for w in behind if last_adopted(folder / f"{w}.log") != step}

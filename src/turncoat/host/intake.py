@@ -5,15 +5,16 @@ This is also where the lab holds back its workers' requests until it has seen th
 
 import asyncio
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from itertools import islice
 
 import numpy as np
 from msgspec.structs import replace
 
 from turncoat.host.services import Services
 from turncoat.host.workers import Live
-from turncoat.kernels.examine import Examined
+from turncoat.kernels.examine import Examined, shape_of
+from turncoat.kernels.notebook import Notebook
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.spec.layout import Bytes, Layout
@@ -23,6 +24,8 @@ from turncoat.worker.hooks import Seen, Sent
 from turncoat.worker.memory import map_shared, shared_file
 from turncoat.worker.slate import SLATE_BYTES, Slate
 
+ASKED_AT_ONCE = 32  # the cores are waiting, so requests go out while the next are made
+
 
 class Outboxes:
     def __init__(self, layout: Layout) -> None:
@@ -30,7 +33,7 @@ class Outboxes:
         self.descriptor = shared_file("turncoat-outboxes", slate_offset(layout, layout.slices))
         self._memory = map_shared(self.descriptor, writable=False)
         outboxes = np.frombuffer(self._memory, np.uint8, slate_offset(layout, 0))
-        self.rows = outboxes.reshape(layout.slices, -1)[:, : layout.input_bytes]
+        self.rows = list(outboxes.reshape(layout.slices, -1)[:, : layout.input_bytes])
 
     def slate(self, worker: int) -> Slate:
         return Slate(self._memory[slate_offset(self._layout, worker) :][:SLATE_BYTES])
@@ -53,26 +56,33 @@ class Intake:
         self.crafted: Sequence[Examined] = ()  # likewise, in the lab's order. Some may be equal
         self._on_drafts: Callable[[], None] | None = None
 
-    def ask(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
+    def ask(
+        self,
+        version: Version,
+        parents: Mapping[int, bytes],
+        patience_s: float,
+        notebook: Notebook | None = None,
+    ) -> None:
         services, standing = self._services, version.standing
         step, self.patience_s = standing.step + 1, patience_s
         if standing.basis != self._basis:
             self._basis, self.drafts, self.crafted = standing.basis, {}, ()
         held, drafts = set(services.lab.held(step)), set(services.lab.drafts(step))
-        state = services.arena.ref(version.state)
-        for worker, digest in parents.items():
+        arena, numbers, outboxes = services.arena, services.host_workers.numbers, self._outboxes.rows
+        state, shape = arena.ref(version.state), shape_of(services.manifest.layout, notebook)
+
+        def live_for(worker: int, draft: bool = False) -> Live:
+            digest = parents[worker]
             parent = None if digest == NOTHING else services.inputs.find(worker, digest)
             claim = Statement("input", worker, step, standing.basis, worker, digest, NOTHING)
-            parent_ref = None if parent is None else services.arena.ref(parent)
-            request = InputRequest(next(services.host_workers.numbers), claim, state, parent_ref, patience_s)
-            live = Live(request, (version.state, parent), self._on_answer)
-            if worker not in held:
-                self._send(live)
-                continue
-            self.held[worker] = live
-            if worker in drafts and worker not in self.drafts:
-                draft = replace(request, number=next(services.host_workers.numbers), draft=True)
-                self._send(Live(draft, live.holds, self._on_answer))
+            slot = None if parent is None else arena.slot(parent)
+            request = InputRequest(next(numbers), claim, state, slot, patience_s, (), draft)
+            intake = shape, outboxes[worker], arena.take_input(worker)
+            return Live(request, (version.state, parent), self._on_answer, intake)
+
+        self._send(live_for(worker) for worker in parents if worker not in held)
+        self.held |= {worker: live_for(worker) for worker in parents if worker in held}
+        self._send(live_for(w, draft=True) for w in sorted((drafts & parents.keys()) - self.drafts.keys()))
 
     def cancel(self, workers: Collection[int]) -> None:
         for worker in workers:
@@ -82,8 +92,7 @@ class Intake:
             asyncio.get_running_loop().call_soon(lambda: self.after_drafts(self._on_drafts))
 
     def is_at_work(self, workers: Collection[int]) -> bool:
-        lives = (live for worker, live in self._live.items() if worker in workers)
-        return self._services.host_workers.is_at_work(lives)
+        return self._services.host_workers.is_at_work(workers, on_inputs=True)
 
     def withheld(self) -> int:
         return sum(map(self._services.host_workers.is_withheld, self._live.values()))
@@ -100,19 +109,24 @@ class Intake:
             call()
 
     def release(self, crafted: Sequence[Examined], seen: Seen) -> None:
-        refs = [(self._services.arena.ref(each.data), each.digest) for each in crafted]
-        self.crafted = crafted
-        held, self.held = self.held, {}
-        for worker, live in held.items():
+        refs = tuple((self._services.arena.slot(each.data), each.digest) for each in crafted)
+        self.crafted, known = crafted, b"".join(each.digest for each in crafted)
+        for worker in self.drafting():
             self._withdraw(worker)
-            live.request, live.holds = replace(live.request, crafted=refs), (live.holds, crafted)
-            self.released[worker] = seen
-            self._send(live)
+        held, self.held = self.held, {}
+        self.released |= dict.fromkeys(held, seen)
 
-    def _send(self, live: Live) -> None:
-        self._live[live.worker] = live
-        self._services.host_workers.ask(live)
-        self._services.host_workers.flush(live.worker)  # nothing follows an input, and the cores are waiting
+        def told(live: Live) -> Live:
+            request = replace(live.request, crafted=refs)
+            return Live(request, (live.holds, crafted), live.on_answer, (*live.intake, known))
+
+        self._send(map(told, held.values()))
+
+    def _send(self, lives: Iterator[Live]) -> None:
+        while some := {live.worker: live for live in islice(lives, ASKED_AT_ONCE)}:
+            self._live |= some
+            self._services.host_workers.ask(some.values())
+            self._services.host_workers.flush()
 
     def _withdraw(self, worker: int) -> None:
         self.released.pop(worker, None)
@@ -120,32 +134,22 @@ class Intake:
             self._services.host_workers.withdraw(live)
 
     def _on_answer(self, live: Live, answer: Answer) -> None:
-        # Of a crafted vector only the signature is left to check.
-        known = next((each for each in self.crafted if each.digest == answer.result), None)
-        outbox = None if known else self._outboxes.rows[live.worker]
-        self._services.check(live, answer, partial(self._on_checked, live, answer, known), outbox)
-
-    def _on_checked(
-        self,
-        live: Live,
-        answer: Answer,
-        known: Examined | None,
-        signed: Signed | None,
-        examined: Examined | None,
-    ) -> None:
-        examined = examined or known
-        if not signed or not examined or math.isnan(examined.norm) or examined.digest != answer.result:
-            signed = examined = None
-        worker, request = live.worker, live.request
+        request, data, norm = live.request, live.intake[2], answer.norm
         assert isinstance(request, InputRequest)
+        for crafted in self.crafted if request.crafted else ():
+            if crafted.digest == answer.result:  # so only its signature was left to check
+                data, _, norm = crafted
+                break
+        worker, signed = request.claim.signer, None if math.isnan(norm) else live.signed(answer)
         del self._live[worker]
         if request.draft:
-            if examined:
-                self.drafts[worker] = examined.data
+            if signed:
+                self.drafts[worker] = data
             self.after_drafts(self._on_drafts)
             return
         seen = self.released.pop(worker, None)
-        if examined:
-            sent = Sent(worker, examined.digest, answer.loss, examined.data, seen)
-            self._services.inputs.add(request.claim.step, sent)
-        self._on_input(worker, signed, examined.norm if examined else math.nan)
+        if signed:
+            self._services.inputs.add(
+                request.claim.step, Sent(worker, answer.result, answer.loss, data, seen)
+            )
+        self._on_input(worker, signed, norm if signed else math.nan)

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from turncoat.exchange.group import Part
 from turncoat.exchange.mesh import Directory, Mesh
@@ -40,7 +41,7 @@ from turncoat.host.services import Services
 from turncoat.host.teamwork import Teamwork
 from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
 from turncoat.host.workers import Workers
-from turncoat.kernels.examine import Checks
+from turncoat.kernels.switchboard import Switchboard
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
@@ -69,12 +70,12 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.placement import most_stripes, place_workers, working_machines
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Conviction, Standing
-from turncoat.protocol.statements import Statement
+from turncoat.protocol.statements import Signed, Statement
 from turncoat.protocol.timing import Timing
 from turncoat.spec.errors import as_reason
 from turncoat.system.disk import names_disk_error, require_working
 from turncoat.system.scheduling import confine_threads
-from turncoat.worker.adoptions import ADOPTED_FOLDER, Rejoin, begin_logs, log_rejoin
+from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, Rejoin, begin_logs, log_rejoin
 from turncoat.worker.arena import Arena, free_outbox
 from turncoat.worker.frames import Plan, Start
 from turncoat.worker.hooks import Lab, Phase, PhaseHook, Roles, Sent
@@ -123,6 +124,7 @@ class RealPorts:
         public = msgspec.structs.replace(without_secrets(spec), attack=[], fault=[])
         self._outboxes, self._workers = outboxes.descriptor, set[int]()
         descriptors = self._arena.read_only_descriptor, outboxes.descriptor
+        bulletin = self._arena.share(np.zeros(BULLETIN_BYTES, np.uint8))
         plan = Plan(
             public,
             manifest.size,
@@ -130,17 +132,23 @@ class RealPorts:
             manifest.arithmetic,
             manifest.probe,
             *descriptors,
+            self._arena.ref(bulletin),
             self._lab.plugins(),
         )
-        checks = Checks(layout, asyncio.get_running_loop())
         self.fork_server = fork_server = ForkServer(config.fork_server_command, plan, leave)
         begin_logs(config.folder / ADOPTED_FOLDER)
         if config.home:  # only now, or the workers would inherit it
             confine_threads(config.home)
+        switchboard = Switchboard(manifest.public_keys, config.cores)
+        if spec.exchange.late == "drop":  # or else the step would wait for the answer behind the flood
+            switchboard.slow_floods(Timing.flood_frame_s)
         self.host_workers = Workers(
             fork_server,
+            switchboard,
+            Bulletin(bulletin.data),
             self._start_of,
             on_started,
+            lambda worker: self.agent.host.on_flood(worker),
             self._lab.has_plugin,
             self._fail,
             outboxes.slate,
@@ -156,9 +164,7 @@ class RealPorts:
         self.phases = Phases(config.folder, self._timeline)
 
         self._inbox = Inbox(asyncio.get_running_loop())
-        self._services = services = Services(
-            manifest, self._lab, self._arena, self.inputs, self.host_workers, self._inbox, checks, self._fail
-        )
+        services = Services(manifest, self._lab, self._arena, self.inputs, self.host_workers, self._inbox)
         # A host that has yet to hear of the run's move to other machines must not reach those that have.
         placed = f"{manifest.run} on {list(working_machines(setting))}"
         self._mesh = Mesh(cluster, placed, self._machine, self._peers(setting))
@@ -422,7 +428,6 @@ class RealPorts:
         self.host_workers.adopt(version)
         self.inputs.prune(version.standing, self.agent.host.storing.owed)
         self.referees.forget(step)
-        self._services.on_adopted(step)
         self.phases.close(step, self._mesh.bytes_sent)
 
     def has_input(self, worker: int, digest: bytes) -> bool:
@@ -452,9 +457,7 @@ class RealPorts:
     def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
         step = version.standing.step + 1
         self.phases.open(step)
-        self._intake.ask(version, parents, patience_s)
-        if notebook := self._combining.notebook_for(version):  # before the loop reads any answer
-            self._services.checks.note_in(notebook)
+        self._intake.ask(version, parents, patience_s, self._combining.notebook_for(version))
         self._ledger_calls.offer(version)
         self._at(step, "send")
 
@@ -499,12 +502,16 @@ class RealPorts:
         self._audit_requests.lend_parent(ticket, machine, worker, digest)
 
     def ask_peer(self, ticket: Ticket, version: Version, claim: Statement, lender: int | None) -> None:
-        then = partial(self._on_host_seal, ticket, HostSeal.on_peer, claim.signer)
+        def then(claim: Statement, signed: Signed | None) -> None:
+            self._on_host_seal(ticket, HostSeal.on_peer, claim.signer, signed)
+
         self._audit_requests.ask_peer(ticket, version, claim, lender is not None, then)
 
-    def ask_owner(self, ticket: Ticket, claim: Statement) -> None:
-        self._audit_requests.ask_owner(
-            claim, partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
+    def ask_owners(self, ticket: Ticket, claims: Sequence[Statement]) -> None:
+        host_seal = self.agent.host.host_seal_of(ticket)  # its requests are withdrawn before it goes
+        assert host_seal
+        self._audit_requests.ask_owners(
+            claims, lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed)
         )
 
     def recheck_slice(self, ticket: Ticket, index: int) -> None:

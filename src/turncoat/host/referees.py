@@ -17,10 +17,13 @@ from turncoat.defenses import plugin_files_of
 from turncoat.host.children import Child, ForkServer
 from turncoat.host.repeats import Repeats
 from turncoat.host.workers import Live
+from turncoat.kernels._switchboard import CLOSED
+from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.audit import NOT_REPEATABLE
+from turncoat.protocol.statements import NOTHING
 from turncoat.spec.schema import Spec
 from turncoat.system.hangs import HangClock, hang_limit_s
-from turncoat.worker.frames import Answer, Order, SliceRequest, Start, encode
+from turncoat.worker.frames import Answer, SliceRequest, Start, encode
 
 MIN_TIMEOUT_S = 0.3
 FIRST_TIMEOUT_S = 5.0
@@ -66,15 +69,14 @@ class Referees:
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._scale, self._on_started, self._fail = scale, on_started, fail
+        lines = range(max(2, count))
+        self._switchboard = board = Switchboard([NOTHING for _ in lines], threads=1)
+        board.listen(Answer, self._on_news)
         self._children = [
             Child(
-                fork_server,
-                Start(None, os.urandom(32), b"", ""),
-                partial(self._on_answer, i),
-                partial(self._on_ready, i),
-                lambda: True,
+                fork_server, board, i, Start(None, os.urandom(32), b"", ""), partial(self._on_new_process, i)
             )
-            for i in range(max(2, count))
+            for i in lines
         ]
         self._queue: deque[_Job] = deque()
         self._busy: dict[int, _Job] = {}
@@ -118,7 +120,7 @@ class Referees:
             charged_s = job.clock.charged_s if job.clock and job.is_retried else 0.0
             if self._loop.time() - job.started_at - charged_s > job.timeout_s:
                 job.timeout_s, job.is_retried = 4 * job.timeout_s, True
-                self._queue.appendleft(self._busy.pop(index))
+                self._take_back(index)
                 self._children[index].restart()
                 self._dispatch()
 
@@ -130,24 +132,35 @@ class Referees:
                 fits = (
                     job for job in self._queue if not (job.again and self._first_by.get(job.key) == child.pid)
                 )
-                job = next(fits, None)
-                if job and child.send(encode(Order([], [job.live.request]))):
+                if job := next(fits, None):
+                    self._switchboard.ask(job, index, job.live.request.number, encode(job.live.request))
                     self._queue.remove(job)
                     job.started_at = self._loop.time()
                     job.clock = HangClock(hang_limit_s() * self._scale)
                     self._busy[index] = job
+        self._switchboard.flush()
 
-    def _on_ready(self, index: int, is_new: bool) -> None:
-        if is_new:
-            if job := self._busy.pop(index, None):
-                job.crashes += 1
-                if job.crashes >= MAX_CRASHES:
-                    self._fail(f"{_describe(job)} crashes: {job.crashes} referees died on it")
-                self._queue.appendleft(job)
-            self._on_started()
+    def _take_back(self, index: int) -> None:
+        job = self._busy.pop(index)
+        self._switchboard.withdraw(index, job.live.request.number)
+        self._queue.appendleft(job)
+
+    def _on_new_process(self, index: int, _: bool) -> None:
+        if job := self._busy.get(index):
+            job.crashes += 1
+            if job.crashes >= MAX_CRASHES:
+                self._fail(f"{_describe(job)} crashes: {job.crashes} referees died on it")
+            self._take_back(index)
+        self._on_started()
         self._dispatch()
 
-    def _on_answer(self, index: int, answer: Answer) -> bool:
+    def _on_news(self, index: int, job: _Job | int, answer: Answer) -> None:
+        if job == CLOSED:
+            self._children[index].on_closed()
+        elif job is self._busy.get(index):
+            self._on_answer(index, answer)
+
+    def _on_answer(self, index: int, answer: Answer) -> None:
         job = self._busy.pop(index)
         kind, took_s = job.live.request.claim.kind, self._loop.time() - job.started_at
         self._usual_s[kind] = 0.9 * self._usual_s.get(kind, took_s) + 0.1 * took_s
@@ -158,7 +171,6 @@ class Referees:
                 self._first_by.setdefault(job.key, self._children[index].pid)
                 self._on_result(job, answer, took_s)
         self._dispatch()
-        return True
 
     def _on_result(self, job: _Job, answer: Answer, took_s: float) -> None:
         panel = job.panel

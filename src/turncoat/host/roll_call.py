@@ -29,7 +29,8 @@ class RollCall:
 
     def _reset(self) -> None:
         self.number = 0  # of the call that is awaited, if any
-        self.is_sent = self.is_excused = False
+        self.postponed: list[int] = []  # the numbers of the requests that wait for its answer
+        self.is_excused = False
         self._overdue: dict[int, tuple[Request, object]] = {}  # with the blocks that each refers to
         self._waited_s = self._looked_s = 0.0
 

@@ -1,11 +1,7 @@
-"""Hashes arrays, and examines inputs and signatures on threads that never take the GIL (c/examine.c)."""
+"""Hashes arrays, and copies, measures and hashes an input in one pass (c/examine.c)."""
 
-import asyncio
-import os
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from nacl import _sodium
 from numpy.typing import NDArray
 
 from turncoat.kernels.isa import native
@@ -15,9 +11,6 @@ from turncoat.spec.layout import Bytes, Layout
 
 ffi, lib = native("examine")
 lend_threads(ffi, lib)
-lib.open_signed = ffi.cast(
-    ffi.typeof(lib.open_signed), _sodium.ffi.addressof(_sodium.lib, "crypto_sign_open")
-)
 
 DIGEST_BYTES = 32
 
@@ -48,55 +41,12 @@ def hash_rows(rows: NDArray[Any]) -> list[bytes]:
     return [bytes(digests[at : at + DIGEST_BYTES]) for at in range(0, len(digests), DIGEST_BYTES)]
 
 
-Verdict = Callable[[bool, Examined | None], None]  # whether the signature is true, and then the input
-_Started = tuple[Any, Bytes | None, Verdict, Any]  # the last keeps the memory that is in use
-
-
-class Checks:
-    """Answers that are being checked in the background. Their verdicts are given on the loop."""
-
-    def __init__(self, layout: Layout, loop: asyncio.AbstractEventLoop) -> None:
-        self._layout, self._shape, self._loop = layout, _shape(layout), loop
-        self._event = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        loop.add_reader(self._event, self._collect)
-        self._added: list[tuple[tuple[Any, ...], Bytes | None, Verdict]] = []
-        self._started: list[_Started] = []
-
-    def note_in(self, notebook: Notebook) -> None:
-        """For all copies from now on, which must lie among its inputs."""
-        self._shape = ffi.gc(_shape(self._layout), lambda _: notebook)  # which so lasts as long
-        self._shape.notebook = notebook.struct
-
-    def __len__(self) -> int:
-        return len(self._added) + len(self._started)
-
-    def add(
-        self, signed: bytes, key: bytes, then: Verdict, source: Bytes | None = None, copy: Bytes | None = None
-    ) -> None:
-        """`signed` is a signature and then its message. Only a true one has `source` examined into `copy`."""
-        message = ffi.from_buffer("uint8_t[]", signed), ffi.from_buffer("uint8_t[]", key), len(signed)
-        fields = self._shape, *_inputs(self._layout, source, copy), *message, self._event
-        if not self._added:
-            self._loop.call_soon(self._start)  # with all that this turn of the loop reads
-        self._added.append((fields, copy, then))
-
-    def _start(self) -> None:
-        added, self._added = self._added, []
-        checks = ffi.new("Check[]", [fields for fields, _, _ in added])
-        _expect_memory(lib.post_checks(checks, len(added)))
-        for index, (fields, copy, then) in enumerate(added):
-            self._started.append((checks + index, copy, then, (checks, fields)))
-
-    def _collect(self) -> None:
-        os.eventfd_read(self._event)
-        started, self._started = self._started, []
-        done: list[_Started] = []
-        for each in started:
-            (done if each[0].is_done else self._started).append(each)
-        lib.acquire()
-        for check, copy, then, _ in done:
-            examined = None if copy is None else Examined(copy, bytes(ffi.buffer(check.digest)), check.norm)
-            then(bool(check.is_authentic), examined)
+def shape_of(layout: Layout, notebook: Notebook | None = None) -> Any:
+    """A buffer that tells a switchboard how to examine inputs. Copies must lie among the notebook's."""
+    shape = ffi.gc(_shape(layout), lambda _: notebook)  # which so lasts as long
+    if notebook:
+        shape.notebook = notebook.struct
+    return ffi.buffer(shape)
 
 
 def _shape(layout: Layout) -> Any:

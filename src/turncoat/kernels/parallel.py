@@ -42,9 +42,8 @@ def thread_count() -> int:
 
 
 def lend_threads(ffi: Any, lib: Any) -> None:
-    """Fill another native module's pointers to the functions of c/threads.h."""
-    for name in {"spread", "post"}.intersection(dir(lib)):
-        setattr(lib, name, ffi.cast(ffi.typeof(getattr(lib, name)), _ffi.addressof(_lib, name)))
+    """Fill another native module's pointer to `spread` of c/threads.h."""
+    lib.spread = ffi.cast(ffi.typeof(lib.spread), _ffi.addressof(_lib, "spread"))
 
 
 def parallel(

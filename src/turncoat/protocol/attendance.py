@@ -5,6 +5,7 @@ from dataclasses import dataclass
 FIRST_BACKOFF_STEPS = 16
 MAX_BACKOFF_STEPS = 512
 MEMORY_STEPS = 512  # without a miss after a backoff, before earlier misses are forgotten
+FLOOD_STEPS = 64  # after a worker's last flood, for which nothing waits for it
 HOPE_STEPS = 3  # after a worker's last input, for which its next is still expected
 
 
@@ -19,22 +20,36 @@ class _Backoff:
 class Attendance:
     def __init__(self) -> None:
         self._backoffs: dict[int, _Backoff] = {}
+        self._flooding_until: dict[int, int] = {}  # steps, by worker
 
     def awaited(self, worker: int, step: int) -> bool:
         backoff = self._backoffs.get(worker)
-        return backoff is None or step >= backoff.until_step
+        return (backoff is None or step >= backoff.until_step) and not self._floods(worker, step)
 
     def expected(self, worker: int, step: int) -> bool:
         """Whether it is likely to come soon, even if not awaited. The lastingly silent or slow are not."""
         backoff = self._backoffs.get(worker)
+        if self._floods(worker, step):
+            return False
         return backoff is None or backoff.misses == 1 or step <= backoff.answered_step + HOPE_STEPS
 
     def returning(self, worker: int, step: int) -> bool:
         """Whether it is not awaited, although it has answered since its miss, and lately."""
         backoff = self._backoffs.get(worker)
-        if backoff is None or step >= backoff.until_step:
+        if backoff is None or step >= backoff.until_step or self._floods(worker, step):
             return False
         return backoff.missed_step < backoff.answered_step >= step - HOPE_STEPS
+
+    def irregular(self, workers: set[int]) -> set[int]:
+        """All others are awaited and expected, and are not returning."""
+        return (self._backoffs.keys() & workers) | (self._flooding_until.keys() & workers)
+
+    def on_flood(self, worker: int, step: int) -> None:
+        """Its host reads it only slowly now, and a step that waited for it would go at that pace."""
+        self._flooding_until[worker] = step + FLOOD_STEPS
+
+    def _floods(self, worker: int, step: int) -> bool:
+        return step < self._flooding_until.get(worker, 0)
 
     def on_missed(self, worker: int, step: int) -> None:
         if not self.awaited(worker, step):

@@ -251,8 +251,11 @@ class Host:
         if commitment:
             entry = Entry(worker, commitment.statement.result, commitment.signature, norm)
         round_.on_answer(worker, entry)
-        if len(round_.owing) <= self._ports.held(round_.owing):  # otherwise the next tick is soon enough
+        if len(round_.owing) <= round_.held:  # otherwise the next tick is soon enough
             self._report()
+
+    def on_flood(self, worker: int) -> None:
+        self._attendance.on_flood(worker, self.step + 1)
 
     def _report(self) -> None:
         round_ = self._asking

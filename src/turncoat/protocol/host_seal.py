@@ -111,10 +111,12 @@ class HostSeal:
         placement, standing = self._begin.placement, self._version.standing
         workers = [entry.worker for entry in self._seal.entries if placement[entry.worker] == self._machine]
         contents = contents_of(self._seal.entries)
-        for worker, index in assign_owners(workers, slices):
-            self._owners.add((worker, index))
-            claim = Statement("slice", worker, self.step, standing.basis, index, contents, NOTHING)
-            self._ports.ask_owner(self.ticket, claim)
+        owners, step, basis = assign_owners(workers, slices), self.step, standing.basis
+        self._owners.update(owners)
+        claims = [
+            Statement("slice", worker, step, basis, index, contents, NOTHING) for worker, index in owners
+        ]
+        self._ports.ask_owners(self.ticket, claims)
 
     def on_version_committed(self) -> None:
         self._is_early = False

@@ -155,8 +155,8 @@ class Ports(Protocol):
         `HostSeal.on_peer`.
         """
 
-    def ask_owner(self, ticket: Ticket, claim: Statement) -> None:
-        """Have the claim's signer combine its slice. `HostSeal.on_owner`."""
+    def ask_owners(self, ticket: Ticket, claims: Sequence[Statement]) -> None:
+        """Have each claim's signer combine its slice. `HostSeal.on_owner` for each."""
 
     def recheck_slice(self, ticket: Ticket, index: int) -> None:
         """Have a referee combine a slice. `HostSeal.on_slice_rechecked`."""

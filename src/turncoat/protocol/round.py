@@ -20,6 +20,7 @@ class Round:
         self.owing: set[int] = set()  # workers who should answer and have not
         self.asked: dict[int, bytes] = {}  # those among them with a live request, and its parent
         self.shown_to: set[int] = set()  # those who were held back for this attempt's preview
+        self.held = 0  # how many of those who owe are held back, as last reported
         self.recovering = 0  # workers whose parent is not here
         self.newcomers: set[int] = set()  # those whose parent came only after the others were asked
         self._at_work, self._withheld = False, 0
@@ -79,11 +80,13 @@ class Round:
         self.changed = True
 
     def report(self, attempt: Attempt, ports: Ports, attendance: Attendance, cold: bool) -> Arrived:
-        def count(test: Callable[[int, int], bool]) -> int:
-            workers = [worker for worker in owing if test(worker, self.step)]
+        def count(test: Callable[[int, int], bool], wanted: bool) -> int:
+            workers = [worker for worker in irregular if test(worker, self.step) == wanted]
             return len(workers) - ports.held(workers)
 
         owing = self.owing - self._late
+        pending, irregular = len(owing) - ports.held(owing), attendance.irregular(owing)
+        self.held = ports.held(self.owing)
         fresh, self._unreported, self.changed = self._unreported, [], False
         return Arrived(
             attempt,
@@ -91,13 +94,13 @@ class Round:
             self.basis,
             entries=[self.entries[worker] for worker in fresh if worker in self.entries],
             malformed=[self.malformed[worker] for worker in fresh if worker in self.malformed],
-            pending=len(owing) - ports.held(owing),
-            awaited=count(attendance.awaited),
-            expected=count(attendance.expected),
-            held=ports.held(self.owing),
+            pending=pending,
+            awaited=pending - count(attendance.awaited, False),
+            expected=pending - count(attendance.expected, False),
+            held=self.held,
             previewed=self.previewed,
             cold=cold,
-            returning=count(attendance.returning),
+            returning=count(attendance.returning, True),
             late=sorted(self._late),
             recovering=self.recovering,
             at_work=self._at_work,

@@ -19,6 +19,7 @@ class Timing:
     floor_s = 0.2
     grace_share = 0.2  # of the deadline, for many workers who are not awaited
     released_s = 0.02  # after the preview, for held workers who are not awaited
+    flood_frame_s = 0.001  # for which a worker who floods is not read, after each unasked frame
 
     resign_s = 1.0  # leading without enough workers
     holdoff_s = 2.0  # before one who resigned may lead again

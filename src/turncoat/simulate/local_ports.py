@@ -230,8 +230,8 @@ class LocalPorts:
     def ask_peer(self, ticket: Ticket, version: Version, claim: Statement, lender: int | None) -> None:
         self._seal.audits.append(claim)
 
-    def ask_owner(self, ticket: Ticket, claim: Statement) -> None:
-        self._seal.slices.append(claim)
+    def ask_owners(self, ticket: Ticket, claims: Collection[Statement]) -> None:
+        self._seal.slices += claims
 
     def recheck_slice(self, ticket: Ticket, index: int) -> None:
         self._seal.disputed.append(index)

@@ -8,7 +8,6 @@ where each has its cause, which alone may excuse a gap or a repeat.
 import contextlib
 import os
 import struct
-from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +21,8 @@ PREFIX_BYTES = 8
 ADOPTED_FOLDER = "adopted"
 REJOINS_FILE = "rejoins.jsonl"
 _ENTRY = struct.Struct(f"<I{PREFIX_BYTES}s{PREFIX_BYTES}s?")
+BULLETIN_ENTRIES = 99_000  # which fill a huge page. A worker who falls further behind is restarted
+BULLETIN_BYTES = 8 + BULLETIN_ENTRIES * _ENTRY.size
 
 
 class Adoption(NamedTuple):
@@ -48,9 +49,38 @@ def begin_logs(folder: Path) -> None:
     end_torn_line(folder / REJOINS_FILE)
 
 
+class Bulletin:
+    """The states that a host has adopted, in memory that its workers read: a count, and a ring of entries."""
+
+    def __init__(self, memory: memoryview) -> None:
+        """The count must begin at 0."""
+        self._count, self._ring = memory[:8].cast("q"), memory[8:]
+        self.step: int | None = None  # the last that was posted
+
+    def __len__(self) -> int:
+        return self._count[0]
+
+    def post(self, step: int, record_hash: bytes, model_hash: bytes) -> None:
+        at = len(self) % BULLETIN_ENTRIES * _ENTRY.size
+        _ENTRY.pack_into(self._ring, at, step, record_hash, model_hash, self.step != step - 1)
+        self._count[0] += 1
+        self.step = step
+
+    def read(self, first: int, end: int) -> bytes:
+        """Raises LookupError if the host may have written over some of these entries."""
+        at, size = first % BULLETIN_ENTRIES * _ENTRY.size, (end - first) * _ENTRY.size
+        data = self._ring[at : at + size].tobytes()
+        if len(data) < size:
+            data += self._ring[: size - len(data)]
+        if self._count[0] - first >= BULLETIN_ENTRIES:
+            raise LookupError("this worker has fallen too far behind its host, and must start anew")
+        return data
+
+
 class AdoptionLog:
     def __init__(self, path: Path) -> None:
-        self._path, self._has_joined = path, False
+        self._path = path
+        self._followed = 0  # entries of the bulletin
         self._descriptor: int | None = None
         with contextlib.suppress(OSError):  # a full disk must not stop a worker
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
@@ -62,13 +92,21 @@ class AdoptionLog:
                 os.ftruncate(descriptor, size - (size - len(HEADER)) % _ENTRY.size)
             self._descriptor = descriptor
 
-    def append(self, adoptions: Iterable[Adoption]) -> None:
-        entries = list(adoptions)
-        if entries and not self._has_joined:
-            self._has_joined = True
-            log_rejoin(self._path.parent, Rejoin(entries[0].step, int(self._path.stem)))
-        data = b"".join(_ENTRY.pack(*entry) for entry in entries)
-        if data and self._descriptor is not None:
+    def follow(self, bulletin: Bulletin) -> None:
+        """Log what is new there. At first that is only the latest state, which is taken up as a whole."""
+        first, self._followed = self._followed, len(bulletin)
+        if 0 < first < self._followed:
+            self._write(bulletin.read(first, self._followed))
+        elif first < self._followed:
+            step, record, model, _ = _ENTRY.unpack(bulletin.read(self._followed - 1, self._followed))
+            self.join(Adoption(step, record, model, True))
+
+    def join(self, adoption: Adoption) -> None:
+        log_rejoin(self._path.parent, Rejoin(adoption.step, int(self._path.stem)))
+        self._write(_ENTRY.pack(*adoption))
+
+    def _write(self, data: bytes) -> None:
+        if self._descriptor is not None:
             try:
                 whole = os.write(self._descriptor, data) == len(data)
             except OSError:

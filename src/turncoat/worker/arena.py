@@ -11,12 +11,12 @@ import threading
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Collection, Hashable
-from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from turncoat.kernels._switchboard import address_of
 from turncoat.spec.layout import Bytes, Layout, aligned
 from turncoat.worker.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, map_shared, seal, shared_file
 from turncoat.worker.slate import SLATE_BYTES
@@ -34,6 +34,14 @@ class Ref(NamedTuple):
     shape: tuple[int, ...]
 
 
+class _Lease(weakref.ref[Bytes]):
+    """Gives a block back when its last view is gone."""
+
+    __slots__ = ("free", "offset")
+    free: deque[int]
+    offset: int
+
+
 class Arena:
     def __init__(self, layout: Layout) -> None:
         self._input_bytes = layout.input_bytes
@@ -43,11 +51,10 @@ class Arena:
         seal(descriptor)
         self.read_only_descriptor = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
         os.close(descriptor)
-        everything = np.frombuffer(self._memory, np.uint8)
-        self._address: int = everything.ctypes.data
-        # Every input lies on this grid, so that kernels can take any set of them as rows of one array.
-        self.slots: Bytes = everything[: size - size % self._input_bytes].reshape(-1, self._input_bytes)
+        self._address = address_of(self._memory)
+        self.slots = input_slots(self._memory, layout)
         self._free: dict[tuple[int, Hashable], deque[int]] = defaultdict(deque)
+        self._leases: dict[int, _Lease] = {}  # by offset
         self._gone: set[Hashable] = {SPARE}
         self._end = 0  # of the blocks
         self._backed_end = 0  # of the memory for which huge pages were asked
@@ -88,8 +95,8 @@ class Arena:
         return block
 
     def offset(self, array: NDArray[Any]) -> int:
-        assert array.flags.c_contiguous
-        return int(array.ctypes.data) - self._address
+        """Of a contiguous array."""
+        return address_of(array) - self._address
 
     def ref(self, array: NDArray[Any]) -> Ref:
         return Ref(self.offset(array), array.dtype.str, array.shape)
@@ -101,15 +108,19 @@ class Arena:
     def _block(self, size: int, room: int, alignment: int, user: Hashable) -> Bytes:
         with self._lock:
             free = self._free[room, user]
-            spare = (self._free[room, ("input", other)] for other in self._gone if user is not None)
-            if source := next((each for each in chain([free], spare) if each), None):
-                offset = source.pop()
-            else:
-                offset = self._extend(room, alignment, is_input=user is not None)
+            offset = free.pop() if free else self._find(room, alignment, user)
         self._back(offset, offset + size)
-        block = np.frombuffer(self._memory, np.uint8, size, offset)
-        weakref.finalize(block, free.append, offset).atexit = False
+        block: Bytes = np.ndarray(size, np.uint8, self._memory, offset)
+        lease = self._leases[offset] = _Lease(block, _give_back)
+        lease.free, lease.offset = free, offset
         return block
+
+    def _find(self, room: int, alignment: int, user: Hashable) -> int:
+        """The offset of a block for a user who has none free. The caller holds the lock."""
+        for other in self._gone if user is not None else ():
+            if spare := self._free[room, ("input", other)]:
+                return spare.pop()
+        return self._extend(room, alignment, is_input=user is not None)
 
     def _extend(self, room: int, alignment: int, is_input: bool) -> int:
         """The offset of a new block. The caller holds the lock."""
@@ -128,6 +139,10 @@ class Arena:
             ask_for_huge_pages(fresh)
 
 
+def _give_back(lease: _Lease) -> None:
+    lease.free.append(lease.offset)
+
+
 def _room(size: int) -> int:
     """A power of two, so that blocks get reused."""
     return max(mmap.PAGESIZE, 1 << (size - 1).bit_length())
@@ -141,6 +156,11 @@ class ArenaView:
 
     def array(self, ref: Ref) -> NDArray[Any]:
         return np.ndarray(ref.shape, ref.dtype, self.memory, ref.offset)
+
+
+def input_slots(memory: memoryview, layout: Layout) -> Bytes:
+    """Every input lies on this grid, so that kernels can take any set of them as rows of one array."""
+    return np.ndarray((len(memory) // layout.input_bytes, layout.input_bytes), np.uint8, memory)
 
 
 def outbox_bytes(layout: Layout) -> int:

@@ -27,6 +27,7 @@ from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import die_with_parent
 from turncoat.training import arithmetic
+from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.arena import ArenaView
 from turncoat.worker.frames import Plan, receive_whole
 from turncoat.worker.hooks import Conduct
@@ -72,7 +73,8 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
         host.send(refusal.encode(errors="replace"))
         return
     conduct = partial(_conduct, make_conduct, task, bundle)
-    kit = Kit(task, defense, ArenaView(plan.arena), plan.outboxes, conduct)
+    arena = ArenaView(plan.arena)
+    kit = Kit(task, defense, arena, plan.outboxes, Bulletin(arena.array(plan.bulletin).data), conduct)
     show(plan.arena, kit.arena.memory)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.collect()

@@ -4,21 +4,19 @@ Each request has a number and a claim: the statement to sign, with only its resu
 host rebuilds the statement from its own copy, so an answer can be about nothing else.
 """
 
+import math
 import os
 import socket
-from collections.abc import Sequence
-from typing import Annotated
+import struct
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from turncoat.kernels.combine import Addition
 from turncoat.protocol.statements import Hash, Signature, Statement
 from turncoat.spec.schema import Spec
-from turncoat.worker.adoptions import Adoption
 from turncoat.worker.arena import Ref
 
-MAX_ANSWER_BYTES = 4096
 MAX_ERROR_CHARS = 900  # the end of a traceback; even four bytes a character fit in a frame
 MAX_ORDER_BYTES = 1 << 17
 
@@ -33,6 +31,7 @@ class Plan(Struct):
     probe: bytes
     arena: int  # file descriptors
     outboxes: int
+    bulletin: Ref
     plugins: list[str] = []  # as `Lab.plugins` gives them
 
 
@@ -67,16 +66,16 @@ class SumsWork(Struct, tag=True, array_like=True):
 Work = PiecesWork | SumsWork
 
 
-class Numbered(Struct, tag=True, array_like=True):
+class Numbered(Struct, tag=True, array_like=True, gc=False):
     number: int
     claim: Statement
 
 
 class InputRequest(Numbered):
     state: Ref
-    parent: Ref | None
+    parent: int | None  # its slot in the arena
     patience_s: float
-    crafted: list[tuple[Ref, Hash]] = []  # each with its digest
+    crafted: tuple[tuple[int, Hash], ...] = ()  # the slot and the digest of each
     draft: bool = False
 
 
@@ -84,7 +83,7 @@ class AuditRequest(Numbered):
     """The claim's result is what its subject committed to."""
 
     model: Ref
-    parent: Ref | None
+    parent: int | None
 
 
 class SliceRequest(Numbered):
@@ -92,26 +91,38 @@ class SliceRequest(Numbered):
 
 
 Request = InputRequest | AuditRequest | SliceRequest
+# A number is a roll call: it wants an empty answer once all that came before is done. 0 wants nothing.
+Order = Request | int
 
 
-class Order(Struct, array_like=True):
-    adoptions: list[Adoption]
-    requests: Sequence[Request]
-    roll_call: int = 0  # if any, the number of an empty answer to give once all that came before is done
+class Answer(Struct, gc=False):
+    """What a process has said, and what its host's switchboard has found."""
 
-
-class Answer(Struct, array_like=True, gc=False):
     number: int
     result: Hash
     signature: Signature
     loss: float = 0.0
     finite: bool = True  # believed only from a referee
-    error: Annotated[str, Meta(max_length=MAX_ERROR_CHARS)] = ""
+    error: str = ""
+    is_authentic: bool = False  # it has no error, and its signature fits the claim that was asked
+    norm: float = math.nan  # of its input's copy, if that is sound and has the signed hash
 
 
 encode = msgspec.msgpack.Encoder().encode
 decode_order = msgspec.msgpack.Decoder(Order).decode
-_answers = msgspec.msgpack.Decoder(Answer)
+_ANSWER = struct.Struct("=Q32s64sd?H")  # as c/switchboard_lines.h reads it. The error follows
+
+
+def encode_answer(
+    number: int,
+    result: bytes = b"",
+    signature: bytes = b"",
+    loss: float = 0.0,
+    finite: bool = True,
+    error: str = "",
+) -> bytes:
+    text = error[-MAX_ERROR_CHARS:].encode(errors="replace") if error else b""
+    return _ANSWER.pack(number, result, signature, loss, finite, len(text)) + text
 
 
 def send_whole(sock: socket.socket, frame: bytes) -> None:
@@ -132,11 +143,3 @@ def receive_whole(sock: socket.socket) -> bytes:
     with os.fdopen(descriptors[0], "rb") as file:
         file.seek(0)
         return file.read()
-
-
-def decode_answer(frame: bytes) -> Answer | None:
-    """Parse bytes from a worker, who may send anything."""
-    try:
-        return _answers.decode(frame) if len(frame) <= MAX_ANSWER_BYTES else None
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return None

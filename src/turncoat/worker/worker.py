@@ -23,16 +23,14 @@ from msgspec.structs import replace
 from turncoat.defenses import Defense
 from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.examine import examine, hash_rows
-from turncoat.protocol.statements import NOTHING, SIGNATURE_BYTES, Signed, Signer, hash_of
+from turncoat.protocol.statements import Signed, Signer, hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.system.scheduling import give_way
-from turncoat.worker.adoptions import AdoptionLog
-from turncoat.worker.arena import ArenaView, Ref, outbox_bytes, slate_offset
+from turncoat.worker.adoptions import AdoptionLog, Bulletin
+from turncoat.worker.arena import ArenaView, input_slots, outbox_bytes, slate_offset
 from turncoat.worker.frames import (
-    MAX_ERROR_CHARS,
     MAX_ORDER_BYTES,
-    Answer,
     AuditRequest,
     InputRequest,
     Order,
@@ -41,7 +39,7 @@ from turncoat.worker.frames import (
     Start,
     SumsWork,
     decode_order,
-    encode,
+    encode_answer,
     receive_whole,
 )
 from turncoat.worker.hooks import Conduct, InputJob, Reply
@@ -61,6 +59,7 @@ class Kit:
     defense: Defense
     arena: ArenaView
     outboxes: int  # a file descriptor
+    bulletin: Bulletin
     make_conduct: Callable[[bytes], Conduct]
 
 
@@ -78,6 +77,7 @@ class Worker:
             _ = self._conduct
         self._log = AdoptionLog(Path(start.log)) if start.log else None
         self._adder = SliceAdder(kit.arena.memory, self._layout.width)
+        self._inputs = input_slots(kit.arena.memory, self._layout)
         self._patience_s = 0.0
         if start.worker is not None:
             size = outbox_bytes(self._layout)
@@ -104,21 +104,17 @@ class Worker:
         with contextlib.suppress(ConnectionError):
             while orders := self._receive():
                 asked_at = time.monotonic()
-                requests = [request for order in orders for request in order.requests]
-                inputs = [request for request in requests if isinstance(request, InputRequest)]
                 try:
-                    for request in requests:
-                        if not isinstance(request, InputRequest):
-                            self._answer(request, asked_at)
-                        elif request is inputs[-1]:  # it has withdrawn the older ones
-                            if request is not requests[0]:
+                    for order in orders:
+                        if not isinstance(order, int):
+                            if isinstance(order, InputRequest) and order is not orders[0]:
                                 os.sched_yield()  # to other owners and peers, whom the commit waits for
-                            self._answer(request, asked_at)
-                    for number in filter(None, (order.roll_call for order in orders)):
-                        self._socket.send(encode(Answer(number, NOTHING, bytes(SIGNATURE_BYTES))))
+                            self._answer(order, asked_at)
+                        elif order:
+                            self._socket.send(encode_answer(order))
                 finally:
                     if self._log:
-                        self._log.append(adoption for order in orders for adoption in order.adoptions)
+                        self._log.follow(self._kit.bulletin)
 
     def _receive(self) -> list[Order]:
         """Every order that has queued up, or none once the host has closed the socket."""
@@ -127,6 +123,9 @@ class Worker:
             orders.append(decode_order(self._buffer[:size]))
             if not self._waiting.poll(0):
                 break
+        if len(orders) > 1:  # the host has withdrawn all requests for an input but the last
+            older = [order.number for order in orders if isinstance(order, InputRequest)][:-1]
+            return [order for order in orders if isinstance(order, int) or order.number not in older]
         return orders
 
     def _answer(self, request: Request, asked_at: float) -> None:
@@ -140,7 +139,7 @@ class Worker:
             )
 
             def frame(signed: Signed) -> bytes:
-                return encode(Answer(request.number, signed.statement.result, signed.signature, loss, finite))
+                return encode_answer(request.number, signed.statement.result, signed.signature, loss, finite)
 
             signed = self._signer.sign(replace(request.claim, result=result))
             if isinstance(request, InputRequest) and request.draft:
@@ -153,8 +152,7 @@ class Worker:
         except ConnectionError:
             raise
         except Exception:  # the researcher's code raised, or the request is stale and its buffers reused
-            error = as_reason(traceback.format_exc())[-MAX_ERROR_CHARS:]
-            self._socket.send(encode(Answer(request.number, NOTHING, bytes(SIGNATURE_BYTES), error=error)))
+            self._socket.send(encode_answer(request.number, error=as_reason(traceback.format_exc())))
 
     def _speaking(self, request: Request, asked_at: float) -> contextlib.AbstractContextManager[None]:
         """A script that sets its own pace gets back the time that the answer took to compute."""
@@ -177,7 +175,7 @@ class Worker:
         if isinstance(request, SliceRequest):
             result = self._conduct.own(claim.step, self._slice(request))
             return None if result is None else hash_of(result), 0.0
-        parent = self._optional(request.parent)
+        parent = None if request.parent is None else self._inputs[request.parent]
         if isinstance(request, AuditRequest):
             model = kit.arena.array(request.model)
 
@@ -187,7 +185,7 @@ class Worker:
 
             return self._conduct.audit(claim.step, claim.subject, claim.result, recompute), 0.0
         self._patience_s = request.patience_s
-        crafted = [kit.arena.array(ref) for ref, _ in request.crafted]
+        crafted = [self._inputs[slot] for slot, _ in request.crafted]
         state = kit.arena.array(request.state)
         job = InputJob(
             kit.task,
@@ -214,6 +212,3 @@ class Worker:
 
     def _scratch_overflows(self) -> bool:
         return math.isnan(examine(self._layout, self._scratch).norm)
-
-    def _optional(self, ref: Ref | None) -> Bytes | None:
-        return None if ref is None else self._kit.arena.array(ref)

@@ -1,11 +1,10 @@
-/* What a host does with each answer of a worker: check its signature, and copy, measure and hash its input.
+/* What a host does with each input of a worker: copy, measure and hash it.
  *
  * An input is read from memory once. It passes through a small window, from which it is measured, hashed
  * and streamed to its copy.
  */
 
 #include <stdlib.h>
-#include <sys/eventfd.h>
 
 #include "blake3.h"
 #include "scales.h"
@@ -20,8 +19,6 @@
 #define LEAST_SQUARES (64 * 64)
 
 void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
-int (*post)(void (*)(void *, int64_t, int64_t), void *, int64_t);
-int (*open_signed)(uint8_t *, unsigned long long *, const uint8_t *, unsigned long long, const uint8_t *);
 
 /* The bytes of an input that have been read and not yet hashed. */
 typedef struct {
@@ -55,20 +52,6 @@ int examine(Check *check) {
     free(window.values);
     return 0;
 }
-
-static void run_checks(void *checks, int64_t first, int64_t end) {
-    for (Check *check = (Check *)checks + first; first < end; first++, check++) {
-        int event = check->event; /* once it is done, the check may be freed */
-        check->is_authentic = open_signed(NULL, NULL, check->signed_message, check->signed_bytes, check->public_key) == 0;
-        if (check->source && (!check->is_authentic || examine(check))) check->norm = NAN;
-        __atomic_store_n(&check->is_done, 1, __ATOMIC_RELEASE);
-        eventfd_write(event, 1);
-    }
-}
-
-int post_checks(Check *checks, int64_t count) { return post(run_checks, checks, count); }
-
-void acquire(void) { __atomic_thread_fence(__ATOMIC_ACQUIRE); }
 
 typedef struct {
     const uint8_t *data;

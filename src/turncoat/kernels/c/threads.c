@@ -1,7 +1,6 @@
 /* The threads on which kernels run. They never take the GIL, so a pass starts and ends within microseconds.
  *
- * Runs go to whichever thread asks first, so nobody waits for a thread that is slow to wake. Work that a
- * caller waits for comes before posted work.
+ * Runs go to whichever thread asks first, so nobody waits for a thread that is slow to wake.
  */
 
 #include <pthread.h>
@@ -12,7 +11,7 @@ typedef struct Batch {
     void (*work)(void *, int64_t, int64_t);
     void *job;
     int64_t count, grain, taken, done;
-    pthread_cond_t *ended; /* null if it was posted: then whoever ends it frees it */
+    pthread_cond_t *ended;
     struct Batch *next;
 } Batch;
 
@@ -44,7 +43,7 @@ static void *help(void *unused) {
         if (!batch)
             pthread_cond_wait(&has_work, &lock);
         else if (take_run(batch))
-            batch->ended ? (void)pthread_cond_signal(batch->ended) : free(batch);
+            pthread_cond_signal(batch->ended);
     }
     return unused;
 }
@@ -92,16 +91,4 @@ void spread(void (*work)(void *, int64_t, int64_t), void *job, int64_t count, in
     while (batch.done < count) pthread_cond_wait(&ended, &lock);
     pthread_mutex_unlock(&lock);
     pthread_cond_destroy(&ended);
-}
-
-int post(void (*work)(void *, int64_t, int64_t), void *job, int64_t count) {
-    if (helpers < threads) start_helpers(threads);
-    Batch *batch = helpers ? malloc(sizeof *batch) : NULL;
-    if (!batch) return -1;
-    *batch = (Batch){work, job, count, .grain = 1};
-    pthread_mutex_lock(&lock);
-    *place_of(NULL) = batch;
-    pthread_mutex_unlock(&lock);
-    wake(count < threads ? count : threads);
-    return 0;
 }

@@ -3,5 +3,3 @@
 void set_threads(int count);
 /* Calls `work(job, first, end)` on runs of `grain` that cover 0 to `count`, and returns when all are done. */
 void spread(void (*work)(void *, int64_t, int64_t), void *job, int64_t count, int64_t grain);
-/* The same one by one, and returns at once: 0, or -1 if there is no memory or no thread. */
-int post(void (*work)(void *, int64_t, int64_t), void *job, int64_t count);
