@@ -4,7 +4,8 @@ Each host keeps a checksum for every slice. It adds those of its own contributio
 checked them, and the holder takes off those of the values that it went on with. In all they cancel.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 from blake3 import blake3
@@ -13,6 +14,7 @@ from turncoat.defenses.pieces import Array
 from turncoat.kernels.sums import Checksums
 from turncoat.protocol.audit import NOT_REPEATABLE
 
+MOST_DEFERRED = 16  # checks, some of which hold a whole vector
 SHIFT = np.uint64(0x9E3779B97F4A7C15)  # so that the errors of two entries do not cancel
 
 
@@ -24,6 +26,22 @@ class Balance:
     def __init__(self, slices: int, held: slice, hosts: int) -> None:
         self._sums, self._held, self._hosts = np.zeros(slices, np.uint64), held, np.uint64(hosts)
         self._doubted = np.zeros(slices, np.bool_)
+        self._is_deferring, self._deferred = False, list[Callable[[], None]]()
+
+    @contextmanager
+    def deferring(self) -> Iterator[None]:
+        """Inside, the first few checks wait until the balance is closed. Nobody may change what they read."""
+        self._is_deferring = True
+        try:
+            yield
+        finally:
+            self._is_deferring = False
+
+    def check(self, work: Callable[[], None]) -> None:
+        if self._is_deferring and len(self._deferred) < MOST_DEFERRED:
+            self._deferred.append(work)
+        else:
+            work()
 
     def enter(self, given: Checksums, used: Checksums) -> None:
         """For all slices, and for those held here. All hosts make the same entries in one order."""
@@ -40,6 +58,8 @@ class Balance:
 
     def closed(self, plans: Sequence[Array]) -> Checksums:
         """What to tell all hosts. Each must have made the same `plans`."""
+        while self._deferred:
+            self._deferred.pop(0)()
         digest = blake3()
         for plan in plans:
             digest.update(plan.tobytes())

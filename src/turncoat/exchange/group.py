@@ -15,6 +15,7 @@ from msgspec import Struct
 from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
 from turncoat.exchange.balance import Balance, insist_on_balance
 from turncoat.exchange.mesh import Mesh
+from turncoat.kernels.combine import copy
 from turncoat.kernels.packing import pack, unpack
 from turncoat.kernels.parallel import parallel
 from turncoat.protocol.messages import Begin, Ticket
@@ -161,7 +162,7 @@ class Group:
             self._send_array(rank, call, sent)
 
         def finish() -> None:
-            whole[self.cuts[self.rank]] = part
+            copy(np.ascontiguousarray(part), whole[self.cuts[self.rank]])
             receive()
 
         return finish

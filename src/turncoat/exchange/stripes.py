@@ -101,9 +101,6 @@ class Stripes:
     def expect(self, inputs: Sequence[Bytes]) -> None:
         """Nothing travels before its workers have signed it."""
 
-    def rows_of(self, workers: Ids) -> Ids:
-        return self._row_of[workers]
-
     def _sources(self, inputs: Mapping[int, Bytes]) -> dict[int, int]:
         """For each worker, the first with the same sample if its whole input is the same, or else itself."""
         stride = self._layout.input_bytes // SAMPLED_BYTES | 1

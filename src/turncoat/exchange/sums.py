@@ -16,7 +16,7 @@ from typing import Self
 import numpy as np
 
 from turncoat.defenses import Pieces
-from turncoat.defenses.pieces import Array, Doubles, Scope, total
+from turncoat.defenses.pieces import Array, Doubles, Scope, squared_distance, total
 from turncoat.defenses.rounding import Rounding
 from turncoat.exchange.checked import plain, twice
 from turncoat.exchange.group import Group
@@ -130,7 +130,9 @@ class SpreadPieces(Pieces):
         here, again = self._sums.totals(self._slots, whole)
         if whole is self._sums.start and self._from_start is not None:
             totals = self._from_start
-            group.balance.doubt(np.flatnonzero(self._sums.notebook.spoilt_slices()))
+            group.balance.check(
+                lambda: group.balance.doubt(np.flatnonzero(self._sums.notebook.spoilt_slices()))
+            )
         else:
             totals = self._by_worker(group.all_gather(here))
         self._enter_by_worker(plain(again[None]), plain(totals[None]))
@@ -138,7 +140,9 @@ class SpreadPieces(Pieces):
         return group.plans[-1]
 
     def squared_lengths(self, vector: Floats) -> Doubles:
-        return twice(self, super().squared_lengths, vector)
+        lengths = super().squared_lengths(vector)
+        self._check(lambda: plain(lengths) != plain(squared_distance(vector, None)))
+        return lengths
 
     def _whole(self, point: Floats | None) -> Floats | None:
         """All slices of a point, of which each holder has its own."""
@@ -166,10 +170,14 @@ class SpreadPieces(Pieces):
         notebook = self._sums.notes_for(self._slots, sets)
         given, is_wrong = adding.check_with(notebook.struct)
         parts, units = self._exchange_sums(adding, sets, rounding)
-        used = checksums(parts.reshape(group.size * len(self.slices), -1)).reshape(group.size, -1)
-        group.balance.doubt(np.flatnonzero(is_wrong))
-        group.balance.enter(given, used.sum(axis=0, dtype=np.uint64))
-        group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
+
+        def enter() -> None:
+            used = checksums(parts.reshape(group.size * len(self.slices), -1)).reshape(group.size, -1)
+            group.balance.doubt(np.flatnonzero(is_wrong))
+            group.balance.enter(given, used.sum(axis=0, dtype=np.uint64))
+            group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
+
+        group.balance.check(enter)
         return parts, units[:, cut]
 
     def _exchange_sums(self, adding: Adding, sets: int, rounding: Rounding) -> tuple[Integers, Doubles]:
@@ -189,7 +197,7 @@ class SpreadPieces(Pieces):
 
     def _limits(self, adding: Adding, rounding: Rounding) -> tuple[Doubles, Doubles]:
         """For all slices, the largest weights on any machine and the coarsest units."""
-        own, variances = twice(self, adding.largest), rounding.variances
+        own, variances, balance = adding.largest(), rounding.variances, self._group.balance
         told = self._group.all_gather(np.append(own, () if variances is None else variances))
         if variances is not None:
             rounding = rounding._replace(variances=np.concatenate([each[own.size :] for each in told]))
@@ -198,6 +206,7 @@ class SpreadPieces(Pieces):
             largest = np.maximum.reduce([each[: own.size] for each in told]).reshape(own.shape)
             return largest, rounding.coarsest(largest, self.groups)
 
+        balance.check(lambda: balance.doubt(np.flatnonzero((adding.largest() != own).any(axis=0))))
         return twice(self, limits)
 
     def _weights_here(self, weights: Doubles) -> Doubles:
@@ -227,10 +236,16 @@ class SpreadPieces(Pieces):
         offsets = arena.offset(factors[0]), arena.offset(factors[1])
         least = NO_ARRAY if least_units is None else arena.offset(factors[2])
         self.additions.append(Addition(arena.offset(parts), len(parts), len(units), *offsets, source, least))
-        self.result = super().finish_sum(parts, units, point, keep, least_units)
-        differs = checksums(self.result) != checksums(finish_sum(parts, units, point, keep, least_units))
-        self._group.balance.doubt(self.slices.start + np.flatnonzero(differs))
-        return self.result
+        self.result = result = super().finish_sum(parts, units, point, keep, least_units)
+        self._check(
+            lambda: checksums(result) != checksums(finish_sum(parts, units, point, keep, least_units))
+        )
+        return result
+
+    def _check(self, differs: Callable[[], Array]) -> None:
+        """Doubt the slices here that this marks."""
+        balance = self._group.balance
+        balance.check(lambda: balance.doubt(self.slices.start + np.flatnonzero(differs())))
 
     # For the lab and the owners
 

@@ -9,9 +9,11 @@ from typing import Protocol
 
 import numpy as np
 
-from turncoat.defenses import LocalPieces, Pieces
+from turncoat.defenses import Pieces
+from turncoat.defenses.local import local
 from turncoat.exchange.choice import are_stripes_quicker, may_use_sums
 from turncoat.exchange.group import Group
+from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
 from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.host.owner_work import Handout, hand_out_pieces, hand_out_sums
@@ -50,7 +52,7 @@ class Progress:
 
 class Combining:
     def __init__(self, manifest: Manifest, bundle: Path, arena: Arena, lab: Lab, most_slices: int) -> None:
-        """`most_slices` is what this host may have to hold when another is lost."""
+        """`most_slices` is what this host may have to hold when another is lost, or 0 for a lone one."""
         self._spec, self._layout, self._arena = manifest.spec, manifest.layout, arena
         self._rules = Rules(manifest, bundle, lab)
         self._may_sum = may_use_sums(manifest.spec, self._rules.defense, lab)
@@ -76,16 +78,18 @@ class Combining:
 
     def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange:
         """What the preview and the seals on top of a version share. Called on the loop's thread."""
-        key, layout, arena = (attempt, version.standing.basis), self._layout, self._arena
+        key = attempt, version.standing.basis
         if self._exchange is None or self._exchange[0] != key:
             self._exchange = None  # so that its blocks can serve again
-            exchange: Exchange = (
-                Sums(arena, self._rules.start_of(version.state), notebook)
-                if self._takes_sums(version, group) and (notebook := self.notebook_for(version))
-                else Stripes(layout, arena, group.held[group.rank], self._reserved)
-            )
-            self._exchange = key, exchange
+            self._exchange = key, self._new_exchange(version, group)
         return self._exchange[1]
+
+    def _new_exchange(self, version: Version, group: Group) -> Exchange:
+        if self._takes_sums(version, group) and (notebook := self.notebook_for(version)):
+            return Sums(self._arena, self._rules.start_of(version.state), notebook)
+        if group.size == 1:
+            return InPlace(self._layout, self._arena)
+        return Stripes(self._layout, self._arena, group.held[group.rank], self._reserved)
 
     def preview(
         self,
@@ -97,10 +101,19 @@ class Combining:
     ) -> None:
         """Report the lab's vectors as whole encoded inputs, and what it saw."""
         layout, step = self._layout, self._step(version, exchange.gather(group, inputs))
-        encoded = step.craft(partial(self._room, len(step.pieces.slices)))
-        crafted = [self._arena.take_input("crafted") for _ in encoded]
+        crafted: list[Bytes] = []
+
+        def room(count: int) -> list[Encoded]:
+            crafted.extend(self._arena.take_input("crafted") for _ in range(count))
+            for data in crafted:
+                data[: layout.scales_bytes] = 0
+            cut = group.cuts[group.rank]
+            return [(layout.scales(data)[cut], layout.pieces(data)[cut]) for data in crafted]
+
+        encoded = step.craft(room)
         settle = group.begin_settling(step.number)
-        self._share(group, encoded, crafted)
+        if group.others:
+            self._share(group, encoded, crafted)
         self._pages.forget(map(self._arena.slot, crafted))
         settle()
         on_crafted([examine(layout, data) for data in crafted], Seen(tuple(step.pieces.workers.tolist()), ()))
@@ -115,39 +128,37 @@ class Combining:
         sent: Sequence[Sent],
         progress: Progress,
     ) -> None:
+        """All that the next inputs wait for comes first. Checks and measurements run beside those."""
         began_at = time.monotonic()
         pieces = exchange.gather(group, {each.worker: each.data for each in sent})
         drawn = redone_slices(self._spec, version.standing.basis)
         brought = pieces.begin_bringing(drawn) if isinstance(pieces, SpreadPieces) else dict
         step = self._step(version, pieces)
-        start, combined = step.start, step.combine()
+        with group.balance.deferring():
+            start, combined = step.start, step.combine()
 
         # Before the lab's exchanges, since owners repeat only the defense's.
-        slices, hand_out = (
-            pieces.slices,
-            partial(hand_out_pieces, self._arena, pieces, start, list(group.plans)),
-        )
+        slices, hand_out = pieces.slices, partial(hand_out_pieces, self._arena, pieces, start, [*group.plans])
         if isinstance(pieces, SpreadPieces):
             usual = hand_out_sums(pieces, start, combined.aggregate)
         else:
-            assert isinstance(exchange, Stripes) and isinstance(pieces, LocalPieces)
-            usual = hand_out(slices.start, exchange.matrix, exchange.rows_of(pieces.workers), pieces.scales)
+            here, matrix = (
+                local(pieces),
+                exchange.matrix if isinstance(exchange, Stripes) else self._arena.slots,
+            )
+            usual = hand_out(slices.start, matrix, here.block.slots, here.scales, sent)
         statistics = next_statistics(self._layout, version.state, (each.data for each in sent), group)
         state = step.next_state(entries, combined, self._arena.take, statistics)
         whole, last = self._rules.start_of(state), self._rules.start_of(version.state)
         finish_join = group.begin_join(combined.aggregate, whole, like=last)
         took_s = time.monotonic() - began_at
-
-        # All that needs the other hosts is done while the aggregate travels. Once the next inputs are
-        # being computed, each exchange would wait its turn behind the workers, and hold up the record.
         redone = {index: hand_out(index, *arrays) for index, arrays in brought().items()}
         progress.on_combined(slices, dict.fromkeys(slices, usual) | redone)
-        note = step.note(sent, combined)
-        settle = group.begin_settling(step.number)
-
         finish_join()
-        settle()
         progress.on_built(step.build(state, combined, took_s))
+
+        note = step.note(sent, combined)
+        group.begin_settling(step.number)()
         progress.on_noted(note)
 
     def _takes_sums(self, version: Version, group: Group) -> bool:
@@ -167,13 +178,8 @@ class Combining:
             part["scales"][:, 0, index], part["pieces"][:, 0, index] = scales, values
         group.join(part.view(np.int8), whole.view(np.int8))
         for index, data in enumerate(inputs):
-            data[: layout.scales_bytes] = 0
             layout.scales(data)[:] = whole["scales"][:, 0, index]
             layout.pieces(data)[:] = whole["pieces"][:, 0, index]
 
     def _step(self, version: Version, pieces: Pieces) -> Step:
         return Step(self._rules, version.standing.step + 1, version.state, version.standing.convicted, pieces)
-
-    def _room(self, slices: int, count: int) -> list[Encoded]:
-        width, dtype = self._layout.width, self._layout.dtype
-        return [(np.empty(slices, np.float32), np.empty((slices, width), dtype)) for _ in range(count)]

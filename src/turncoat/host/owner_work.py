@@ -34,10 +34,11 @@ def hand_out_pieces(
     matrix: Array,
     rows: Array,
     scales: Floats,
+    holds: Any = None,
 ) -> Handout:
-    """`matrix` has the slices from `first` on. It and `start` lie in the arena."""
+    """`matrix` is that of `PiecesWork`, for the slices from `first` on. It and `start` lie in the arena."""
     position = first - pieces.slices.start
-    cut = slice(position, position + matrix.shape[1])
+    cut = slice(position, position + len(scales))
     arrays = (
         start[cut],
         arena.share(pieces.workers),
@@ -50,4 +51,4 @@ def hand_out_pieces(
     work = PiecesWork(
         first, start_ref, workers, scales_ref, matrix_ref, rows_ref, list(map(arena.ref, shared_plans))
     )
-    return Handout(work, (arrays, shared_plans))
+    return Handout(work, (arrays, shared_plans, holds))

@@ -173,6 +173,7 @@ class RealPorts:
         self._audit_requests = AuditRequests(services, self.referees, self._mesh)
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
         most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
+        most_slices *= bool(self._peers(setting))
         self._combining = combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
         self._preparing = Pool("prepare", 1)
         self._preparing.submit(combining.prepare)

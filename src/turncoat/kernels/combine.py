@@ -233,6 +233,13 @@ def scale_and_add(factor: float, values: Floats, addends: Floats, out: Floats | 
     return out
 
 
+def copy(source: Array, out: Array) -> None:
+    """Between contiguous arrays, on all threads."""
+    if (source.shape, source.dtype) != (out.shape, out.dtype):
+        raise ValueError(f"{source.shape} of {source.dtype} do not fill {out.shape} of {out.dtype}")
+    lib.copy(ffi.from_buffer(source), ffi.from_buffer(out, require_writable=True), out.nbytes)
+
+
 def _finish(parts: NDArray[np.int32], sets: int, units: Doubles, **fields: Any) -> Floats:
     count, slices, _, width = parts.shape
     out = np.empty((slices, width), np.float32)

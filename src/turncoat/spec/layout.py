@@ -91,9 +91,12 @@ class Layout:
 
     def stripes_in(self, slices: range) -> list[range]:
         """`slices`, cut at the borders of stripes."""
-        stripes = (self.slices_of(stripe, stripe + 1) for stripe in range(self.stripes))
-        parts = (range(max(s.start, slices.start), min(s.stop, slices.stop)) for s in stripes)
+        parts = (range(max(s.start, slices.start), min(s.stop, slices.stop)) for s in self._all_stripes)
         return [part for part in parts if part]
+
+    @cached_property
+    def _all_stripes(self) -> list[range]:
+        return [self.slices_of(stripe, stripe + 1) for stripe in range(self.stripes)]
 
     def scales(self, inputs: Bytes) -> Floats:
         """The scales of one encoded input, or of several along leading axes: (..., slices)."""

@@ -5,7 +5,8 @@ for a count), and words the refusal from the field's type.
 """
 
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -18,10 +19,12 @@ S = TypeVar("S", bound=msgspec.Struct)
 
 MAX_SHOWN_CHARS = 60
 
+_fields_of: Callable[[Any], tuple[msgspec.structs.FieldInfo, ...]] = lru_cache(msgspec.structs.fields)
+
 
 def build(cls: type[S], settings: Mapping[str, Any], where: str) -> S:
     """Make `cls` from the keys of the table `where`, such as "defense" or "attack.0"."""
-    fields = {field.encode_name: field for field in msgspec.structs.fields(cls)}
+    fields = {field.encode_name: field for field in _fields_of(cls)}
     given: dict[str, Any] = {}
     for key, value in settings.items():
         name = key if key in fields else key.lower()

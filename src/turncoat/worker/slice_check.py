@@ -16,9 +16,10 @@ def combine_slice(
 ) -> Floats:
     """The aggregate of one slice, as (width,)."""
     cut = slice(index - work.first_slice, index - work.first_slice + 1)
-    rows, by_row = arena.array(work.rows), np.empty((1, layout.slices), np.float32)
+    rows, matrix = arena.array(work.rows), arena.array(work.matrix)
+    by_row = np.empty((1, len(matrix)), np.float32)
     by_row[:, rows] = arena.array(work.scales)[cut]
-    values = arena.array(work.matrix).swapaxes(0, 1)[cut]
+    values = (matrix if matrix.ndim == 3 else layout.pieces(matrix)).swapaxes(0, 1)[cut]
     layout = replace(layout, group=group_for(layout.slices, defense.flaws))
     pieces = LocalPieces(layout, range(index, index + 1), values, by_row, rows, arena.array(work.workers))
     return redo_slice(defense, pieces, arena.array(work.start)[cut], step, map(arena.array, work.plans))

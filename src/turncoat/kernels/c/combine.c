@@ -69,6 +69,15 @@ void scale_and_add(float factor, const float *values, const float *addends, floa
     spread(scale_run, &(struct scaling){factor, values, addends, out}, count, VALUES_PER_RUN / FINISHING_COST);
 }
 
+static void copy_run(void *job, int64_t first, int64_t end) {
+    const struct scaling *given = job;
+    memcpy((char *)given->out + first, (const char *)given->values + first, end - first);
+}
+
+void copy(const void *source, void *out, int64_t bytes) {
+    spread(copy_run, &(struct scaling){.values = source, .out = out}, bytes, VALUES_PER_RUN);
+}
+
 void add_runs(const double *values, int64_t columns, const int64_t *borders, int64_t runs, double *restrict out) {
     for (int64_t run = 0; run < runs; run++, out += columns) {
         memcpy(out, values + borders[run] * columns, columns * sizeof *out);

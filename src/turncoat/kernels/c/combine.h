@@ -59,5 +59,7 @@ void finish_slice(const char *base, int64_t slice, int64_t width, float *out, in
 /* out = factor * values + addends, rounded after each operation. */
 void scale_and_add(float factor, const float *values, const float *addends, float *out, int64_t count);
 
+void copy(const void *source, void *out, int64_t bytes);
+
 /* Row r of `out` is the sum, in order, of the rows from borders[r] up to borders[r + 1], which is larger. */
 void add_runs(const double *values, int64_t columns, const int64_t *borders, int64_t runs, double *out);

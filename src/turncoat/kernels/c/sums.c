@@ -113,7 +113,7 @@ struct checksumming {
 static int64_t grain(int64_t values) { return 1 + VALUES_PER_RUN / (values + 1); }
 
 void find_largest(struct adding *job) {
-    spread(DISPATCH(find_largest), job, job->rows->slices, LANES * grain(32 * LANES * job->rows->count));
+    spread(DISPATCH(find_largest), job, job->rows->slices, LANES * grain(128 * LANES * job->rows->count));
 }
 
 void add_up(struct adding *job) {

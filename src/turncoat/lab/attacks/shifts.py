@@ -10,6 +10,7 @@ from msgspec import Meta, field
 from turncoat.defenses.local import local
 from turncoat.defenses.pieces import total
 from turncoat.defenses.whole import distances_of
+from turncoat.kernels.combine import scale_and_add
 from turncoat.lab.attacks.base import CraftedAttack, Number, Range, Size
 from turncoat.lab.attacks.encoded import clear_padding
 from turncoat.lab.attacks.tuning import strongest_shift
@@ -64,9 +65,7 @@ class Alie(CraftedAttack, kw_only=True):
             z = -strongest_shift(view, view.deviation)
         else:
             z = standard_z(view.spec.workers, view.coalition_size) if self.z == "auto" else self.z
-        crafted = view.deviation * np.float32(-z)
-        crafted += view.mean
-        return crafted
+        return scale_and_add(-z, view.deviation.ravel(), view.mean.ravel()).reshape(view.start.shape)
 
 
 class Sleeper(Alie, kw_only=True):
