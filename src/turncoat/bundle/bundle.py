@@ -50,6 +50,7 @@ from turncoat.spec.schema import (
     LossSpec,
     ModelSpec,
     OptimizerSpec,
+    WorkerSpec,
 )
 from turncoat.spec.seeds import derive
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
@@ -61,7 +62,9 @@ from turncoat.training.stored import Form, Start, read_description
 if TYPE_CHECKING:
     from turncoat.training.prepare import TaskInfo
 
-Pluggable = TypeVar("Pluggable", ModelSpec, DataSpec, LossSpec, OptimizerSpec, DefenseSpec, AttackSpec)
+Pluggable = TypeVar(
+    "Pluggable", ModelSpec, DataSpec, LossSpec, OptimizerSpec, WorkerSpec, DefenseSpec, AttackSpec
+)
 
 AUDIT_KEY_BYTES = 16
 PREPARE_PATIENCE = 10  # times the hang limit, since a data set may have to be fetched
@@ -106,8 +109,8 @@ def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form]] | No
 
 def task_of(spec: Spec) -> bytes:
     """All that `check_task_here` reads, but for the seed."""
-    optimizer = spec.optimizer if spec.optimizer.file else None
-    return msgspec.json.encode((spec.model, spec.data, spec.loss, optimizer, spec.workers, spec.flaws))
+    own = [table for table in (spec.optimizer, spec.worker) if table.file]
+    return msgspec.json.encode((spec.model, spec.data, spec.loss, own, spec.workers, spec.flaws))
 
 
 def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
@@ -357,6 +360,7 @@ def _bundled(spec: Spec) -> Spec:
         data=moved("data", spec.data),
         loss=moved("loss", spec.loss),
         optimizer=moved("optimizer", spec.optimizer),
+        worker=moved("worker", spec.worker),
         defense=moved("defense", with_stage_files(spec.defense, _place)),
         attack=[moved(f"attack.{index}", table) for index, table in enumerate(spec.attack)],
     )

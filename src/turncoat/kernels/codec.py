@@ -110,6 +110,7 @@ def encode_parts(
 
 def encode_input(layout: Layout, vector: Floats, out: Bytes, seed: bytes) -> None:
     """Encode a whole vector, padded or not, into `out`."""
+    layout.extras(out)[:] = 0
     encode_parts(layout, Parts([np.ascontiguousarray(vector, np.float32)]), out, seed)
 
 

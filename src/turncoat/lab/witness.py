@@ -61,9 +61,14 @@ class Witness:
         return loss
 
     def gradient(
-        self, model: Floats, step: int, worker: int, tamper: "Tamper | None" = None
+        self,
+        model: Floats,
+        step: int,
+        worker: int,
+        tamper: "Tamper | None" = None,
+        parent: Bytes | None = None,
     ) -> tuple[Floats, float]:
-        gradient, loss = self._task.gradient(model, step, worker, tamper)
+        gradient, loss = self._task.gradient(model, step, worker, tamper, parent)
         if self._is_asked(model, step, worker, tamper):
             fresh = (1 - self._momentum) * gradient[:: self._stride].astype(np.float64)
             self._fresh = _Sample(fresh, FLOAT_ROUNDING * abs(fresh))

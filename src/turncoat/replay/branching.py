@@ -110,5 +110,5 @@ def _start(spec: Spec, base: Path, source: Path, step: int) -> Start:
             keeps_split=inheritance.keeps_split,
             unset_keys=inheritance.unset_keys,
             state=inheritance.state(engine.state),
-            parents=list(found),
+            parents=[inheritance.parent(engine.layout, each) for each in found],
         )

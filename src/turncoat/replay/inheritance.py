@@ -4,6 +4,7 @@ A plug-in is known by its code, whatever its file is called. Attacks, audits and
 they start afresh. What a running branch must know of this is in its `Origin`, and the rest in its bundle.
 """
 
+import dataclasses
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -15,10 +16,11 @@ from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.held import changed_file
 from turncoat.defenses import RULES, STAGES
 from turncoat.defenses.tables import stages_by_key
+from turncoat.lab.attacks.encoded import zero_input
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, SpecError, build, choose
 from turncoat.spec.flaws import flaws_of
-from turncoat.spec.layout import Floats
+from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.spec.memory import fixed_rows, memory_of, next_state
 from turncoat.spec.schema import Origin
 from turncoat.training.state import MODEL_ROW, make_optimizer, state_rows
@@ -94,6 +96,18 @@ class Inheritance:
         is_among_same = ours.among == among if ours.among else had.among != "all"
         return (ours.split, ours.alpha) == (had.split, had.alpha) and is_among_same
 
+    def parent(self, layout: Layout, theirs: Bytes) -> Bytes:
+        """A worker's momentum, from an input of that `layout`, with its slots if the plug-in stays."""
+        ours = dataclasses.replace(layout, slots=self._spec.worker.slots)
+        if not (ours.slots or layout.slots):
+            return theirs
+        parent = zero_input(ours)
+        if self._theirs.optimizer.worker_momentum:
+            ours.scales(parent)[:], ours.pieces(parent)[:] = layout.scales(theirs), layout.pieces(theirs)
+        if "worker" in self.kept:
+            ours.kept(parent)[:] = layout.kept(theirs)
+        return parent
+
     def state(self, theirs: Floats) -> Floats:
         """The last aggregate and the model, with what the optimizer and the defense remember if they stay."""
         rows, had = np.zeros((state_rows(self._spec), theirs.shape[1]), np.float32), fixed_rows(theirs)
@@ -128,6 +142,7 @@ def _parts(spec: Spec, folder: Path) -> dict[str, object]:
         "data": (code.get("data", spec.data.name), data),
         "loss": (code.get("loss", spec.loss.name), spec.loss.settings),
         "optimizer": (code["optimizer"], state_rows(spec)) if "optimizer" in code else spec.optimizer.name,
+        "worker": (code.get("worker"), spec.worker.slots),
         "defense": [
             *(defense(where, table.pop("name", ""), table, STAGES) for where, table in stages.items()),
             defense("defense", spec.defense.name, spec.defense.settings, RULES),

@@ -168,7 +168,9 @@ def _tell_files_apart(
             alike["attack", _frozen(table)].append((table, frozenset(read.pop(f"attack.{index}", ()))))
         of_defense = [read.pop(name) for name in list(read) if name.startswith("defense")]
         alike["defense", _frozen(defense)].append((defense, frozenset().union(*of_defense)))
-        code = {key: value for key, value in other.items() if key.partition(".")[0] in ("model", "loss")}
+        code = {
+            key: value for key, value in other.items() if key.partition(".")[0] in ("model", "loss", "worker")
+        }
         alike["other", _frozen(code)].append((other, frozenset().union(*read.values())))
     for group in alike.values():
         kinds = {own for _, own in group}

@@ -46,6 +46,7 @@ def _likeness(one: Spec, other: Spec) -> tuple[bool, ...]:
         sources[0] == sources[1],
         models[0] == models[1],
         one.workers == other.workers,
+        one.worker.name == other.worker.name,
         trials[0] == trials[1],
     )
 

@@ -46,6 +46,7 @@ class Layout:
     most_stripes: int = FEW_STRIPES
     statistics: int = 0  # running ones, which lie at the end of a model's padding
     group: int = 1  # workers, by id, whose sum is rounded as one. 0 in a run of arithmetic version 1
+    slots: int = 0  # vectors that a worker's own step keeps
 
     @cached_property
     def width(self) -> int:
@@ -75,7 +76,7 @@ class Layout:
     @cached_property
     def scales_bytes(self) -> int:
         """With the extras."""
-        return self.extras_at + aligned(4 * self._reported)
+        return self.extras_at + aligned(4 * (self._reported + self.slots * self.size))
 
     @property
     def _reported(self) -> int:
@@ -109,6 +110,10 @@ class Layout:
         """A 1 and then the change of each running statistic. Anything but that 1 means no report."""
         return self.extras(data)[: self._reported]
 
+    def kept(self, data: Bytes) -> Floats:
+        """(slots, size): what the worker remembers after this input."""
+        return self.extras(data)[self._reported :][: self.slots * self.size].reshape(self.slots, self.size)
+
     def pieces(self, inputs: Bytes) -> NDArray[Any]:
         """The pieces of one encoded input, or of several along leading axes: (..., slices, width)."""
         values = inputs[..., self.scales_bytes : self.input_bytes].view(self.dtype)
@@ -118,4 +123,5 @@ class Layout:
 def layout_of(spec: Spec, size: int, most_stripes: int = FEW_STRIPES, statistics: int = 0) -> Layout:
     """Of 8 bits, while the encoding is not chosen."""
     encoding = "int8" if spec.exchange.encoding == "auto" else spec.exchange.encoding
-    return Layout(spec.workers, size, encoding, most_stripes, statistics, group_for(spec.workers, spec.flaws))
+    group = group_for(spec.workers, spec.flaws)
+    return Layout(spec.workers, size, encoding, most_stripes, statistics, group, spec.worker.slots)

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from turncoat.spec.errors import SpecError
-from turncoat.spec.schema import OPEN_TABLES, REPEATED_TABLES, OptimizerSpec, Spec, Table
+from turncoat.spec.schema import OPEN_TABLES, REPEATED_TABLES, OptimizerSpec, Spec, Table, WorkerSpec
 from turncoat.spec.settings import build, common_keys, dotted, shortened
 from turncoat.spec.shadowed import check_defaults
 
@@ -39,7 +39,7 @@ LATER_KEYS = (
     "optimizer.file",
     "origin",
 )  # all that 0.3.3 did not have
-PLUGIN_TABLE = re.compile(r"model|data|loss|optimizer|defense|defense\.before(\.\d+)?|attack\.\d+")
+PLUGIN_TABLE = re.compile(r"model|data|loss|optimizer|worker|defense|defense\.before(\.\d+)?|attack\.\d+")
 EITHER = ("name", "file")  # setting one in such a table takes out the other
 INTEGERS = range(-(2**63), 2**63)  # what TOML allows
 
@@ -201,6 +201,10 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
         common.setdefault("name", Path(file).stem)
         if cls is OptimizerSpec and common.get("momentum") == 0:  # which the plug-in is given, unlike none
             settings["momentum"] = 0
+    elif cls is WorkerSpec:
+        build(Table, settings, where)
+        for key in filter(common.get, ("name", "slots")):
+            raise SpecError(dotted(where, key), "applies only to a plug-in, and worker.file names none.")
     elif isinstance(common.get("name"), str):
         common["name"] = common["name"].lower()
     return build(cls, {**common, "settings": settings}, where)
@@ -250,7 +254,7 @@ def spec_to_dict(spec: Spec) -> dict[str, Any]:
             tables[name] = [_flat(table) for table in tables[name]]
         else:
             tables[name] = _flat(tables[name])
-    for name in ("audit", "exchange", "worker"):
+    for name in ("audit", "exchange"):
         tables[name] = _without_unset(tables[name])
     return _without_unset(tables)
 

@@ -20,6 +20,7 @@ Precision = Literal["exact", "short", "grid"]
 MAX_WORKERS = 8192
 MAX_STEPS = 10_000_000
 MAX_LOCAL_STEPS = 10_000
+MAX_SLOTS = 16
 MAX_NAME_CHARS = 200
 
 
@@ -62,7 +63,17 @@ class OptimizerSpec(Table, frozen=True, kw_only=True):
 
 class WorkerSpec(Table, frozen=True, kw_only=True):
     local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
-    local_rate: Annotated[float, Meta(gt=0, le=1e30)] | None = None  # None: that of FedAvg
+    local_rate: Annotated[float, Meta(gt=0)] | None = None  # None: that of FedAvg
+    clip: Annotated[float, Meta(gt=0, le=1e30)] | None = None  # the gradient's greatest length
+    noise: Annotated[float, Meta(ge=0, le=1e30)] = 0.0  # the deviation of each value's
+    name: str | None = None  # the plug-in's
+    file: str | None = None
+    slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0  # vectors that the plug-in keeps for each worker
+    settings: dict[str, Any] = {}
+
+    @property
+    def has_own_step(self) -> bool:
+        return bool(self.clip or self.noise or self.file)
 
 
 class DefenseSpec(Table, frozen=True, kw_only=True):
@@ -158,12 +169,12 @@ class Spec(Table, frozen=True, kw_only=True):
     @property
     def has_own_gradient(self) -> bool:
         """Whether a researcher's code takes part in computing an input."""
-        return bool(self.model.file or self.loss.file)
+        return bool(self.model.file or self.loss.file or self.worker.file)
 
     @property
     def has_parents(self) -> bool:
         """Whether an input builds on its worker's last one."""
-        return bool(self.optimizer.worker_momentum)
+        return bool(self.optimizer.worker_momentum or self.worker.slots)
 
     @property
     def has_own_attack(self) -> bool:
@@ -176,9 +187,10 @@ OPEN_TABLES: dict[str, type[Table]] = {
     "data": DataSpec,
     "loss": LossSpec,
     "optimizer": OptimizerSpec,
+    "worker": WorkerSpec,
     "defense": DefenseSpec,
     "attack": AttackSpec,
     "fault": FaultSpec,
 }
 REPEATED_TABLES = ("attack", "fault")
-TASK_TABLES = ("model", "data", "loss", "optimizer")  # each may name one plug-in file
+TASK_TABLES = ("model", "data", "loss", "optimizer", "worker")  # each may name one plug-in file

@@ -13,9 +13,10 @@ from typing import Any
 from msgspec.structs import fields
 
 from turncoat.spec.errors import SpecError
-from turncoat.spec.schema import DataSpec, OptimizerSpec, Table
+from turncoat.spec.schema import DataSpec, OptimizerSpec, Table, WorkerSpec
 
-FUNCTIONS: dict[type[Table], str] = {DataSpec: "load", OptimizerSpec: "update"}  # an attack's is a class
+# An attack's is a class.
+FUNCTIONS: dict[type[Table], str] = {DataSpec: "load", OptimizerSpec: "update", WorkerSpec: "send"}
 
 
 def shadowed(where: str, name: str, file: str, advice: str = "") -> SpecError:
@@ -30,7 +31,7 @@ def check_defaults(cls: type[Table], written: Mapping[str, Any], where: str, pat
     defaults = {
         field.name: field.default
         for field in fields(cls)
-        if isinstance(field.default, int | float | str) and field.name not in ("name", "momentum")
+        if isinstance(field.default, int | float | str) and field.name not in ("name", "momentum", "slots")
     }
     if {"name", *defaults} <= written.keys():  # as when a client has filled them in
         return

@@ -65,14 +65,16 @@ class Optimizer(Generic[S]):
             if is_set and "schedule" not in self._spec.optimizer.settings:
                 raise SpecError(f"optimizer.{key}", "has no effect without optimizer.schedule.")
 
-    def local_rate(self) -> float:
+    def local_rate(self) -> float | None:
         """Of the workers' local steps. By default one step of SGD leads to the mean of their models."""
         worker, table = self._spec.worker, self._spec.optimizer
-        if worker.local_steps > 1 and not worker.local_rate and (table.file or table.name != "sgd"):
+        if worker.local_rate or worker.local_steps == 1:
+            return worker.local_rate
+        if table.file or table.name != "sgd":
             raise SpecError(
                 "worker.local_rate", 'is missing. It has a default only with the optimizer "sgd".'
             )
-        return worker.local_rate or self.full_rate / worker.local_steps
+        return self.full_rate / worker.local_steps
 
     def rate(self, step: int) -> float:
         """`step` counts the updates, which in a branch go on from those of its origin."""

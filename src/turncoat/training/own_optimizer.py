@@ -13,7 +13,7 @@ from msgspec import Meta
 
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.layout import Floats
-from turncoat.spec.schema import Spec
+from turncoat.spec.schema import MAX_SLOTS, Spec
 from turncoat.spec.seeds import data_seed, generator
 from turncoat.spec.settings import build
 from turncoat.training.optimizers import SGD_RATE, Optimizer
@@ -21,7 +21,6 @@ from turncoat.training.plugins import keywords_for
 from turncoat.training.repeating import Call, Function
 from turncoat.training.schedules import Schedule
 
-MAX_SLOTS = 16
 TRIED_STEPS = 3
 
 

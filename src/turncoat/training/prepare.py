@@ -41,6 +41,7 @@ from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, built_in_size, load_model, set_training_mode
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
+from turncoat.training.own_step import vet_own_step
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
 from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
@@ -90,10 +91,12 @@ def check_task(spec: Spec, base: Path) -> tuple[int, Form]:
     """Refuse a model or data that cannot run, and return the number of parameters and the data's form."""
     examples = _checked_examples(spec, base, base, loading_seed(spec))
     size = _built_in_size(spec, examples)
-    if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file:
+    if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file or spec.worker.file:
         trial = partial(_vetted_model, spec, base, examples, derive(spec.seed, "model"))
         model, sizes = _own(spec, trial, tuple[Floats, list[int]])
         vet_optimizer(spec, base, model, sizes)
+        if spec.worker.file:
+            in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
         size = len(model)
     return size, examples.form
 
@@ -136,8 +139,7 @@ def prepare_task(
         encoding=encoding,
         batch=spec.data.batch,
         worker_momentum=spec.optimizer.worker_momentum,
-        local_steps=spec.worker.local_steps,
-        local_rate=make_optimizer(spec).local_rate(),
+        worker=replace(spec.worker, local_rate=make_optimizer(spec).local_rate()),
         model=spec.model,
         loss=spec.loss,
         form=examples.form,
@@ -233,7 +235,7 @@ def encoding_of(spec: Spec, base: Path) -> Encoding:
     if spec.exchange.encoding != "auto":
         return spec.exchange.encoding
     bearing = spec.model, spec.data, spec.loss, spec.workers, spec.optimizer.worker_momentum
-    if (key := encode((*bearing, spec.exchange.path, str(base)))) not in _chosen:
+    if (key := encode((*bearing, spec.worker.file, spec.exchange.path, str(base)))) not in _chosen:
         _chosen[key] = _encoding(spec, base, _checked_examples(spec, base, base, NO_SEED))[0]
     return _chosen[key]
 
@@ -242,7 +244,8 @@ def _encoding(spec: Spec, plugins: Path, examples: Examples) -> tuple[Encoding, 
     """With a remark if the choice is not the usual one."""
     if spec.exchange.encoding != "auto":
         return spec.exchange.encoding, {}
-    if not (reason := _own(spec, partial(_why_not_int8, spec, plugins, examples), str)):
+    reason = "the workers' own step may leave values of any size" if spec.worker.file else ""
+    if not (reason := reason or _own(spec, partial(_why_not_int8, spec, plugins, examples), str)):
         return "int8", {}
     if spec.exchange.path == "sums":
         advice = 'Leave it out, or insist with exchange.encoding = "int8".'

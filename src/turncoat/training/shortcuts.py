@@ -15,6 +15,7 @@ from torch import nn
 
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Floats
+from turncoat.spec.schema import WorkerSpec
 from turncoat.training.forked import in_fork
 from turncoat.training.node_hooks import have_hooked_accumulators
 from turncoat.training.products import MIN_NATIVE_WEIGHTS
@@ -38,7 +39,7 @@ def tried_shortcuts(folder: Path, description: Description) -> Shortcuts:
     """Those of the description, or none. It writes over the one in `folder`."""
 
     def gradients(shortcuts: Shortcuts) -> tuple[list[Floats], bool]:
-        write_description(folder, replace(description, shortcuts=shortcuts, local_steps=1))
+        write_description(folder, replace(description, shortcuts=shortcuts, worker=WorkerSpec()))
         task = Task(folder)
         return [task.gradient(task.initial_model, step + 1, 0)[0] for step in range(TRIALS)], task.is_stack
 

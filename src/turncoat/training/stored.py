@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout
-from turncoat.spec.schema import Encoding, LossSpec, ModelSpec, Spec
+from turncoat.spec.schema import Encoding, LossSpec, ModelSpec, Spec, WorkerSpec
 from turncoat.spec.seeds import derive
 
 FORMAT = 1
@@ -55,8 +55,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     encoding: Encoding
     batch: int
     worker_momentum: float
-    local_steps: int = 1
-    local_rate: float = 0.0
+    worker: WorkerSpec = WorkerSpec()  # with its `local_rate`
     model: ModelSpec
     loss: LossSpec = LossSpec()
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order
@@ -77,7 +76,9 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def layout(self) -> Layout:
-        return Layout(self.workers, self.size, self.encoding, statistics=self.statistics)
+        return Layout(
+            self.workers, self.size, self.encoding, statistics=self.statistics, slots=self.worker.slots
+        )
 
 
 class Start(NamedTuple):

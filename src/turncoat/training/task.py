@@ -40,6 +40,7 @@ from turncoat.training.local_steps import descend
 from turncoat.training.losses import make_loss
 from turncoat.training.models import build_model, set_training_mode
 from turncoat.training.network import Network
+from turncoat.training.own_step import OwnStep
 from turncoat.training.randomness import get_states, seed_globals, seeded, set_states, undrawn
 from turncoat.training.recognition import stacked_layers
 from turncoat.training.stack import Stack
@@ -77,7 +78,7 @@ class Task:
         self._folder, self._digests = folder, digests
         self._description = description = read_description(folder, digests)
         self._is_own = bool(description.model.file or description.loss.file)
-        self._local_steps = description.local_steps
+        self._local_steps = description.worker.local_steps
         self.layout = description.layout
         self.classes = description.form.classes
         self.data_seed = description.data_seed
@@ -85,12 +86,15 @@ class Task:
         self._shards = Shards(folder, description.form, digests)
         self._network = self._load_network()
         self._stack = self._as_stack()
-        self._calling = partial(_calling, take_floats()) if self._is_own else nullcontext
+        table, self._own_step = description.worker, None
+        if table.has_own_step:
+            self._own_step = OwnStep(table, folder, description.sizes, description.data_seed)
+        self._calling = partial(_calling, take_floats()) if self._is_own or table.file else nullcontext
 
     @property
     def is_stack(self) -> bool:
         """Whether its gradient runs none of a researcher's code."""
-        return self._stack is not None
+        return self._stack is not None and not self._description.worker.file
 
     def compute_input(
         self,
@@ -102,19 +106,25 @@ class Task:
         tamper: Tamper | None = None,
     ) -> float:
         """Write the encoded input to `out`, and return the batch's loss. No parent means the initial one."""
-        if self._local_steps == 1:
+        if self._local_steps == 1 and self._own_step is None:
             encode = self._encoder(step, worker, parent, out)
             loss = self._differentiate(model, step, worker, 0, tamper, encode, out)
         else:
-            gradient, loss = self.gradient(model, step, worker, tamper)
-            self.encode(gradient, step, worker, parent, out)
+            gradient, loss, slots = self._whole_step(model, step, worker, tamper, parent)
+            self._encode(gradient, step, worker, parent, slots, out)
         if self.layout.statistics:
             self._report(model, out)
         return loss
 
     def encode(self, gradient: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes) -> None:
         """As `compute_input`, for a given gradient. It reports no running statistics."""
+        self._encode(gradient, step, worker, parent, self._slots(worker, parent), out)
+
+    def _encode(
+        self, gradient: Floats, step: int, worker: int, parent: Bytes | None, slots: Floats, out: Bytes
+    ) -> None:
         self.layout.extras(out)[:] = 0
+        self.layout.kept(out)[:] = slots
         self._encoder(step, worker, parent, out)(
             Parts([gradient[: self.layout.size]]), range(self.layout.slices)
         )
@@ -124,12 +134,10 @@ class Task:
         return self._initial_parents[np.array([worker])][0] if self._description.has_parents else None
 
     def gradient(
-        self, model: Floats, step: int, worker: int, tamper: Tamper | None = None
+        self, model: Floats, step: int, worker: int, tamper: Tamper | None = None, parent: Bytes | None = None
     ) -> tuple[Floats, float]:
         """The worker's padded gradient and loss. A slice with any value that is not finite is all NaN."""
-        return self._descend(
-            model, lambda local, turn: partial(self._differentiate, local, step, worker, turn, tamper)
-        )
+        return self._whole_step(model, step, worker, tamper, parent)[:2]
 
     def root_gradient(self, model: Floats, step: int, size: int) -> Floats:
         """As `gradient`, on the root set: `size` clean training examples, the same at every step."""
@@ -202,7 +210,7 @@ class Task:
                 parent = out
             return digest.digest()
         finally:
-            self._local_steps = self._description.local_steps
+            self._local_steps = self._description.worker.local_steps
 
     def state_dict(self, model: Floats) -> dict[str, Tensor]:
         self._network.bind(model)
@@ -224,12 +232,30 @@ class Task:
         seed, momentum = self._seed("rounding", step, worker), self._description.worker_momentum
         return lambda parts, slices: encode_parts(self.layout, parts, out, seed, parent, momentum, slices)
 
+    def _whole_step(
+        self, model: Floats, step: int, worker: int, tamper: Tamper | None, parent: Bytes | None
+    ) -> tuple[Floats, float, Floats]:
+        """The gradient as it goes into the momentum, the loss, and the next slots."""
+        gradient, loss = self._descend(
+            model, lambda local, turn: partial(self._differentiate, local, step, worker, turn, tamper)
+        )
+        slots, step = self._slots(worker, parent), int(step) + self._description.steps_before
+        if self._own_step:
+            with self._calling():
+                slots = self._own_step.apply(gradient[: self.layout.size], model, step, int(worker), slots)
+        return gradient, loss, slots
+
+    def _slots(self, worker: int, parent: Bytes | None) -> Floats:
+        layout = self.layout
+        parent = self.initial_parent(worker) if parent is None and layout.slots else parent
+        return np.zeros((layout.slots, layout.size), np.float32) if parent is None else layout.kept(parent)
+
     def _report(self, model: Floats, out: Bytes) -> None:
         """Say how the passes since `model` have changed the running statistics."""
         statistics, report = self._network.statistics, self.layout.report(out)
         if len(model) != self.layout.padded:
             raise ValueError(f"a model with running statistics has {self.layout.padded} values")
-        self.layout.extras(out)[:] = 0
+        self.layout.extras(out)[len(report) + self.layout.kept(out).size :] = 0
         with np.errstate(all="ignore"):
             report[0], report[1:] = 1, statistics.values() - statistics.within(model)
 
@@ -239,7 +265,7 @@ class Task:
                 statistics.within(local)[:] = statistics.values()
             return self._dense(at(local, turn))
 
-        return descend(gradient_at, model, self._local_steps, self._description.local_rate)
+        return descend(gradient_at, model, self._local_steps, self._description.worker.local_rate or 0.0)
 
     def _differentiate(
         self,

@@ -137,6 +137,7 @@ def remember(attack: CraftedAttack, told: dict[str, Any]) -> None:
 def write_input(attack: Attack, told: list[Any], out: Bytes, turn: dict[str, Any]) -> tuple[bool, bool]:
     """Whether it has written, and whether a second call does the same."""
     task = Task(*told)
+    task.layout.extras(out)[:] = 0  # of which a hook need not know
 
     def has_written(out: Bytes) -> bool:
         answer: object = attack.write_input(job := Job.of(task, out), Turn(**turn))

@@ -95,7 +95,8 @@ class _Work:
         if name == "write_scaled":
             loss = write_scaled(self._job, arguments[0], tamper)
         elif name == "gradient":
-            result, loss = task.gradient(*arguments, tamper)
+            parent = self._job.parent if arguments[2] == self._job.worker else None
+            result, loss = task.gradient(*arguments, tamper, parent)
         elif name == "compute_input":
             loss = task.compute_input(*arguments, out, tamper)
         else:
