@@ -1,9 +1,52 @@
 # Sums that are rounded once for each group
 
-A design for the next step, of which nothing is built. Workers are cut into groups by id. A group's weighted sum is exact and checked by fingerprints, and is then rounded
-once, at random. The rounded integers add up alike on any machines. The figures come from NumPy models and a prototype in C, not from runs.
+Workers are cut into groups by id. A group's weighted sum is exact and checked by fingerprints, and is then rounded once, at random. The rounded integers add up
+alike on any machines. The first section is about the code. The others are the design that came before it, from NumPy models and a prototype in C.
 
-## In short
+## What was built
+
+| The design had | Built | Why |
+| --- | --- | --- |
+| One unit for the vector, from the last result's length | One for each slice, from that slice's | An owner then needs nothing from other slices, and quiet layers need no cap |
+| A cap from the median scale | A quarter of the largest weight | A maximum can be merged from one number for each machine and slice. The table of all scales no longer travels, and no Python touches it: at 2,048 workers it has 4M entries |
+| Summing again with a finer unit | Combining again exactly, if the result is under 0.4 of the last | One comparison, and no account of errors |
+| A unit for each group's weights, and a second pass where 15 bits are too few | 20 bits of the slice's largest, always | The pass waits for memory, so the second product is nearly free |
+| A random dither for each group | Evenly spread ones | Random phases of one sawtooth add up to an error with few degrees of freedom. With four slices it came out 1.22 times its expectation, and passed 0.1% |
+| Rounding twice, to check it | What rounding left over is added up too, and the fingerprint is taken of both | Two more operations for each group |
+| Keys as long as a slice | 1,024 columns, and a factor for each span, modulo 2⁶¹ − 1 | They stay in the first-level cache at any width |
+| Moments about the last mean, in 8 + 10 bits | About zero, in 17 + 16 | Not yet done: one computer gains nothing by it |
+
+Letting each group choose its own power of two would need no round for the units. It was dropped on paper: behind dead units, momentum decays over 100 binary orders,
+and no integer holds such groups' total exactly. So one small round remains before each sum.
+
+Steps 2 to 60 of main.toml, against `"exact"`. No step was combined again.
+
+| | Error: median, worst | Shortest result, of the last | Bits of 32 workers' sum | ... of their moments |
+| --- | --- | --- | --- | --- |
+| As it is | 0.013%, 0.016% | 0.997 | 12.6 | 18.6 + 16.2 |
+| Without momentum | 0.022%, 0.023% | 0.97 | 11.8 | 17.1 + 15.2 |
+| IPM with a factor of 3 | 0.021%, 0.021% | 0.996 | 10.0 | 15.7 + 16.9 |
+
+From the rule in float64, on noise: the plain mean, and centered clipping.
+
+| Workers | A quarter cancel the mean | Single values of 10⁴ | Two opposite inputs of 10³ | ... of 10⁵ |
+| --- | --- | --- | --- | --- |
+| 4 | 0.002%, 0 | 0.005%, 0.002% | 0.004%, 0 | **0.6%**, 0 |
+| 512 | 0.014%, 0.014% | 0.017%, 0.017% | 0.008%, 0 | **0.8%**, 0.002% |
+| 8,192 | **0.104%**, 0.089% | **0.114%**, 0.017% | 0.04%, 0 | **4%**, 0.001% |
+
+Core-ms for each input of 2M parameters, on eight Zen 5 cores of a busy computer, which read about 80 GB/s. Repeats differ by a fifth.
+
+| | AVX-512 | AVX2 | AVX-512, slices of 1,024 |
+| --- | --- | --- | --- |
+| Intake: as before; with fingerprints and two distances | 0.51; 0.76 | 1.08; 1.50 | 0.43; 0.83 |
+| Moments, checked | 0.29 | 0.44 | 0.41 |
+| Weighted sum, checked | 0.24 to 0.29 | 0.38 | 0.33 |
+| Distances from a new point, twice | 0.20 | 0.29 | 0.29 |
+
+Tiles of 1,024, 2,048 and 4,096 columns could not be told apart. In a run with one host, its threads went from 1,120 to 570 processor ms a step.
+
+## The design, in short
 
 1. A unit tied to the median scale does **not** stay within 0.1%. One tied to the result's length does, on every shape tried, for 10 to 13 bits a value.
 2. The group's size has no bearing on the error. Take 8, or 32 where machines have that many.

@@ -151,3 +151,12 @@ def test_each_rounding_has_the_bits_that_stored_runs_were_made_with(rounding, di
     assert (
         blake3(np.stack([pieces.mean(rounding), *pieces.moments(rounding)]).tobytes()).hexdigest(8) == digest
     )
+
+
+@pytest.mark.xfail(strict=True, reason="weights have 20 bits of the largest")
+def test_the_mean_is_within_a_thousandth_if_far_larger_inputs_cancel():
+    rows = uneven_rows(512)
+    rows[[0, -1]] = np.sign(rows[0]) * [[1e5], [-1e5]]
+    pieces, values = pieces_of(rows, "int8", slices=4, group=8)
+    true = values.mean(axis=0)
+    assert np.linalg.norm(on_grid(pieces).ravel() - true) < 1e-3 * np.linalg.norm(true)
