@@ -37,7 +37,7 @@ def serve(task, worker, models, inputs, busy_s, asked, answered):
         else:
             step += 1
             parent, out = inputs[worker, step % 2], inputs[worker, 1 - step % 2]
-            task.compute_input(models[step % len(models)], step, worker, parent if step > 1 else None, out)
+            task.hash_input(models[step % len(models)], step, worker, parent if step > 1 else None, out)
         busy_s[worker] = time.thread_time() - began
         os.write(answered, b".")
 

@@ -5,6 +5,7 @@ import mmap
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from tests.decoding import decode_input
 from turncoat.kernels import isa
@@ -12,6 +13,7 @@ from turncoat.kernels.codec import (
     Factors,
     Parts,
     encode,
+    encode_and_hash,
     encode_input,
     encode_parts,
 )
@@ -186,3 +188,23 @@ def test_buffers_of_the_wrong_size_or_kind_are_refused():
     out.flags.writeable = False
     with pytest.raises(ValueError, match="read-only"):
         encode_input(layout, normal(8, 256), out, SEED)
+
+
+@each_encoding
+@pytest.mark.parametrize("shift", [0, 16])
+@pytest.mark.parametrize(
+    ("slices", "size"), [(1, 3), (5, 900), (4, 1000), (256, 32768), (509, 150_001), (3, 250_000)]
+)
+def test_hashing_while_encoding_gives_the_same_input_and_its_blake3(each_isa, encoding, shift, slices, size):
+    layout, values = Layout(slices, size, encoding), normal(1, size)
+    values[size // 2] = np.inf
+    parent, parts = encoded(layout, normal(2, size)), Parts([values])
+    wanted, room = np.empty_like(parent), np.empty(layout.input_bytes + 256, np.uint8)
+    encode_parts(layout, parts, wanted, SEED, parent, 0.9)
+    out, beyond = np.split(room[-room.ctypes.data % 64 + shift :], [layout.input_bytes])
+    for keeps in (False, True):
+        room[:] = 0xAB
+        assert encode_and_hash(layout, parts, out, SEED, parent, 0.9, keeps) == blake3(wanted).digest()
+        written = layout.input_bytes if keeps else layout.scales_bytes
+        assert np.array_equal(out[:written], wanted[:written])
+        assert (beyond == 0xAB).all()

@@ -92,6 +92,28 @@ def encode_parts(
     The extras are left as they are.
     With `slices`, only those are written, and `parts` begin with the first of them.
     """
+    _run(_input_job(layout, parts, out, seed, parent, momentum, slices), parts)
+
+
+def encode_and_hash(
+    layout: Layout, parts: Parts, out: Bytes, seed: bytes, parent: Bytes | None, momentum: float, keeps: bool
+) -> bytes:
+    """As `encode_parts`, and return the BLAKE3 of the input. Unless it `keeps`, `out` need get no pieces."""
+    job, digest = _input_job(layout, parts, out, seed, parent, momentum, None), ffi.new("uint8_t[32]")
+    job.digest, job.is_dropped = digest, not keeps
+    _run(job, parts)
+    return bytes(ffi.buffer(digest))
+
+
+def _input_job(
+    layout: Layout,
+    parts: Parts,
+    out: Bytes,
+    seed: bytes,
+    parent: Bytes | None,
+    momentum: float,
+    slices: range | None,
+) -> Any:
     first, end = (0, layout.slices) if slices is None else (slices.start, slices.stop)
     if not 0 <= first <= end <= layout.slices or parts.size > (end - first) * layout.width:
         raise ValueError(f"{parts.size} values do not fit slices {first} to {end} of {layout}")
@@ -103,9 +125,9 @@ def encode_parts(
     if parent is not None and momentum:
         source = _input(layout, parent)
         job.parent = (ffi.cast("float *", source) + first, source + pieces_at)
-    _run(job, parts)
     if gap := layout.extras_at - 4 * layout.slices:  # after the scales, and the digest covers it
         out[4 * layout.slices :][:gap] = 0
+    return job
 
 
 def encode_input(layout: Layout, vector: Floats, out: Bytes, seed: bytes) -> None:

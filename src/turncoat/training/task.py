@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from safetensors.torch import load
 from torch import Tensor
 
-from turncoat.kernels.codec import MAX_FACTOR_ROWS, Parts, encode_parts
+from turncoat.kernels.codec import MAX_FACTOR_ROWS, Parts, encode_and_hash, encode_parts
 from turncoat.kernels.examine import hash_rows
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Bytes, Floats
@@ -115,6 +115,21 @@ class Task:
         if self.layout.statistics:
             self._report(model, out)
         return loss
+
+    def hash_input(
+        self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, keeps: bool = True
+    ) -> tuple[bytes, float]:
+        """As `compute_input`, with the input's digest. Unless it `keeps`, `out` need get no pieces."""
+        if self._stack is None or self._local_steps > 1:
+            loss = self.compute_input(model, step, worker, parent, out)
+            return hash_rows(out[None])[0], loss
+        digests, mixing = [], self._mixing(step, worker, parent)
+
+        def encode(parts: Parts, _: range) -> None:
+            digests.append(encode_and_hash(self.layout, parts, out, *mixing, keeps))
+
+        loss = self._differentiate(model, step, worker, 0, None, encode, out)
+        return digests[0], loss
 
     def encode(self, gradient: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes) -> None:
         """As `compute_input`, for a given gradient. It reports no running statistics."""
@@ -228,9 +243,12 @@ class Task:
             yield
 
     def _encoder(self, step: int, worker: int, parent: Bytes | None, out: Bytes) -> Encode:
+        mixing = self._mixing(step, worker, parent)
+        return lambda parts, slices: encode_parts(self.layout, parts, out, *mixing, slices)
+
+    def _mixing(self, step: int, worker: int, parent: Bytes | None) -> tuple[bytes, Bytes | None, float]:
         parent = self.initial_parent(worker) if parent is None else parent
-        seed, momentum = self._seed("rounding", step, worker), self._description.worker_momentum
-        return lambda parts, slices: encode_parts(self.layout, parts, out, seed, parent, momentum, slices)
+        return self._seed("rounding", step, worker), parent, self._description.worker_momentum
 
     def _whole_step(
         self, model: Floats, step: int, worker: int, tamper: Tamper | None, parent: Bytes | None

@@ -4,7 +4,6 @@ A referee is the same process with an honest conduct, and with no id, outbox or 
 """
 
 import contextlib
-import math
 import os
 import select
 import socket
@@ -22,7 +21,7 @@ from msgspec.structs import replace
 
 from turncoat.defenses import Defense
 from turncoat.kernels.combine import SliceAdder
-from turncoat.kernels.examine import examine, hash_rows
+from turncoat.kernels.examine import hash_rows
 from turncoat.protocol.statements import Signed, Signer, hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes, Floats
@@ -180,13 +179,14 @@ class Worker:
             model = kit.arena.array(request.model)
 
             def recompute() -> bytes:
-                kit.task.compute_input(model, claim.step, claim.subject, parent, self._scratch)
-                return hash_rows(self._scratch[None])[0]
+                return kit.task.hash_input(model, claim.step, claim.subject, parent, self._scratch, False)[0]
 
             return self._conduct.audit(claim.step, claim.subject, claim.result, recompute), 0.0
         self._patience_s = request.patience_s
-        crafted = [self._inputs[slot] for slot, _ in request.crafted]
         state = kit.arena.array(request.state)
+        if not self._script:
+            return kit.task.hash_input(state[1], claim.step, claim.subject, parent, self._outbox)
+        crafted = [self._inputs[slot] for slot, _ in request.crafted]
         job = InputJob(
             kit.task,
             claim.step,
@@ -211,4 +211,4 @@ class Worker:
         return combine_slice(kit.defense, self._layout, kit.arena, work, claim.step, claim.subject)
 
     def _scratch_overflows(self) -> bool:
-        return math.isnan(examine(self._layout, self._scratch).norm)
+        return bool(np.isnan(self._layout.scales(self._scratch)).any())

@@ -7,7 +7,7 @@
 
 #define CHUNK_BYTES 1024
 #define BLOCK_BYTES 64
-#define CHUNKS_AT_ONCE 16 /* give `hash_chunks` a multiple of this, or lanes stay empty */
+#define CHUNKS_AT_ONCE 32 /* give `hash_chunks` a multiple of this, or lanes stay empty */
 
 enum { CHUNK_START = 1, CHUNK_END = 2, PARENT_NODE = 4, ROOT_NODE = 8, KEYED_HASH = 16 };
 
@@ -28,6 +28,7 @@ typedef struct {
     size_t count, bytes;
     uint64_t counter; /* of the first, if they are chunks */
     uint32_t flags, first_flags, last_flags;
+    uint8_t *copy; /* where to stream the bytes meanwhile, or null */
 } Nodes;
 
 #define BLAKE3_IV {0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19}
@@ -44,19 +45,27 @@ static inline Hashing begin_hashing(size_t bytes, const uint8_t *key) {
 
 static inline size_t chunks_in(size_t bytes) { return bytes ? (bytes + CHUNK_BYTES - 1) / CHUNK_BYTES : 1; }
 
-/* `data` holds the message's bytes from `offset`, a chunk's border, up to another or to the end. */
-static inline void hash_chunks(const Hashing *hashing, const uint8_t *data, size_t offset, size_t bytes,
-                               const uint8_t *ahead, Value *out) {
+/* `data` holds the message's bytes from `offset`, a chunk's border, up to another or to the end. The hash is bound by
+ * arithmetic, so it hides the time of a `copy`. Other threads see that only after a fence. */
+static inline void copy_and_hash_chunks(const Hashing *hashing, const uint8_t *data, size_t offset, size_t bytes,
+                                        const uint8_t *ahead, uint8_t *copy, Value *out) {
+    if ((uintptr_t)copy % BLOCK_BYTES) memcpy(copy, data, bytes), copy = NULL;
     size_t whole = bytes / CHUNK_BYTES, rest = bytes % CHUNK_BYTES;
     uint32_t last_flags = CHUNK_END | (hashing->bytes <= CHUNK_BYTES ? ROOT_NODE : 0);
-    Nodes nodes = {data, ahead, whole, CHUNK_BYTES, offset / CHUNK_BYTES, hashing->flags, CHUNK_START, last_flags};
+    Nodes nodes = {data, ahead, whole, CHUNK_BYTES, offset / CHUNK_BYTES, hashing->flags, CHUNK_START, last_flags, copy};
     DISPATCH(compress)(&hashing->key, &nodes, out);
     if (rest || !hashing->bytes) {
         uint8_t padded[CHUNK_BYTES] = {0};
         if (rest) memcpy(padded, data + whole * CHUNK_BYTES, rest);
+        if (copy) memcpy(copy + whole * CHUNK_BYTES, padded, rest), nodes.copy = NULL;
         nodes.data = nodes.ahead = padded, nodes.count = 1, nodes.bytes = rest, nodes.counter += whole;
         DISPATCH(compress)(&hashing->key, &nodes, out + whole);
     }
+}
+
+static inline void hash_chunks(const Hashing *hashing, const uint8_t *data, size_t offset, size_t bytes,
+                               const uint8_t *ahead, Value *out) {
+    copy_and_hash_chunks(hashing, data, offset, bytes, ahead, NULL, out);
 }
 
 /* Leaves in values[0] the value of a subtree, or with `is_root` the digest of the message. */

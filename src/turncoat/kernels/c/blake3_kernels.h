@@ -73,19 +73,53 @@ INLINE void PER_ISA(compress_block)(Words value[8], const Words message[16], con
     ALL_OF(i, 8) value[i] = state[i] ^ state[i + 8];
 }
 
+INLINE void PER_ISA(count_nodes)(const Nodes *nodes, size_t first, Words counters[2]) {
+    uint32_t halves[2][NODES];
+    for (size_t lane = 0; lane < NODES; lane++) {
+        uint64_t counter = nodes->flags & PARENT_NODE ? 0 : nodes->counter + first + lane;
+        halves[0][lane] = (uint32_t)counter, halves[1][lane] = (uint32_t)(counter >> 32);
+    }
+    memcpy(counters, halves, sizeof halves);
+}
+
+INLINE void PER_ISA(store_values)(const Words value[8], size_t used, Value *out) {
+    Words rows[16];
+    ALL_OF(i, 16) rows[i] = value[i % 8];
+    PER_ISA(transpose)(rows);
+    ALL_OF(lane, NODES) if ((size_t)lane < used) memcpy(out + lane, rows + lane, sizeof *out);
+}
+
+INLINE void PER_ISA(stream_blocks)(uint8_t *to, const uint8_t *from, size_t count) {
+    _Pragma("GCC unroll 16") for (size_t at = 0; at < count * BLOCK_BYTES; at += sizeof(Words)) {
+#if ISA == ISA_AVX512
+        _mm512_stream_si512((void *)(to + at), _mm512_loadu_si512(from + at));
+#elif ISA == ISA_AVX2
+        _mm256_stream_si256((void *)(to + at), _mm256_loadu_si256((const void *)(from + at)));
+#else
+        memcpy(to + at, from + at, sizeof(Words));
+#endif
+    }
+}
+
+#if ISA == ISA_AVX512
+#include "blake3_wide.h"
+#endif
+
 /* A short last block must be followed by zeros. `out` may be where the nodes lie. */
 static void PER_ISA(compress)(const Value *key, const Nodes *nodes, Value *out) {
-    for (size_t first = 0; first < nodes->count; first += NODES) {
+    size_t first = 0;
+#if ISA == ISA_AVX512
+    for (; first + 2 * NODES <= nodes->count; first += 2 * NODES) compress_wide(key, nodes, first, out);
+#endif
+    for (; first < nodes->count; first += NODES) {
         size_t used = nodes->count - first < NODES ? nodes->count - first : NODES, at = 0;
         const uint8_t *data = nodes->data + first * nodes->bytes, *ahead = nodes->ahead + first * nodes->bytes;
-        Words value[8], message[16], none = {0}, extra[4] = {none};
+        Words value[8], message[16], none = {0}, extra[4];
         ALL_OF(i, 8) value[i] = none + key->words[i];
-        ALL_OF(lane, NODES) {
-            uint64_t counter = nodes->flags & PARENT_NODE ? 0 : nodes->counter + first + lane;
-            extra[0][lane] = (uint32_t)counter, extra[1][lane] = (uint32_t)(counter >> 32);
-        }
+        PER_ISA(count_nodes)(nodes, first, extra);
         do {
             int is_last = at + BLOCK_BYTES >= nodes->bytes;
+            if (nodes->copy) PER_ISA(stream_blocks)(nodes->copy + first * nodes->bytes + at * used, data + at * used, used);
             ALL_OF(lane, NODES) {
                 const uint8_t *block = data + ((size_t)lane < used ? lane : 0) * nodes->bytes + at;
                 __builtin_prefetch(ahead + at * NODES + lane * BLOCK_BYTES, 0, 2);
@@ -96,8 +130,6 @@ static void PER_ISA(compress)(const Value *key, const Nodes *nodes, Value *out) 
             extra[3] = none + (nodes->flags | (at ? 0 : nodes->first_flags) | (is_last ? nodes->last_flags : 0));
             PER_ISA(compress_block)(value, message, extra);
         } while ((at += BLOCK_BYTES) < nodes->bytes);
-        uint32_t words[8][NODES];
-        memcpy(words, value, sizeof words);
-        for (size_t lane = 0; lane < used; lane++) ALL_OF(i, 8) out[first + lane].words[i] = words[i][lane];
+        PER_ISA(store_values)(value, used, out + first);
     }
 }

@@ -3,13 +3,16 @@
  * A piece is formed in a small tile, where its peak is found, and rounded from there. So a gradient
  * that is given as two factors never exists in memory as float32, and the parent is read only once.
  * Parent and output pass the caches by, so that the model, which all workers share, stays in them.
+ * If the digest is wanted, the pieces pass through a window, from which they are hashed and streamed out.
  */
 
 #include <stdlib.h>
 
+#include "blake3.h"
 #include "scales.h"
 
 #define LINE_BYTES 64
+#define HASHED_AT_ONCE (CHUNKS_AT_ONCE * CHUNK_BYTES)
 #define LEAST_MAGNITUDE 0x1p-100f /* decaying momentum stops here, well before slow subnormal numbers */
 
 typedef enum { NO_PARENT, INT8_PARENT, FLOAT32_PARENT } ParentKind;
@@ -48,24 +51,67 @@ INLINE size_t gather_terms(Terms *terms, const Part *part, size_t offset, float 
     if (!part->left) return part->size - offset;
 
     size_t line = offset / part->columns, column = offset % part->columns, lines = part->size / part->columns;
+    uint64_t live = 0; /* behind a ReLU most factors are zero */
+    for (size_t row = 0; row < part->rows; row++) live |= (uint64_t)(part->left[row * lines + line] != 0) << row;
     size_t count = 0;
-    for (size_t row = 0; row < part->rows; row++) {
-        float factor = part->left[row * lines + line];
-        terms->factors[count] = share * factor;
+    for (; live; live &= live - 1, count++) {
+        size_t row = __builtin_ctzll(live);
+        terms->factors[count] = share * part->left[row * lines + line];
         terms->sources[count] = part->right + row * part->columns + column;
-        count += factor != 0; /* behind a ReLU most factors are zero */
     }
     terms->count = count;
     return part->columns - column;
+}
+
+/* The bytes of an input that have been made and not yet hashed. The chunks that hold scales, its head, come last. */
+typedef struct {
+    uint8_t *bytes;
+    size_t offset, filled, head;
+    Hashing hashing;
+    Value *values;
+} Window;
+
+static void add_piece(Window *window, const Encoding *job, size_t bytes) {
+    uint8_t *out = (uint8_t *)job->out.scales, *from = window->bytes;
+    size_t at = window->offset, end = at + (window->filled += bytes);
+    if (at < window->head) {
+        bytes = (end < window->head ? end : window->head) - at;
+        memcpy(out + at, from, bytes);
+        at += bytes, from += bytes;
+    }
+    bytes = end == window->hashing.bytes ? end - at : (end - at) / HASHED_AT_ONCE * HASHED_AT_ONCE;
+    if (bytes) {
+        uint8_t *copy = job->is_dropped ? NULL : out + at;
+        copy_and_hash_chunks(&window->hashing, from, at, bytes, from, copy, window->values + at / CHUNK_BYTES);
+        at += bytes, from += bytes;
+    }
+    if (from != window->bytes) memmove(window->bytes, from, end - at);
+    window->offset = at, window->filled = end - at;
 }
 
 #define KERNELS "codec_kernels.h"
 #include "each_isa.h"
 
 int encode(const Encoding *job, const Part *parts, size_t count) {
-    float *tile = aligned_alloc(LINE_BYTES, (job->width / LANES + 1) * LINE_BYTES);
-    if (!tile) return -1;
-    DISPATCH(encode)(job, parts, count, tile);
-    free(tile);
+    const uint8_t *input = (uint8_t *)job->out.scales;
+    size_t tile_bytes = (job->width / LANES + 1) * LINE_BYTES, window_bytes = 0, chunks = 0;
+    Window window = {0};
+    if (job->digest) {
+        size_t piece_bytes = job->width * (job->is_float32 ? sizeof(float) : 1);
+        window.offset = (uint8_t *)job->out.pieces - input;
+        window.hashing = begin_hashing(window.offset + job->slices * piece_bytes, NULL);
+        window.head = MIN(chunks_in(window.offset) * CHUNK_BYTES, window.hashing.bytes);
+        window_bytes = HASHED_AT_ONCE + piece_bytes, chunks = chunks_in(window.hashing.bytes);
+    }
+    uint8_t *room = aligned_alloc(LINE_BYTES, tile_bytes + window_bytes + (chunks + chunks % 2) * sizeof(Value));
+    if (!room) return -1;
+    window.bytes = room + tile_bytes, window.values = (Value *)(window.bytes + window_bytes);
+    DISPATCH(encode)(job, parts, count, (float *)room, job->digest ? &window : NULL);
+    if (job->digest) {
+        hash_chunks(&window.hashing, input, 0, window.head, input, window.values);
+        merge_values(&window.hashing, window.values, chunks, 1);
+        memcpy(job->digest, window.values, sizeof(Value));
+    }
+    free(room);
     return 0;
 }

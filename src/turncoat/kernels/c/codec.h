@@ -24,6 +24,8 @@ typedef struct {
     float keep, share; /* the result is keep * parent + share * parts */
     Encoded parent;    /* null: none */
     Encoded out;
+    uint8_t *digest; /* null, or where to put the BLAKE3 of `out`, which is then one whole input */
+    int is_dropped;  /* with a digest: the pieces need not reach `out` */
 } Encoding;
 
 /* Whatever the parts leave uncovered is zero. Returns -1 if memory ran out. */

@@ -31,6 +31,7 @@ INLINE Vector PER_ISA(form_vectors)(const Piece *piece, ParentKind kind, const T
     for (size_t k = 0; k < terms->count; k++) {
         Vector factor = v_all(terms->factors[k]);
         const float *source = terms->sources[k] + column;
+        __asm__("" : "+r"(source)); /* or the compiler keeps a counter for each vector */
         UNROLL for (size_t v = 0; v < vectors; v++) sums[v] = v_fma(factor, v_load(source + v * LANES, lanes), sums[v]);
     }
     UNROLL for (size_t v = 0; v < vectors; v++) {
@@ -63,9 +64,17 @@ INLINE float PER_ISA(largest_lane)(Vector peak) {
     return magnitude;
 }
 
+INLINE void PER_ISA(put)(void *to, Vector v, int is_streamed) {
+    if (is_streamed)
+        v_stream(to, v);
+    else
+        v_store(to, v, LANES);
+}
+
 /* Rounds the tile stochastically. Each lane's dither starts at a random point and moves by a random
  * stride, so every value is unbiased and errors are uncorrelated, for one addition per vector. */
-INLINE void PER_ISA(round_tile)(const float *tile, int8_t *out, size_t width, float scale, uint64_t key, size_t slice) {
+INLINE void PER_ISA(round_tile)(const float *tile, int8_t *out, size_t width, float scale, uint64_t key, size_t slice,
+                                int is_streamed) {
     uint32_t starts[LANES], strides[LANES];
     for (size_t i = 0; i < LANES; i++) {
         uint64_t word = random_word(key, slice * LANES + i);
@@ -82,16 +91,17 @@ INLINE void PER_ISA(round_tile)(const float *tile, int8_t *out, size_t width, fl
             dithers[k] = dither;
             dither = v_advance(dither, stride);
         }
-        v_stream(out + at, v_round(fixed, dithers));
+        PER_ISA(put)(out + at, v_round(fixed, dithers), is_streamed);
     }
 }
 
-INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Part *parts, size_t count, float *tile) {
+INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Part *parts, size_t count, float *tile,
+                                 Window *window) {
     const Part padding = {.size = SIZE_MAX}, *end = parts + count;
     size_t offset = 0, width = job->width, piece_bytes = width * (job->is_float32 ? sizeof(float) : 1);
     Terms terms;
     for (size_t slice = 0; slice < job->slices; slice++) {
-        void *out = (char *)job->out.pieces + slice * piece_bytes;
+        void *out = window ? window->bytes + window->filled : (uint8_t *)job->out.pieces + slice * piece_bytes;
         Piece piece = {.tile = tile};
         if (kind != NO_PARENT) {
             piece.parent = (const char *)job->parent.pieces + slice * piece_bytes;
@@ -119,18 +129,20 @@ INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Par
         if (!(scale > 0))
             memset(out, 0, piece_bytes); /* the bits of a NaN may depend on the processor */
         else if (job->is_float32)
-            for (size_t at = 0; at < width; at += LANES) v_stream((float *)out + at, v_load(tile + at, LANES));
+            for (size_t at = 0; at < width; at += LANES)
+                PER_ISA(put)((float *)out + at, v_load(tile + at, LANES), !window);
         else
-            PER_ISA(round_tile)(tile, out, width, scale, job->key, job->first_slice + slice);
+            PER_ISA(round_tile)(tile, out, width, scale, job->key, job->first_slice + slice, !window);
+        if (window) add_piece(window, job, piece_bytes);
     }
     v_end_streams();
 }
 
-static void PER_ISA(encode)(const Encoding *job, const Part *parts, size_t count, float *tile) {
+static void PER_ISA(encode)(const Encoding *job, const Part *parts, size_t count, float *tile, Window *window) {
     if (!job->parent.pieces)
-        PER_ISA(encode_with)(job, NO_PARENT, parts, count, tile);
+        PER_ISA(encode_with)(job, NO_PARENT, parts, count, tile, window);
     else if (job->is_float32)
-        PER_ISA(encode_with)(job, FLOAT32_PARENT, parts, count, tile);
+        PER_ISA(encode_with)(job, FLOAT32_PARENT, parts, count, tile, window);
     else
-        PER_ISA(encode_with)(job, INT8_PARENT, parts, count, tile);
+        PER_ISA(encode_with)(job, INT8_PARENT, parts, count, tile, window);
 }

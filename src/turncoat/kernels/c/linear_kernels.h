@@ -5,7 +5,6 @@
 #ifndef MAX_TILE_LINES
 #define MAX_TILE_LINES 3
 #define PREFETCHED_LINES 6
-#define BACKWARD_LINES 8 /* lines of the weights that are added to dx in one pass */
 
 static inline size_t group_size(size_t columns) { return (columns + LANES - 1) / LANES * LANES * GROUP; }
 
@@ -17,6 +16,8 @@ static inline size_t grouped(size_t row, size_t column, size_t columns) {
 
 #undef TILE_LINES
 #undef TILE_ROWS
+#undef BACKWARD_LINES
+#define BACKWARD_LINES (ISA == ISA_AVX512 ? 32 : 8) /* lines of the weights that are added to dx in one pass */
 #define TILE_LINES (ISA == ISA_AVX512 ? MAX_TILE_LINES : 1)
 #define TILE_ROWS (ISA == ISA_AVX512 ? GROUP : GROUP / 2)
 
@@ -70,24 +71,33 @@ static void PER_ISA(forward)(const float *x, const float *weight, const float *b
     for (size_t i = 0; relu && i < rows * outputs; i++) y[i] = y[i] < 0 ? 0 : y[i];
 }
 
-INLINE void PER_ISA(backward_column)(float *dx, const float *lines[], const float *next_lines[],
-                                     float factors[][TILE_ROWS], size_t count, size_t column, size_t lanes) {
-    Vector sums[TILE_ROWS];
-    UNROLL for (size_t row = 0; row < TILE_ROWS; row++) sums[row] = v_load(dx + column * GROUP + row * LANES, LANES);
+/* Adds `count` lines to `vectors` vectors of dx. Meanwhile it fetches as much of the next lines. */
+INLINE void PER_ISA(backward_columns)(float *dx, const float *lines[], const float *next_lines[], float factors[][TILE_ROWS],
+                                      size_t count, size_t column, size_t vectors, size_t lanes) {
+    Vector sums[TILE_LINES][TILE_ROWS], weights[TILE_LINES];
+    dx += column * GROUP;
+    UNROLL for (size_t v = 0; v < vectors; v++)
+        UNROLL for (size_t row = 0; row < TILE_ROWS; row++) sums[v][row] = v_load(dx + (v * GROUP + row) * LANES, LANES);
     for (size_t line = 0; line < count; line++) {
-        __builtin_prefetch(next_lines[line] + column, 0, 2);
-        Vector weights = v_load(lines[line] + column, lanes);
-        UNROLL for (size_t row = 0; row < TILE_ROWS; row++) sums[row] = v_fma(v_all(factors[line][row]), weights, sums[row]);
+        UNROLL for (size_t v = 0; v < vectors; v++) {
+            __builtin_prefetch(next_lines[line] + column + v * LANES, 0, 2);
+            weights[v] = v_load(lines[line] + column + v * LANES, lanes);
+        }
+        UNROLL for (size_t row = 0; row < TILE_ROWS; row++)
+            UNROLL for (size_t v = 0; v < vectors; v++) sums[v][row] = v_fma(v_all(factors[line][row]), weights[v], sums[v][row]);
     }
-    UNROLL for (size_t row = 0; row < TILE_ROWS; row++) v_store(dx + column * GROUP + row * LANES, sums[row], LANES);
+    UNROLL for (size_t v = 0; v < vectors; v++)
+        UNROLL for (size_t row = 0; row < TILE_ROWS; row++) v_store(dx + (v * GROUP + row) * LANES, sums[v][row], LANES);
 }
 
 static void PER_ISA(backward)(const float *dy, const float *weight, const float *relu_output, float *dx, size_t rows,
                               size_t inputs, size_t outputs, float *groups, size_t *live) {
     size_t live_count = 0; /* the weights of a unit that no row activated are not even read */
+    memset(live, 0, outputs * sizeof *live);
+    for (size_t row = 0; row < rows; row++)
+        for (size_t line = 0; line < outputs; line++) live[line] |= dy[row * outputs + line] != 0;
     for (size_t line = 0; line < outputs; line++) {
-        int is_live = 0;
-        for (size_t row = 0; row < rows; row++) is_live |= dy[row * outputs + line] != 0;
+        size_t is_live = live[line];
         live[live_count] = line;
         live_count += is_live;
     }
@@ -105,9 +115,10 @@ static void PER_ISA(backward)(const float *dy, const float *weight, const float 
                 for (size_t row = 0; row < MIN(TILE_ROWS, rows - first_row); row++)
                     factors[line][row] = dy[(first_row + row) * outputs + live[first + line]];
             size_t column = 0;
-            for (; column + LANES <= inputs; column += LANES)
-                PER_ISA(backward_column)(tile_dx, lines, next_lines, factors, count, column, LANES);
-            if (column < inputs) PER_ISA(backward_column)(tile_dx, lines, next_lines, factors, count, column, inputs - column);
+            for (; column + TILE_LINES * LANES <= inputs; column += TILE_LINES * LANES)
+                PER_ISA(backward_columns)(tile_dx, lines, next_lines, factors, count, column, TILE_LINES, LANES);
+            for (; column < inputs; column += LANES)
+                PER_ISA(backward_columns)(tile_dx, lines, next_lines, factors, count, column, 1, MIN(LANES, inputs - column));
         }
     }
 

@@ -214,14 +214,18 @@ INLINE Vector v_advance(Vector dither, Vector stride) {
     return _mm512_castsi512_ps(_mm512_add_epi32(_mm512_castps_si512(dither), _mm512_castps_si512(stride)));
 }
 INLINE Vector v_round(const Vector fixed[4], const Vector dither[4]) {
-    __m512i whole[4], unshuffle = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+    /* The upper halves of two vectors' lanes are picked as 16 bits, which FRACTION_BITS leaves. */
+    const __v32hi uppers = {1,  3,  5,  7,  9,  11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31,
+                            33, 35, 37, 39, 41, 43, 45, 47, 49, 51, 53, 55, 57, 59, 61, 63};
+    __m512i sums[4];
     UNROLL for (size_t k = 0; k < 4; k++) {
         __m512i noise = _mm512_srli_epi32(_mm512_castps_si512(dither[k]), FRACTION_BITS);
-        whole[k] = _mm512_srai_epi32(_mm512_add_epi32(_mm512_cvtps_epi32(fixed[k]), noise), FRACTION_BITS);
+        sums[k] = _mm512_add_epi32(_mm512_cvtps_epi32(fixed[k]), noise);
     }
-    __m512i bytes = _mm512_packs_epi16(_mm512_packs_epi32(whole[0], whole[1]), _mm512_packs_epi32(whole[2], whole[3]));
+    __m512i bytes = _mm512_packs_epi16(_mm512_permutex2var_epi16(sums[0], (__m512i)uppers, sums[1]),
+                                       _mm512_permutex2var_epi16(sums[2], (__m512i)uppers, sums[3]));
     bytes = _mm512_max_epi8(bytes, _mm512_set1_epi8(-INT8_MAX));
-    return _mm512_castsi512_ps(_mm512_permutexvar_epi32(unshuffle, bytes));
+    return _mm512_castsi512_ps(_mm512_permutexvar_epi64(_mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7), bytes));
 }
 INLINE void v_stream(void *to, Vector v) {
     if ((uintptr_t)to % VECTOR_BYTES)
