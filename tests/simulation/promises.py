@@ -15,6 +15,7 @@ from tests.simulation.arithmetic import (
 )
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.messages import Begin, Found
+from turncoat.protocol.participation import line
 from turncoat.protocol.record import contents_of, decode_lab, quorum, stores_inputs, stores_snapshot
 from turncoat.protocol.statements import NOTHING, hash_of
 
@@ -132,10 +133,11 @@ class Recomputable(Checker):
         state = advance(before.state, [slice_of(pooled, index) for index in range(spec.workers)])
         self.require(record.outcome == state, f"{step} is not the aggregate of its inputs")
         workers = [entry.worker for entry in record.entries]
-        self.require(len(set(workers)) >= quorum(spec.workers), f"{step} has only the inputs of {workers}")
+        self.require(len(set(workers)) >= quorum(spec.drawn), f"{step} has only the inputs of {workers}")
         barred = standing.after_record(record).expelled(spec) - {c.worker for c in record.convictions}
         barred |= {c.worker for c in record.convictions if c.reason == "false_input" and spec.audit.expel}
         self.require(barred.isdisjoint(workers), f"{step} admits an expelled worker")
+        self._check_drawn(record, before)
         self._check_audits(record, before)
         self._check_replay_bound(record, before)
         self._check_sight(record, before)
@@ -150,6 +152,14 @@ class Recomputable(Checker):
                 contents_of(entries or record.entries) == contents and len(noted[contents]) == spec.workers
             )
             self.require(provable, f"{step} lacks the entries or the notes of a seal that it rests on")
+
+    def _check_drawn(self, record, before):
+        """Those in the record are the first in line, and no fewer than the spec draws."""
+        expelled = before.standing.expelled(self.spec)
+        waiting = [worker for worker in line(self.spec, record.step) if worker not in expelled]
+        drawn = {*record.left_out, *(entry.worker for entry in record.entries)}
+        first = set(waiting[: max(len(drawn), self.spec.drawn)])
+        self.require(drawn == first, f"step {record.step} drew {sorted(drawn)}, not {sorted(first)}")
 
     def _check_sight(self, record, before):
         """An attack saw exactly the other inputs that were admitted, but for those convicted since."""

@@ -4,13 +4,15 @@ import math
 from dataclasses import dataclass, replace
 from random import Random
 
+from msgspec import structs
+
 from tests.simulation.faults import DISK_LOSSES, LASTING, MOMENTS, PASSING, SLOW, Fault
 from tests.simulation.plots import bend
 from tests.simulation.workers import Liar
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import quorum
 from turncoat.protocol.timing import Timing
-from turncoat.spec.schema import AuditSpec, ExchangeSpec, OptimizerSpec, Spec, StorageSpec
+from turncoat.spec.schema import AuditSpec, ExchangeSpec, OptimizerSpec, Spec, StorageSpec, WorkerSpec
 from turncoat.spec.seeds import derive
 
 LIES = ["false_input", "huge", "held", "bad_owner", "false_accuser", "cover_up"]  # a conviction may follow
@@ -21,6 +23,7 @@ PLOT_SHARE = 0.3
 PATIENT_SEEDS = range(
     5_000_000, 6_000_000
 )  # workers stay with an absent machine, which hides no lost message
+PARTIAL_SEEDS = range(7_000_000, 8_000_000)  # only some workers are drawn for a step
 FIRST_SLOW_SEED = 10_000_000  # from here on, a seed also has slow machines
 
 
@@ -94,6 +97,10 @@ def make_scenario(seed):
         bend(random, scenario)
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
+    if seed in PARTIAL_SEEDS:
+        spec = scenario.setting.spec
+        worker = WorkerSpec(participation=random.randint(4, max(4, spec.workers // 2 + 1)) / spec.workers)
+        scenario.setting = replace(scenario.setting, spec=structs.replace(spec, worker=worker))
     return _with_slow_machines(random, scenario) if seed >= FIRST_SLOW_SEED else scenario
 
 

@@ -129,7 +129,7 @@ def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
         check_names(spec, base)
         Roster(spec, base).check_backdoors(form)
         check_delays(spec, size)
-        make_defense(replace(spec, defense=with_scope_to_store(spec, base)), base).vet(spec.workers, size)
+        make_defense(replace(spec, defense=with_scope_to_store(spec, base)), base).vet(spec.drawn, size)
 
 
 def with_encoding(spec: Spec, base: Path) -> Spec:
@@ -300,7 +300,7 @@ def _fill(
     if before_0_4:
         check_exact_delays(spec, task.size)
     else:
-        make_defense(spec, folder).vet(spec.workers, task.size)
+        make_defense(spec, folder).vet(spec.drawn, task.size)
     return with_delays_that_fit(spec, task.size), task
 
 

@@ -42,7 +42,7 @@ def progress_line(spec: Spec, status: Status, progress: Progress) -> str:
     if progress.accuracy is not None:
         parts.append(f"accuracy {progress.accuracy:.1%}")
     if progress.inputs:
-        parts += [f"inputs {progress.inputs}/{spec.workers}", f"convicted {progress.convictions}"]
+        parts += [f"inputs {progress.inputs}/{spec.drawn}", f"convicted {progress.convictions}"]
     return plain("  ".join([*parts, status.reason]).rstrip())
 
 

@@ -140,7 +140,7 @@ class Defense:
 
 def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense:
     """The spec's defense. A plug-in's file lies in `folder`. Without its secrets it needs the data `seed`."""
-    defense, exchange = defense_for(spec.defense, spec.workers, folder), spec.exchange
+    defense, exchange = defense_for(spec.defense, spec.drawn, folder), spec.exchange
     defense = replace(
         defense, flaws=tuple(spec.flaws), steps_before=spec.origin.defenses_before if spec.origin else 0
     )

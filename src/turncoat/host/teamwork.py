@@ -71,7 +71,7 @@ class Teamwork:
             held, expelled = set(services.lab.held(step)), version.standing.expelled(spec)
             shown = [w for w in preview.workers if begin.placement[w] == self._machine and w not in held]
             inputs = {worker: services.inputs.at(worker, step).data for worker in shown}
-            drafts = intake.drafts.items()
+            drafts = [(w, data) for w, data in intake.drafts.items() if w in intake.held]  # still drawn
             inputs |= {
                 w: data for w, data in drafts if w not in expelled and begin.placement[w] == self._machine
             }

@@ -27,6 +27,7 @@ from turncoat.lab.notes import FORMAT, Note, Observed, Sight, pack
 from turncoat.lab.plugin.hooks import Traits
 from turncoat.lab.roster import Coalition, Roster
 from turncoat.protocol.draw import make_draw, without_secrets
+from turncoat.protocol.participation import line, undrawn
 from turncoat.protocol.record import Admitted, Conviction, Entry
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory
@@ -122,15 +123,17 @@ class Adversary(Lab):
         """Attacks that try the defense come last, and know the vectors crafted before theirs."""
         made: list[Made] = []
         craftings = sorted(self.roster.plan(step).craftings, key=lambda each: each.reads_company)
+        absent = self._absent(step, before)
         for turn, crafting in enumerate(craftings, 1):
             coalition, attack = crafting.coalition, crafting.attack
             visible = _positions(pieces, self.roster.honest if attack.sees == "all" else coalition.members)
-            senders = crafting.senders - self._expelled(before)
-            if not len(visible) or not senders:
+            senders = crafting.senders - absent
+            aiming = senders or self._next_in_line(step, crafting.senders - self._expelled(before))
+            if not len(visible) or not aiming:
                 made.append(Made(crafting, senders, [np.zeros_like(start)] * attack.vectors))
                 continue
             alike = senders.union(*(later.senders for later in craftings[turn:] if later.follows(crafting)))
-            alike -= self._expelled(before)
+            alike = alike - absent | aiming
             view = self.view(coalition, step, pieces.select(visible), start, before, alike)
             view = replace(view, vector_index=crafting.vectors.start)
             if crafting.reads_company:
@@ -257,7 +260,7 @@ class Adversary(Lab):
         combined: Combined,
     ) -> SealedView:
         honest = _positions(pieces, self.roster.honest)
-        senders = self.roster.plan(step).strikers[coalition] - self._expelled(before)
+        senders = self.roster.plan(step).strikers[coalition] - self._absent(step, before)
         view = self.view(
             coalition, step, pieces.select(honest) if len(honest) else pieces, start, before, senders
         )
@@ -267,7 +270,16 @@ class Adversary(Lab):
     def _with_company(self, view: View, pieces: Pieces, before: Before, made: Sequence[Made]) -> View:
         held = self.roster.plan(view.step).held
         sent = pieces.select(np.flatnonzero(~np.isin(pieces.workers, list(held))))
-        return with_company(view, sent, held - self._expelled(before), made)
+        return with_company(view, sent, held - self._absent(view.step, before), made)
+
+    def _absent(self, step: int, before: Before) -> frozenset[int]:
+        """An attack plans for the first draw, so that a replay need not know when that was topped up."""
+        expelled = self._expelled(before)
+        return expelled | undrawn(self.roster.spec, step, expelled)
+
+    def _next_in_line(self, step: int, workers: frozenset[int]) -> frozenset[int]:
+        """Who stands for a table of which only a top-up can bring anybody in."""
+        return workers and frozenset([next(w for w in line(self.roster.spec, step) if w in workers)])
 
     def _expelled(self, before: Before) -> frozenset[int]:
         """A run from before 0.4.0, which has no key, keeps its bits by counting them as senders."""

@@ -126,7 +126,7 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
     parts = _final_observations(notes, record, roster.spec.workers)
     deviation = sum((part.deviation for part in parts), Deviation())
     weights = [part.attacker_weight for part in parts if part.attacker_weight is not None]
-    active = {entry.worker for entry in record.entries}.union(record.left_out)  # the rest were expelled
+    active = {entry.worker for entry in record.entries}.union(record.left_out)  # the rest took no part
     senders = {worker for crafting in roster.plan(record.step).craftings for worker in crafting.senders}
     missed = {worker for worker in senders & active - set(record.caught) if not notes.sights(worker)[0]}
     if not as_before:

@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from turncoat.protocol.draw import make_draw, shuffled
+from turncoat.protocol.participation import undrawn
 from turncoat.protocol.record import (
     OWNED,
     Conviction,
@@ -74,6 +75,12 @@ class Case:
         self._convicted_before = set(standing.convicted)
         self._truths: dict[Subject, list[bytes]] = {}  # what referees got; all equal
         self._overflowing: set[int] = set()  # workers whose true input is malformed
+        self.top_up(0)
+
+    def top_up(self, count: int) -> None:
+        """Begin again with so many workers beyond the first draw. Convictions stay."""
+        self.topped_up, self.entries = count, []
+        self.undrawn = undrawn(self.spec, self.step, self.standing.expelled(self.spec), count)
         self.suspend()
 
     def suspend(self) -> None:
@@ -89,9 +96,13 @@ class Case:
         self._false_inputs: set[int] = set()
 
     @property
+    def expelled(self) -> set[int]:
+        return self._convicted_before | self.convictions.keys() if self.spec.audit.expel else set()
+
+    @property
     def barred(self) -> set[int]:
         """Workers who may not be in the next seal."""
-        return self._convicted_before | self.convictions.keys() if self.spec.audit.expel else set()
+        return self.expelled | self.undrawn
 
     @property
     def settled(self) -> bool:
@@ -128,7 +139,7 @@ class Case:
 
     def is_hopeless(self, malformed: Collection[int], withheld: int = 0) -> bool:
         """Whether too few workers are left for a seal, however long it waits."""
-        return self.spec.workers - len(self.barred.union(malformed)) - withheld < quorum(self.spec.workers)
+        return self.spec.workers - len(self.expelled.union(malformed)) - withheld < quorum(self.spec.drawn)
 
     def check_divergence(self, malformed: Collection[int], withheld: int = 0) -> None:
         """A few overflows say nothing about the model, since a worker's data can cause its own."""
@@ -202,7 +213,7 @@ class Case:
     ) -> Record:
         assert self.settled and not self.must_reseal
         contents = contents_of(self.entries)
-        present = self._by_worker.keys() | self.standing.expelled(self.spec)
+        present = self._by_worker.keys() | self.standing.expelled(self.spec) | self.undrawn
         return Record(
             step=self.step,
             previous=previous,

@@ -51,7 +51,18 @@ def make_draw(spec: Spec, step: int, entries: Sequence[Entry | Admitted], convic
 
 def redone_slices(spec: Spec, basis: bytes) -> list[int]:
     """The slices whose owners get all pieces on the sums exchange. That audits hosts, so needs no key."""
-    return shuffled(range(spec.workers), basis, "slices")[: _count(spec.audit.slices, basis, "slices")]
+    return _slices_in_turn(spec, basis)[: _count(spec.audit.slices, basis, "slices")]
+
+
+def owned_slices(spec: Spec, basis: bytes, held: range, owners: int) -> Sequence[int]:
+    """Which of a host's slices get an owner. If few workers take part, each still has just one."""
+    if not spec.is_partial:
+        return held
+    return [index for index in _slices_in_turn(spec, basis) if index in held][:owners]
+
+
+def _slices_in_turn(spec: Spec, basis: bytes) -> list[int]:
+    return shuffled(range(spec.workers), basis, "slices")
 
 
 def _count(rate: float, seed: bytes, purpose: str) -> int:

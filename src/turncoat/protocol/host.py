@@ -22,6 +22,7 @@ from turncoat.protocol.messages import (
     Seal,
     Ticket,
 )
+from turncoat.protocol.participation import undrawn
 from turncoat.protocol.placement import place_workers
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import Entry, quorum
@@ -201,10 +202,13 @@ class Host:
         One whose parent is not here is late until it is, and only a run that waits for all awaits it.
         """
         round_ = self._asking
-        if round_ is None:
+        if round_ is None or self.begin is None:
             return
         standing = round_.version.standing
-        expected = self._workers - standing.expelled(self._spec)
+        expelled = standing.expelled(self._spec)
+        topped_up = self.begin.topped_up if standing.step == self.begin.step else 0
+        resting = self._workers & undrawn(self._spec, round_.step, expelled, topped_up)
+        expected = self._workers - (expelled | resting)
         self._silence(round_, round_.asked.keys() - expected)
         round_.owing = expected - round_.entries.keys() - round_.malformed.keys()
         parents, lost = {}, set()
@@ -219,6 +223,10 @@ class Host:
             round_.owing -= lost
         self._ports.ask_inputs(round_.version, parents, self._patience_s)
         round_.on_asked(parents, self._ports)
+        for worker in resting:  # one replay serves them all, and none is late once it is drawn
+            parent = standing.parent(self._spec, worker)
+            if parent != NOTHING and not self._ports.has_input(worker, parent):
+                lost.add(worker)
         if (wanted := lost - self._recovering) and round_ is self._round:
             self._recovering |= wanted
             self._ports.recover_parents(standing, sorted(wanted))

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import NOT_REPEATABLE
+from turncoat.protocol.draw import owned_slices
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners
@@ -111,7 +112,8 @@ class HostSeal:
         placement, standing = self._begin.placement, self._version.standing
         workers = [entry.worker for entry in self._seal.entries if placement[entry.worker] == self._machine]
         contents = contents_of(self._seal.entries)
-        owners, step, basis = assign_owners(workers, slices), self.step, standing.basis
+        owned = owned_slices(self._spec, standing.basis, slices, len(workers))
+        owners, step, basis = assign_owners(workers, owned), self.step, standing.basis
         self._owners.update(owners)
         claims = [
             Statement("slice", worker, step, basis, index, contents, NOTHING) for worker, index in owners

@@ -31,12 +31,13 @@ class InputDeadline:
         self.malformed: dict[int, Subject] = {}
         self.previewing = False
         self.patience_s = timing.floor_s
+        self.took_s = 0.0  # until there were enough inputs
         self._latest: dict[int, Arrived] = {}
         self._opened_at: dict[int, float] = {}
         self._counts: Counter[int] = Counter()  # of each machine's inputs
         self._halfway_s: dict[int, float] = {}
         self._first_opened_at = now
-        self._last_opened_at = now
+        self._last_opened_at = self._heard_at = now
         self._deadline: float | None = None  # set once there are enough inputs
         self._grace_until: float | None = None
         self._extended = False
@@ -104,12 +105,12 @@ class InputDeadline:
         if self.at_work:
             return False
         usable = len(self.entries.keys() - barred) + self._all_held
-        return len(self.admissible(barred)) < quorum(self._spec.workers) <= usable
+        return len(self.admissible(barred)) < quorum(self._spec.drawn) <= usable
 
     def falls_short(self, barred: Collection[int]) -> bool:
         """Whether there would be too few inputs even if all that are still to come were sound."""
         to_come = self.held + self._pending
-        return self.opened and len(self.admissible(barred)) + to_come < quorum(self._spec.workers)
+        return self.opened and len(self.admissible(barred)) + to_come < quorum(self._spec.drawn)
 
     def halfway_s(self) -> dict[int, float]:
         """How long each machine took for half of its inputs, or infinity. New workers are excused."""
@@ -120,6 +121,8 @@ class InputDeadline:
         if machine not in self._latest:
             self._last_opened_at = self._opened_at[machine] = now
         self._latest[machine] = arrived
+        if arrived.entries or self.with_lab:
+            self._heard_at = now
         if machine not in self._halfway_s and not self.previewing:
             self._counts[machine] += len(arrived.entries)
             if self._counts[machine] >= arrived.pending:
@@ -129,7 +132,7 @@ class InputDeadline:
         if (
             self._deadline is None
             and self.opened
-            and len(self.entries) + self.held >= quorum(self._spec.workers)
+            and len(self.entries) + self.held >= quorum(self._spec.drawn)
         ):
             self._set_deadline(now)
         self._late.update(arrived.late)
@@ -143,16 +146,42 @@ class InputDeadline:
         if self._deadline is None or self.with_lab or self.at_work:
             return False
         if self._spec.exchange.late == "wait":
-            answered = len((self.entries.keys() | self.malformed.keys()) - set(barred))
-            over = not self._pending and answered + self.held + len(barred) >= self._spec.workers
+            over = self._all_are_in(barred)
         else:
             over = now >= self._deadline or self._awaited_are_in(now)
-        return over and len(self.admissible(barred)) + self.held >= quorum(self._spec.workers)
+        return over and len(self.admissible(barred)) + self.held >= quorum(self._spec.drawn)
+
+    def shortfall(self, barred: Collection[int], now: float, usual_s: float | None) -> int:
+        """How many more workers to draw now. `usual_s` is what a quorum usually takes, if that is known.
+
+        Without a quorum there is no deadline, so the silent get a multiple of what the others have needed.
+        """
+        if not self.opened or self.with_lab or self.at_work:
+            return 0
+        spec, timing = self._spec, self._timing
+        lacking = max(0, quorum(spec.drawn) - len(self.admissible(barred)) - self.held)
+        if spec.exchange.late == "wait":
+            return lacking if self._all_are_in(barred) else 0
+        took_s, floor_s = max(usual_s or 0, self._heard_at - self._first_opened_at), self._floor_s
+        if usual_s is None:
+            floor_s = timing.cold_floor_s if self.entries else timing.first_step_s
+        load = max(1, (spec.workers - len(barred)) / spec.drawn)  # those who top up take cores too
+        if now >= self._last_opened_at + load * max(floor_s, timing.deadline_factor * took_s):
+            return lacking
+        return max(0, lacking - self._pending - self.recovering)
+
+    def _all_are_in(self, barred: Collection[int]) -> bool:
+        answered = len((self.entries.keys() | self.malformed.keys()) - set(barred))
+        return not self._pending and answered + self.held + len(barred) >= self._spec.workers
+
+    @property
+    def _floor_s(self) -> float:
+        is_cold = any(arrived.cold for arrived in self._latest.values())
+        return self._timing.cold_floor_s if is_cold else self._timing.floor_s
 
     def _set_deadline(self, now: float) -> None:
-        timing = self._timing
-        floor_s = timing.cold_floor_s if any(a.cold for a in self._latest.values()) else timing.floor_s
-        took_s = now - self._first_opened_at
+        timing, floor_s = self._timing, self._floor_s
+        self.took_s = took_s = now - self._first_opened_at
         self.patience_s = max(floor_s, min(timing.deadline_factor * took_s, timing.cap_s))
         deadline = self._last_opened_at + max(floor_s, timing.deadline_factor * took_s)
         self._deadline = min(deadline, now + timing.cap_s)
@@ -162,7 +191,7 @@ class InputDeadline:
             return False
         if now < self._released_until and self._pending:
             return False  # a held worker who is not awaited has only just been asked
-        many = sum(arrived.expected for arrived in self._latest.values()) > MANY_SHARE * self._spec.workers
+        many = sum(arrived.expected for arrived in self._latest.values()) > MANY_SHARE * self._spec.drawn
         if not many and not any(arrived.returning for arrived in self._latest.values()):
             return True
         if self._grace_until is None:

@@ -4,8 +4,10 @@ It holds nothing that a successor needs. Whatever goes wrong, it begins a new at
 last committed step, or resigns. Only the etcd transaction decides whether a step happened.
 """
 
+from collections import deque
 from collections.abc import Mapping, Sequence
 from itertools import groupby
+from statistics import median_high
 
 from msgspec.structs import replace
 
@@ -37,6 +39,7 @@ from turncoat.protocol.messages import (
     ToLeader,
     Vitals,
 )
+from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import admitted, quorum, stores_snapshot
 from turncoat.protocol.statements import NOTHING
@@ -89,6 +92,7 @@ class Leader:
         self._progress_at = self._ticket_at = now
         self._beat_at = now - timing.beat_s
         self._step_time = StepTime()
+        self._quorums_s: deque[float] = deque(maxlen=5)  # unlike a step's time, without waits to top up
         self._stuck_s = timing.stuck_s
         known = host, contacts, present_at, placement, seen
         self._membership = Membership(setting, timing, ports, *known, lambda: self._step_s)
@@ -139,14 +143,16 @@ class Leader:
     def _start_anew(self, keep: bool = True) -> None:
         self._start(self._membership.able(admit=True, keep=keep))
 
-    def _start(self, boots: Mapping[int, int]) -> None:
+    def _start(self, boots: Mapping[int, int], topped_up: int | None = None) -> None:
         self._leader_seal, self._gatherings, self._examined = None, {}, False
         self._early = None
-        if self._spec.exchange.late == "wait":  # redoing the whole step gives the bits of a calm run
+        if self._case and topped_up is not None:
+            self._case.top_up(topped_up)
+        elif self._spec.exchange.late == "wait":  # redoing the whole step gives the bits of a calm run
             self._forget_case()
         elif self._case:
             self._case.suspend()
-        self._membership.start(boots, self._head, self._head_hash)
+        self._membership.start(boots, self._head, self._head_hash, self._case.topped_up if self._case else 0)
 
     def _forget_case(self) -> None:
         self._case, self._notes, self._shared = None, [], set()
@@ -277,6 +283,7 @@ class Leader:
         self._tell_members(Committed(self._head, self._head_hash))
         self._leader_seal, self._acks, self._examined, self._found = None, None, False, []
         self._gatherings = {key: value for key, value in self._gatherings.items() if key[0] > self._head}
+        moves_line = self._moves_line
         self._forget_case()
         self._step_time = self._step_time.after(now - self._progress_at, self._timing.stall_s / SLOW_STEPS)
         self._progress_at, self._status = now, Status("running")
@@ -286,6 +293,8 @@ class Leader:
             self._case, self._leader_seal, self._ticket_at = early.case, early.leader_seal, now
         if self._head == self._spec.steps:
             self._end(Status("finished"))
+        elif moves_line and not self._ending:
+            self._start_anew()
         elif not self._ending:
             self._review(admit=True)
         for (machine, _), message in early.unread.items() if early else ():
@@ -308,16 +317,24 @@ class Leader:
         case = self._open_case()
         return self._gatherings.get((case.step, case.standing.basis)) if case else None
 
+    @property
+    def _moves_line(self) -> bool:
+        """Whether this step expels somebody whose place in the next draw the hosts have yet to give away."""
+        return bool(
+            self._case and self._case.convictions and self._spec.is_partial and self._spec.audit.expel
+        )
+
     def _look_ahead(self) -> None:
         """Once the record is made, the next step's preview and seal need not wait for the keepers and etcd.
 
         They do if the members are about to change, or their frames would only hold up the next attempt's.
         """
         after = self._leader_seal.after if self._leader_seal else None
-        if after is None or self._ending or self._early:
+        if after is None or self._ending or self._early or self._moves_line:
             return
         input_deadline = self._gatherings.get((after.step + 1, after.basis))
         barred, now = after.expelled(self._spec), self._ports.now()
+        barred |= undrawn(self._spec, after.step + 1, barred)
         if not (input_deadline and input_deadline.closed(barred, now)):
             return
         if self._membership.able(admit=True) != self._membership.members:
@@ -366,6 +383,8 @@ class Leader:
             self._notes[:0] = [note for note in found.notes if note not in self._notes]
         if input_deadline.needs_the_late(case.barred, now):
             self._start_anew()
+        elif self._redraw(case, input_deadline):
+            return
         elif not input_deadline.closed(case.barred, now):
             is_stalled = input_deadline.opened and now - self._progress_at > self._timing.stall_s
             if is_stalled and not self._examined:
@@ -376,6 +395,25 @@ class Leader:
             self._preview(case.step, input_deadline, case.barred)
         else:
             self._leader_seal = self._first_seal(case, input_deadline)
+
+    def _redraw(self, case: Case, input_deadline: InputDeadline) -> bool:
+        """Top the draw up if it lacks its quorum, and take that back if the first draw gets one after all.
+
+        Either is a new attempt, so that an attack previews just the inputs that are sealed.
+        """
+        if not self._spec.is_partial:
+            return False
+        usual_s = median_high(self._quorums_s) if self._quorums_s else None
+        lacking = input_deadline.shortfall(case.barred, self._ports.now(), usual_s)
+        topped_up = case.topped_up + min(lacking, len(case.undrawn))
+        if case.topped_up and not input_deadline.previewing:
+            others = case.expelled | undrawn(self._spec, case.step, case.standing.expelled(self._spec))
+            if len(input_deadline.admissible(others)) >= quorum(self._spec.drawn):
+                topped_up = 0
+        if topped_up == case.topped_up:
+            return False
+        self._start(self._membership.able(admit=True), topped_up)
+        return True
 
     def _examine(self, case: Case, input_deadline: InputDeadline) -> None:
         """Find out whether the stall is the model's own doing: it may overflow, raise or hang."""
@@ -388,6 +426,7 @@ class Leader:
         self._examined = True
 
     def _first_seal(self, case: Case, input_deadline: InputDeadline) -> LeaderSeal:
+        self._quorums_s.append(input_deadline.took_s)
         if not input_deadline.previewing:
             self._relief.on_inputs(input_deadline.halfway_s())
         return self._seal(case, input_deadline)
@@ -407,11 +446,13 @@ class Leader:
     def _reseal(self, case: Case, input_deadline: InputDeadline) -> None:
         self._leader_seal = None
         self._gatherings = {(case.step, case.standing.basis): input_deadline}
-        if len(input_deadline.admissible(case.barred)) >= quorum(self._spec.workers):
+        if len(input_deadline.admissible(case.barred)) >= quorum(self._spec.drawn):
             self._leader_seal = self._seal(case, input_deadline)
             self._audit(case)
         elif self._spec.exchange.late == "drop":  # a new attempt asks those who were left out again
             self._start_anew()
+        else:
+            self._redraw(case, input_deadline)
 
     def _audit(self, case: Case) -> None:
         assert self._begin

@@ -70,7 +70,7 @@ class Membership:
         gone = self._gone(boots)
         return self._spared != self.relief.without("stripes") or bool(gone and gone & set(begin.placement))
 
-    def start(self, boots: Boots, step: int, record_hash: bytes) -> None:
+    def start(self, boots: Boots, step: int, record_hash: bytes, topped_up: int) -> None:
         """Begin an attempt on top of this step, and tell all who are heard."""
         attempt = Attempt(self._epoch, self.begin.attempt.number + 1 if self.begin else 1)
         before = self.begin.placement if self.begin else self._placement
@@ -79,7 +79,7 @@ class Membership:
         self.moves.on_gone(gone, before, self._ports.now())
         self._spared = self.relief.without("stripes")
         members = assign_stripes(self._setting, boots, self._spared)
-        self.begin = Begin(attempt, step, record_hash, members, placement)
+        self.begin = Begin(attempt, step, record_hash, members, placement, topped_up)
         for machine in working_machines(self._setting):
             if self._contacts.hears(machine, self._ports.now()):
                 self._ports.send(machine, self.begin)

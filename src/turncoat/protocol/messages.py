@@ -93,6 +93,7 @@ class Begin(Tagged, frozen=True):
     record_hash: bytes
     members: list[Member]  # in the order of their stripes
     placement: list[int]  # the machine of each worker, which need not be a member
+    topped_up: int = 0  # workers beyond the first draw, in the attempt's first step
 
 
 class Preview(Tagged, frozen=True):

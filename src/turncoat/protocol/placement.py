@@ -59,7 +59,7 @@ def most_stripes(setting: Setting, machine: int) -> int:
     )
 
 
-def assign_owners(workers: Sequence[int], slices: range) -> list[tuple[int, int]]:
+def assign_owners(workers: Sequence[int], slices: Sequence[int]) -> list[tuple[int, int]]:
     """Pairs of worker and slice that use each of both at least once, so that any liar is asked."""
     count = max(len(workers), len(slices)) if workers else 0
     return [(workers[i % len(workers)], slices[i % len(slices)]) for i in range(count)]

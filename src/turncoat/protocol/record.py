@@ -136,7 +136,7 @@ class Record(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot: Hash  # NOTHING at a step without one
     lab: Hash
     entries: list[Entry]  # the admitted inputs, by ascending worker
-    left_out: list[int]  # workers not expelled before this step whose input was not admitted
+    left_out: list[int]  # workers drawn, and not expelled before this step, whose input was not admitted
     draw: Draw
     escalated: bool
     assumed: int  # attackers that the defense assumed
@@ -146,6 +146,11 @@ class Record(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     stored_inputs: list[Hash] = []  # digests of parents, of this step or of a mark, stored with it
     replay_from: int | None = None  # the oldest state that the replay of a lost parent may need; 0 if unknown
     owned: bytes = b""  # the owners' signatures, as `OWNED`. Records from before 0.4.0 have none
+
+    @property
+    def drawn(self) -> list[int]:
+        """The workers who were asked for an input."""
+        return sorted([*(entry.worker for entry in self.entries), *self.left_out])
 
     def confirmations(self, basis: bytes, truths: Sequence[bytes]) -> Iterator[Signed]:
         """What the owners signed, given the basis before this step and the hash of each slice."""

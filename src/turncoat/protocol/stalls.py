@@ -32,8 +32,8 @@ def missing_workers(case: Case, input_deadline: InputDeadline) -> set[int]:
 def lacking(case: Case | None, input_deadline: InputDeadline | None) -> tuple[int, ...]:
     if case is None or input_deadline is None or not input_deadline.opened or input_deadline.with_lab:
         return ()
-    usable = {entry.worker for entry in input_deadline.admissible(case.barred)}
-    return tuple(worker for worker in range(case.spec.workers) if worker not in usable)
+    excused = {entry.worker for entry in input_deadline.admissible(case.barred)} | case.undrawn
+    return tuple(worker for worker in range(case.spec.workers) if worker not in excused)
 
 
 def convictions(case: Case | None) -> tuple[Conviction, ...]:
@@ -51,8 +51,8 @@ def why_no_seal(begin: Begin, case: Case, input_deadline: InputDeadline | None) 
     if input_deadline.at_work:
         return f"{AT_WORK}; awaiting {named('worker', missing_workers(case, input_deadline))}"
     spec, usable = case.spec, len(input_deadline.admissible(case.barred))
-    needs = f"{quorum(spec.workers)} of {spec.workers}"
-    if spec.exchange.late == "wait" and usable >= quorum(spec.workers):
+    needs = f"{quorum(spec.drawn)} of {spec.drawn + case.topped_up}"
+    if spec.exchange.late == "wait" and usable >= quorum(spec.drawn):
         needs = 'an answer from every worker, since late = "wait"'
     causes = [f"{usable} usable inputs, and a seal needs {needs}"]
     if missing := missing_workers(case, input_deadline):
@@ -65,8 +65,8 @@ def why_no_seal(begin: Begin, case: Case, input_deadline: InputDeadline | None) 
         causes.append(f"{named('machine', away)} away")
     if input_deadline.malformed:
         causes.append(f"malformed input from {named('worker', input_deadline.malformed)}")
-    if case.barred:
-        causes.append(f"{len(case.barred)} convicted and expelled ({named('worker', case.barred)})")
+    if case.expelled:
+        causes.append(f"{len(case.expelled)} convicted and expelled ({named('worker', case.expelled)})")
     return "; ".join(causes)
 
 

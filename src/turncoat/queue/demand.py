@@ -50,7 +50,7 @@ def demand_of(
     """`machines` is the owner's choice, if any."""
     cores = sorted(machine.cores for machine in cluster.machines)
     mean_cores = statistics.fmean(cores)
-    work_s = spec.workers * (INPUT_S + size * PARAMETER_S + gradient_s)
+    work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + gradient_s)
     wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S
     most = min(len(cores), spec.workers, stripes_for(spec.workers))
     if machines:

@@ -23,8 +23,9 @@ MAX_COLUMNS = 300
 MAX_ROWS = 256  # no more than the picture has pixels, or a row could vanish
 MAX_TICKS = 12
 
-EXPELLED, ADMITTED, LEFT_OUT, STRUCK, UNCAUGHT = range(5)
+UNDRAWN, EXPELLED, ADMITTED, LEFT_OUT, STRUCK, UNCAUGHT = range(6)
 STATES = {
+    "not drawn": "#ffffff",
     "expelled": "#b8bec6",
     "admitted": "#eef3f7",
     "left out": "#56b4e9",
@@ -38,6 +39,9 @@ def worker_states(spec: Spec, metrics: Sequence[Metrics]) -> NDArray[np.uint8]:
     """One of STATES for each step and worker."""
     states = np.full((len(metrics), spec.workers), ADMITTED, np.uint8)
     for index, line in enumerate(metrics):
+        if line.drawn:
+            states[index, states[index] != EXPELLED] = UNDRAWN
+            states[index, line.drawn] = ADMITTED
         for workers, state in ((line.left_out, LEFT_OUT), (line.struck, STRUCK), (line.uncaught, UNCAUGHT)):
             if workers:
                 states[index, workers] = state

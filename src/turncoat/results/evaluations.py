@@ -26,7 +26,7 @@ Evaluate = Callable[[Floats], Evaluation]
 
 def default_period(spec: Spec, test_count: int) -> int:
     """Steps between evaluations. It is a round number, so that the curves of different runs share steps."""
-    affordable = TRAINED_PER_TESTED * test_count / (spec.workers * spec.data.batch)
+    affordable = TRAINED_PER_TESTED * test_count / (spec.drawn * spec.data.batch)
     wanted = min(spec.steps / FEWEST_POINTS, max(spec.steps / MOST_POINTS, affordable))
     return max(period for period in ROUND_PERIODS if period <= max(1, wanted))
 

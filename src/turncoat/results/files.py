@@ -82,6 +82,7 @@ class Metrics(Evaluation, frozen=True, kw_only=True):
     caught: list[int]
     convicted: list[Convicted]
     misseen: list[int] | None = None
+    drawn: list[int] | UnsetType = UNSET  # only if not everyone takes part
 
 
 class Caught(Convicted, frozen=True, kw_only=True):

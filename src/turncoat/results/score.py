@@ -70,7 +70,7 @@ class Scorer:
         self._manifest, self._genesis = read_manifest(self._bundle)
         self._spec = self._manifest.spec
         self._roster = Roster(self._spec, self._bundle)
-        self._tolerated = make_defense(self._spec, self._bundle).tolerated(self._spec.workers)
+        self._tolerated = make_defense(self._spec, self._bundle).tolerated(self._spec.drawn)
         self._steps = StepLog(run / STEPS_FILE, StepLine)
         self._metrics = StepLog(run / METRICS_FILE, Metrics, most=self._steps.steps)
         self._lines = read_steps(run)

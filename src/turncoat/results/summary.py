@@ -84,6 +84,7 @@ def step_metrics(
         caught=record.caught,
         convicted=[Convicted(worker=c.worker, step=record.step, reason=c.reason) for c in record.convictions],
         misseen=measures.misseen,
+        drawn=record.drawn if roster.spec.is_partial else msgspec.UNSET,
     )
 
 
@@ -152,7 +153,11 @@ def summarize(
         notes=[
             *_task_notes(manifest, metrics),
             *_notes(spec, len(attackers), tolerated, len(lines), len(metrics), len(void)),
-            *_share_notes(len(attackers) / spec.workers, worst, metrics),
+            *(
+                _draw_notes(spec, tolerated, metrics)
+                if spec.is_partial
+                else _share_notes(len(attackers) / spec.workers, worst, metrics)
+            ),
             *_misseen_notes(misseen),
         ],
         attacker_share=_share(total("attackers_admitted"), total("inputs")),
@@ -189,6 +194,18 @@ def _share_notes(planned: float, worst: Metrics | None, metrics: Sequence[Metric
     if over := sum(step.attackers_admitted > step.assumed for step in raised):
         note += f" In {over} of those they were more than the defense assumed."
     return [note]
+
+
+def _draw_notes(spec: Spec, tolerated: int, metrics: Sequence[Metrics]) -> list[str]:
+    notes = []
+    if over := sum(step.attackers_admitted > tolerated for step in metrics):
+        notes.append(
+            f"The defense has a bound for up to {tolerated} attackers among {spec.drawn} inputs, "
+            f"and {over} of {len(metrics)} steps had more."
+        )
+    if topped_up := sum(step.inputs + len(step.left_out) > spec.drawn for step in metrics):
+        notes.append(f"The draw lacked its quorum in {topped_up} of {len(metrics)} steps, and was topped up.")
+    return notes
 
 
 def _misseen_notes(steps: Sequence[int]) -> list[str]:
@@ -252,7 +269,7 @@ def _notes(spec: Spec, attackers: int, tolerated: int, steps: int, measured: int
             "With audit.expel = false, convictions are recorded but no worker or input is removed, "
             "so liars cause no stall and the result measures the defense alone."
         )
-    if attackers > tolerated:
+    if attackers > tolerated and not spec.is_partial:
         notes.append(f"The defense has a bound for up to {tolerated} attackers, and the run has {attackers}.")
     if measured < steps:
         notes.append(

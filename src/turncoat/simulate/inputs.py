@@ -19,16 +19,20 @@ class Inputs:
         self._step, self.basis = standing.step + 1, standing.basis
         self._parents: dict[int, bytes] = {}  # of each request that has no answer yet
         self._batch: tuple[list[Order], _Finish] | None = None
-        self._drafted: list[int] = []
+        self._drafted: set[int] = set()
         self._seen: Seen | None = None
         self.has_begun = False
         self.held: set[int] = set()
         self.shown: Sequence[int] | None = None  # a preview that is yet to be made
         self.made: dict[int, Made] = {}
         self.sent: list[Sent] = []
-        self.unusable = 0
+        self.unusable: set[int] = set()
 
     def ask(self, parents: Mapping[int, bytes]) -> None:
+        """After a top-up, those who were held are asked again."""
+        self.has_begun &= not parents
+        self.sent = [each for each in self.sent if each.worker not in parents]
+        self.unusable.difference_update(parents)
         self._parents.update(parents)
         self.held.update(parents.keys() & self._engine.lab.held(self._step))
 
@@ -58,16 +62,16 @@ class Inputs:
 
     def _release(self, seen: tuple[int, ...]) -> None:
         engine = self._engine
-        crafted = engine.craft(seen, self._drafted) if seen else 0
+        crafted = engine.craft(seen, self._drafted)
         self._start([engine.order(worker, crafted=crafted) for worker in sorted(self.held)])
-        self._seen, self.shown, self.held = Seen(seen, ()) if seen else None, None, set()
+        self._seen, self.shown, self.held = Seen(seen, ()), None, set()
 
     def _answer(self, host: Host, orders: list[Order], finish: _Finish) -> None:
         """Silence counts as an answer that cannot be used."""
         for order, ((made, signed), _) in zip(orders, finish(), strict=True):
             worker = order.worker
             if order.draft:
-                self._drafted += [worker] if made and made.well_formed else []
+                self._drafted.update([worker] if made and made.well_formed else [])
                 continue
             del self._parents[worker]
             if made:
@@ -76,7 +80,7 @@ class Inputs:
                 self.sent.append(Sent(worker, made.digest, made.loss, self._engine.input(worker), self._seen))
                 host.on_input(worker, signed, made.norm)
             else:
-                self.unusable += 1
+                self.unusable.add(worker)
                 host.on_input(worker, None)
 
     def _start(self, orders: list[Order]) -> None:

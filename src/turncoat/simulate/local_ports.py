@@ -81,12 +81,12 @@ class LocalPorts:
                 return
 
     def _stall(self) -> Status:
-        inputs, workers = self._inputs, self._engine.spec.workers
-        lacking = len(self._status.lacking) - len(inputs.held)
+        inputs, workers, needed = self._inputs, self._engine.spec.workers, quorum(self._engine.spec.drawn)
+        lacking, unusable = len(self._status.lacking) - len(inputs.held), len(inputs.unusable)
         return Status(
             "stalled",
-            f"step {self._host.step + 1} has {workers - lacking} usable inputs and needs {quorum(workers)} "
-            f"of {workers}: {lacking - inputs.unusable} workers are convicted, and {inputs.unusable} "
+            f"step {self._host.step + 1} has {workers - lacking} usable inputs and needs {needed} "
+            f"of {workers}: {lacking - unusable} workers are convicted, and {unusable} "
             f"sent nothing that can be used",
             convictions=self._status.convictions,
         )
@@ -193,7 +193,9 @@ class LocalPorts:
         return False
 
     def _inputs_on(self, standing: Standing) -> Inputs:
-        if self._asked.basis != standing.basis:
+        if self._inputs.basis == standing.basis:
+            self._asked = self._inputs
+        elif self._asked.basis != standing.basis:
             self._asked = Inputs(self._engine, self._voices, standing)
         return self._asked
 

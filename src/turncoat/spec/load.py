@@ -16,7 +16,15 @@ from typing import Any
 import msgspec
 
 from turncoat.spec.errors import SpecError
-from turncoat.spec.schema import OPEN_TABLES, REPEATED_TABLES, OptimizerSpec, Spec, Table, WorkerSpec
+from turncoat.spec.schema import (
+    MIN_WORKERS,
+    OPEN_TABLES,
+    REPEATED_TABLES,
+    OptimizerSpec,
+    Spec,
+    Table,
+    WorkerSpec,
+)
 from turncoat.spec.settings import build, common_keys, dotted, shortened
 from turncoat.spec.shadowed import check_defaults
 
@@ -166,7 +174,11 @@ def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = 
         elif name in OPEN_TABLES:
             value = _open_table(OPEN_TABLES[name], value, name, base)
         values[key] = value
-    return build(Spec, values, "")
+    spec = build(Spec, values, "")
+    if spec.drawn < MIN_WORKERS:
+        found = f"{spec.worker.participation:g} of {spec.workers} workers is {spec.drawn}"
+        raise SpecError("worker.participation", f"must draw at least {MIN_WORKERS} workers, and {found}.")
+    return spec
 
 
 def check_path(field: str, path: Any) -> None:

@@ -17,7 +17,7 @@ Decay = Annotated[float, Meta(ge=0, lt=1)]
 Encoding = Literal["int8", "float32"]
 Precision = Literal["exact", "short", "grid"]
 
-MAX_WORKERS = 8192
+MIN_WORKERS, MAX_WORKERS = 4, 8192
 MAX_STEPS = 10_000_000
 MAX_LOCAL_STEPS = 10_000
 MAX_SLOTS = 16
@@ -64,6 +64,7 @@ class OptimizerSpec(Table, frozen=True, kw_only=True):
 class WorkerSpec(Table, frozen=True, kw_only=True):
     local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
     local_rate: Annotated[float, Meta(gt=0)] | None = None  # None: that of FedAvg
+    participation: Annotated[float, Meta(gt=0, le=1)] = 1.0  # the share of the workers drawn for a step
     clip: Annotated[float, Meta(gt=0, le=1e30)] | None = None  # the gradient's greatest length
     noise: Annotated[float, Meta(ge=0, le=1e30)] = 0.0  # the deviation of each value's
     name: str | None = None  # the plug-in's
@@ -139,7 +140,7 @@ class Origin(Table, frozen=True, kw_only=True):
 
 
 class Spec(Table, frozen=True, kw_only=True):
-    workers: Annotated[int, Meta(ge=4, le=MAX_WORKERS)]
+    workers: Annotated[int, Meta(ge=MIN_WORKERS, le=MAX_WORKERS)]
     steps: Annotated[int, Meta(ge=1, le=MAX_STEPS)]
     name: Annotated[str, Meta(max_length=MAX_NAME_CHARS)] = "experiment"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
@@ -165,6 +166,15 @@ class Spec(Table, frozen=True, kw_only=True):
     def or_encoding(self, encoding: str) -> "Spec":
         """With that encoding, unless it names one."""
         return self.with_exchange(encoding=encoding) if self.exchange.encoding == "auto" else self
+
+    @property
+    def drawn(self) -> int:
+        """How many workers take part in a step, unless it is topped up."""
+        return int(self.worker.participation * self.workers + 0.5)
+
+    @property
+    def is_partial(self) -> bool:
+        return self.drawn < self.workers
 
     @property
     def has_own_gradient(self) -> bool:

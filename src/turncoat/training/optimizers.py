@@ -158,7 +158,7 @@ def _default_rate_share(spec: Spec) -> float:
     is_built_in = spec.model.file is None or "rate_by_file_name" in spec.flaws
     if is_built_in and spec.model.name == "transformer":  # each of its examples has many labels
         return 1.0
-    batch_share = min(1.0, spec.workers * spec.data.batch / FULL_BATCH)
+    batch_share = min(1.0, spec.drawn * spec.data.batch / FULL_BATCH)
     return 1 - (1 - LEAST_RATE_SHARE) * (1 - math.sqrt(batch_share))
 
 

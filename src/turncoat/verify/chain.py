@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.manifest import Manifest
+from turncoat.protocol.participation import undrawn
 from turncoat.protocol.record import (
     OWNED,
     Conviction,
@@ -35,7 +36,11 @@ def record_problems(
     if record.step > spec.steps:
         yield f"the run has only {spec.steps} steps"
     admitted = {entry.worker for entry in record.entries}
-    if record.left_out != sorted(set(range(spec.workers)) - admitted - before.expelled(spec)):
+    topped_up = max(0, len(admitted) + len(record.left_out) - spec.drawn)
+    resting = undrawn(spec, record.step, before.expelled(spec), topped_up)
+    for worker in sorted(admitted & resting):
+        yield f"it admits worker {worker}, who was not drawn"
+    if record.left_out != sorted(set(range(spec.workers)) - admitted - before.expelled(spec) - resting):
         yield "its list of workers left out is wrong"
     if record.draw != make_draw(spec, record.step, record.entries, before.convicted):
         yield "its draw is not the one that its inputs give"
@@ -86,8 +91,8 @@ def _seal_problems(manifest: Manifest, before: Standing, entries: Sequence[Entry
     if not all(low < high for low, high in pairwise([-1, *workers, spec.workers])):
         yield "its inputs are not from distinct workers of the run"
         return
-    if len(entries) < quorum(spec.workers):
-        yield f"it has {len(entries)} inputs, and a seal needs {quorum(spec.workers)}"
+    if len(entries) < quorum(spec.drawn):
+        yield f"it has {len(entries)} inputs, and a seal needs {quorum(spec.drawn)}"
     for worker in before.expelled(spec).intersection(workers):
         yield f"it admits worker {worker}, who had been expelled"
     for entry in entries:

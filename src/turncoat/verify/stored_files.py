@@ -145,7 +145,7 @@ class StoredFiles:
         if len(lines) < summary.steps:
             return [*problems, f"step {len(lines) + 1}: its line in {STEPS_FILE} is missing"]
         status = Status(summary.state, summary.reason)
-        tolerated = self._defense.tolerated(self.manifest.spec.workers)
+        tolerated = self._defense.tolerated(self.manifest.spec.drawn)
         summed_up = partial(
             summarize,
             self.manifest,

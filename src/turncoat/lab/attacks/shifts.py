@@ -21,6 +21,7 @@ from turncoat.spec.seeds import derive
 
 Direction = Literal["deviation", "mean", "sign"]
 
+BY_DRAW = "the standard one for each step's draw"
 Z_DIGITS = 6  # hides the last bits of the platform's logarithm
 FARTHEST = 16  # inputs among which Min-Max looks for the two that are farthest apart
 
@@ -45,6 +46,11 @@ def standard_z(workers: int, attackers: int) -> float:
     return round(NormalDist().inv_cdf((honest - supporters) / honest), Z_DIGITS)
 
 
+def _auto_z(view: View) -> float:
+    spec = view.spec
+    return standard_z(spec.drawn, len(view.senders) if spec.is_partial else view.coalition_size)
+
+
 class Alie(CraftedAttack, kw_only=True):
     """A Little Is Enough: the mean minus `z` deviations, in each coordinate."""
 
@@ -57,14 +63,15 @@ class Alie(CraftedAttack, kw_only=True):
         return self.z == "tuned"
 
     def conventions(self, spec: Spec, attackers: int) -> str:
-        z = standard_z(spec.workers, attackers) if self.z == "auto" else self.z
+        auto = BY_DRAW if spec.is_partial else standard_z(spec.workers, attackers)
+        z = auto if self.z == "auto" else self.z
         return f"mean - z * sample deviation, with z = {z}"
 
     def craft(self, view: View) -> Floats:
         if self.z == "tuned":
             z = -strongest_shift(view, view.deviation)
         else:
-            z = standard_z(view.spec.workers, view.coalition_size) if self.z == "auto" else self.z
+            z = _auto_z(view) if self.z == "auto" else self.z
         return scale_and_add(-z, view.deviation.ravel(), view.mean.ravel()).reshape(view.start.shape)
 
 
@@ -175,7 +182,9 @@ class Rop(CraftedAttack, kw_only=True):
         return False
 
     def conventions(self, spec: Spec, attackers: int) -> str:
-        return f"a step of length {self._length(spec, attackers):g}, from the vector of ones made orthogonal"
+        auto = BY_DRAW if spec.is_partial else f"{standard_z(spec.workers, attackers):g}"
+        length = auto if self.z == "auto" else f"{self.z:g}"
+        return f"a step of length {length}, from the vector of ones made orthogonal"
 
     def craft(self, view: View) -> Floats:
         def mixed(share: float) -> Floats:
@@ -184,13 +193,10 @@ class Rop(CraftedAttack, kw_only=True):
         along, ones = unit(view, mixed(self.reference)), np.ones_like(view.start)
         clear_padding(view.pieces.layout, view.slices, ones)
         aside = unit(view, ones - np.float32(view.total(total(along.astype(np.float64)))) * along)
-        length, angle = self._length(view.spec, view.coalition_size), math.radians(self.angle)
+        length, angle = _auto_z(view) if self.z == "auto" else self.z, math.radians(self.angle)
         sine, cosine = (np.float32(length * round(f(angle), Z_DIGITS)) for f in (math.sin, math.cos))
         crafted: Floats = mixed(self.relocation) + sine * aside + cosine * along
         return crafted
-
-    def _length(self, spec: Spec, attackers: int) -> float:
-        return standard_z(spec.workers, attackers) if self.z == "auto" else self.z
 
 
 class RandomDirection(CraftedAttack, kw_only=True):

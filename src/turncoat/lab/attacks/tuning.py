@@ -222,6 +222,7 @@ class _Trials:
         honest = view.pieces.workers
         if np.isin(view.senders, honest).any():  # these are its own drafts, which stand for everybody else
             honest = np.setdiff1d(np.arange(view.spec.workers), view.senders)
+            honest = honest[: max(1, view.spec.drawn - len(view.senders))]
         workers = np.concatenate([honest, view.senders])
         slots = np.append(np.arange(len(honest)) % view.count, [view.count] * len(view.senders))
         order = np.argsort(workers, kind="stable")

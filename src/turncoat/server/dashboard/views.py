@@ -77,6 +77,7 @@ class RunView(Struct):
     settings: dict[str, str]
     charts: list[ChartView]
     left_out: list[int]  # at that step
+    drawn: list[int] | None  # likewise, if not everyone takes part
     holding_up: list[int]  # those without a usable input for the next step, while that is stalled
     struck: list[int]
     struck_at: int  # the last step that has been measured
@@ -227,6 +228,7 @@ class Watch:
             settings=shared_settings([run]),
             charts=self._charts(summary),
             left_out=last.left_out if last else [],
+            drawn=(last.drawn or None) if last and spec.is_partial else None,
             holding_up=holding_up,
             struck=measured.struck if measured else [],
             struck_at=trace.steps,

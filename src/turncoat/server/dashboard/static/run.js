@@ -113,6 +113,8 @@ function legend(view, step, stalled) {
   const marks = stalled
     ? { admitted: `sent an input for step ${step}`, late: `without a usable input for step ${step}` }
     : { admitted: `admitted in step ${step}`, late: `left out of step ${step}` };
+  if (view.drawn) marks.resting = stalled ? `not awaited for step ${step}` : `not drawn for step ${step}`;
+  if (view.drawn && stalled) delete marks.admitted;
   return { ...marks, ...(view.void ? { void: "with a void conviction" } : { convicted: "convicted in any step" }) };
 }
 
@@ -136,9 +138,11 @@ function workerGrid(path) {
     const convicted = new Set(view.convicted.map((conviction) => conviction.worker));
     const expelled = new Set(view.convicted.filter((each) => view.expel && each.step < step).map((each) => each.worker));
     const [states, mark] = [legend(view, count(step), stalled), view.void ? "void" : "convicted"];
-    const totals = { admitted: 0, late: 0, [mark]: convicted.size };
+    const drawn = new Set(view.drawn);
+    const totals = { admitted: 0, late: 0, resting: 0, [mark]: convicted.size };
     [...cells.children].forEach((cell, worker) => {
-      const input = expelled.has(worker) ? null : late.has(worker) ? "late" : "admitted";
+      const rests = view.drawn && (stalled || !drawn.has(worker));
+      const input = expelled.has(worker) ? null : late.has(worker) ? "late" : rests ? "resting" : "admitted";
       if (input) totals[input] += 1;
       const facts = [states[input], convicted.has(worker) && states[mark], struck.has(worker) && striking];
       cell.className = `worker ${convicted.has(worker) ? mark : input}${struck.has(worker) ? " struck" : ""}${uncaught.has(worker) ? " uncaught" : ""}`;

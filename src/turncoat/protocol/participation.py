@@ -1,0 +1,33 @@
+"""Who takes part in a step, when `worker.participation` is below 1.
+
+Each step has a *line* of all workers, which follows from the manifest's seed and the step alone. So nothing
+that a worker sends moves anybody in it. The first `spec.drawn` in line who are not expelled are drawn. If
+they yield no quorum, the leader *tops up* with the next in line. A record's `entries` and `left_out` are
+together those drawn.
+"""
+
+from collections.abc import Collection
+from functools import lru_cache
+from itertools import islice
+
+from turncoat.protocol.draw import shuffled
+from turncoat.spec.schema import Spec
+from turncoat.spec.seeds import derive
+
+
+def line(spec: Spec, step: int) -> tuple[int, ...]:
+    """A branch goes on with its origin's lines."""
+    return _line(spec.seed, spec.workers, step + (spec.origin.steps_before if spec.origin else 0))
+
+
+@lru_cache(maxsize=4)
+def _line(seed: int, workers: int, step: int) -> tuple[int, ...]:
+    return tuple(shuffled(range(workers), derive(seed, "participation", step), "line"))
+
+
+def undrawn(spec: Spec, step: int, expelled: Collection[int], topped_up: int = 0) -> set[int]:
+    """The workers who sit this step out, although they were not `expelled` before it."""
+    if not spec.is_partial:
+        return set()
+    waiting = (worker for worker in line(spec, step) if worker not in expelled)
+    return set(islice(waiting, spec.drawn + topped_up, None))

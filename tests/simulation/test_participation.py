@@ -1,0 +1,84 @@
+"""Every promise holds when only some workers are drawn, and a draw that lacks its quorum is topped up."""
+
+import pytest
+
+from tests.simulation.scenario import PARTIAL_SEEDS, Scenario, make_scenario
+from tests.simulation.workers import Liar, Workers
+from tests.simulation.world import simulate
+from turncoat.protocol.messages import Begin
+from turncoat.protocol.participation import line
+from turncoat.protocol.ports import Setting
+from turncoat.protocol.timing import Timing
+from turncoat.spec.schema import ExchangeSpec, Spec, WorkerSpec
+
+CHUNK = 25
+WORKERS, DRAWN, QUORUM, STEPS = 40, 6, 5, 10
+
+
+def scenario(habits=(), late="drop", gradient_s=0.03):
+    """The liars are just under a third, and the first in the line of step 4."""
+    worker = WorkerSpec(participation=DRAWN / WORKERS)
+    spec = Spec(workers=WORKERS, steps=STEPS, worker=worker, exchange=ExchangeSpec(late=late))
+    liars = dict.fromkeys(line(spec, 4)[:13], Liar(habits, 4, 1.0)) if habits else {}
+    setting = Setting(spec, WORKERS, [1] * 4, [0, 1, 2])
+    return Scenario(0, setting, Timing(), liars, [], Timing.tick_s, gradient_s, 0.002, 0.002)
+
+
+@pytest.mark.parametrize("first", PARTIAL_SEEDS[:400:CHUNK])
+def test_the_promises_hold(first):
+    for seed in range(first, first + CHUNK):
+        try:
+            simulate(make_scenario(seed))
+        except Exception as error:
+            error.add_note(f"replay it with: python -m tests.simulation {seed}")
+            raise
+
+
+def test_waits_for_the_silent_do_not_lengthen_the_next_ones():
+    simulate(make_scenario(7003581))
+
+
+def test_those_who_are_not_drawn_sign_nothing_and_the_others_own_one_slice():
+    world = simulate(scenario())
+    for record in world.records:
+        signed = [statement for statement in world.truths if statement.step == record.step]
+        assert {each.signer for each in signed} == set(line(world.spec, record.step)[:DRAWN])
+        assert len(record.entries) == record.tally.slices_by_owners == DRAWN
+
+
+@pytest.mark.parametrize(
+    ("habits", "late"),
+    [
+        *((habits, "drop") for habits in [("silent",), ("held", "silent")]),
+        *(
+            (habits, late)
+            for habits in [("malformed",), ("false_input",), ("held",), ("held", "malformed")]
+            for late in ("drop", "wait")
+        ),
+    ],
+)
+def test_a_draw_of_liars_alone_is_topped_up_just_to_its_quorum(habits, late):
+    world = simulate(scenario(habits, late))
+    record = world.records[3]
+    assert len(world.records) == STEPS
+    assert (len(record.entries), record.left_out) == (QUORUM, sorted(world.scenario.liars))
+
+
+def test_a_top_up_is_taken_back_if_the_first_draw_was_only_slow():
+    topped_up = set()
+
+    def listen(_, __, details):
+        if isinstance(details[-1], Begin):
+            topped_up.add(details[-1].topped_up)
+
+    slow = scenario(gradient_s=0.001)
+    with pytest.MonkeyPatch.context() as patch:
+        ask = Workers.ask
+
+        def slowly(self, request, *crafted):
+            is_slow = (request.claim.kind, request.claim.step) == ("input", 9)
+            self._node.process.later(1.5 * is_slow, ask, self, request, *crafted)
+
+        patch.setattr(Workers, "ask", slowly)
+        world = simulate(slow, listen)
+    assert max(topped_up) and [len(record.drawn) for record in world.records] == [DRAWN] * STEPS
