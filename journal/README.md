@@ -89,6 +89,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [simulate](simulate.md) | How does `simulate` get the bits of `run`? |
 | [verify](verify.md) | How little must be replayed to check a step? |
 | [flaws](flaws.md) | How does a fix change bits while stored runs and waiting jobs keep theirs? |
+| [token-files](token-files.md) | How is a file larger than memory stored once for all runs? |
+| [metrics](metrics.md) | Where do a metric's figures lie, and how do reports know them? |
 | **The shared cluster** | |
 | [queue-scheduling](queue-scheduling.md) | Whose job runs when? |
 | [job-placement](job-placement.md) | Where does a job run, and when does it share machines or pause another? |

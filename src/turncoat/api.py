@@ -6,7 +6,7 @@ a notebook gets the same bits as the command line.
 
 import copy
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, overload
 
@@ -20,7 +20,7 @@ from turncoat.launch import local
 from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.branching import Fork
-from turncoat.replay.rebuild import state_after
+from turncoat.replay.rebuild import inputs_of, state_after
 from turncoat.report.compare import make_grids
 from turncoat.report.contents import gather
 from turncoat.report.exports import export
@@ -34,6 +34,7 @@ from turncoat.simulate.command import simulate
 from turncoat.spec import Spec, SpecError, read_toml
 from turncoat.spec.sweep import expand, is_sweep, override_all
 from turncoat.training.state import MODEL_ROW
+from turncoat.training.stored import read_description
 from turncoat.verify.command import verify
 
 if TYPE_CHECKING:
@@ -120,8 +121,9 @@ class Run:
     @property
     def metrics(self) -> pd.DataFrame:
         """A row for each step, indexed by it. NaN means not measured."""
-        rows = step_rows(results.read_metrics(self.folder))
-        return _frame(list(rows), results.Metrics).set_index("step")
+        columns = read_run(self.folder).manifest.columns
+        rows = list(step_rows(results.read_metrics(self.folder), columns))
+        return _frame(rows, results.Metrics, [each.name for each in columns]).set_index("step")
 
     @property
     def convictions(self) -> pd.DataFrame:
@@ -144,6 +146,25 @@ class Run:
         names, tensors = run_apart(_name_tensors, self.folder / results.BUNDLE, state[MODEL_ROW].data)
         loaded = load(tensors)
         return {name: loaded[name] for name in names}
+
+    def inputs(self, step: int, workers: Iterable[int] | None = None) -> "dict[int, torch.Tensor]":
+        """What each worker admitted to a step had sent, as the defense got it. By default that of all."""
+        import torch
+
+        found = inputs_of(self.folder, int(step), None if workers is None else set(map(int, workers)))
+        return {worker: torch.from_numpy(vector) for worker, vector in found.items()}
+
+    def test_set(self) -> "tuple[torch.Tensor, torch.Tensor]":
+        """The test examples and their labels, as the model and the loss got them."""
+        import torch
+
+        from turncoat.training.data.shards import Shards
+
+        bundle = self.folder / results.BUNDLE
+        files = read_manifest(bundle)[0].files
+        shards = Shards(bundle, read_description(bundle, files), files)
+        x, y = shards.test(np.arange(shards.test_count))
+        return torch.from_numpy(x), torch.from_numpy(y)
 
     def verify(self, steps: Sequence[int] | None = None) -> bool:
         """What `turncoat verify` does. It prints what it finds."""
@@ -221,11 +242,14 @@ def _name_tensors(bundle: Path, model: bytes) -> tuple[list[str], bytes]:
     return list(tensors), save({name: tensor.contiguous() for name, tensor in tensors.items()})
 
 
-def _frame(rows: list[dict[str, Any]], kind: type[msgspec.Struct]) -> pd.DataFrame:
+def _frame(
+    rows: list[dict[str, Any]], kind: type[msgspec.Struct], metrics: Sequence[str] = ()
+) -> pd.DataFrame:
     """A column of numbers stays numeric even if it has no value."""
-    fields = msgspec.structs.fields(kind)
-    frame = pd.DataFrame(rows, columns=[field.name for field in fields])
-    return frame.astype({field.name: float for field in fields if field.type == float | None})
+    types = {field.name: field.type for field in msgspec.structs.fields(kind) if field.name != "metrics"}
+    types |= dict.fromkeys(metrics, float | None)
+    frame = pd.DataFrame(rows, columns=list(types))
+    return frame.astype({name: float for name in types if types[name] == float | None})
 
 
 def _fork(start: From) -> Fork | None:

@@ -12,7 +12,7 @@ from safetensors.numpy import save_file
 from tests.training.bundles import clouds
 from turncoat.spec import SpecError
 from turncoat.spec.schema import DataSpec
-from turncoat.training.data.images import CIFAR_BATCHES, IDX_FILES
+from turncoat.training.data.images import CIFAR_10, IDX_FILES
 from turncoat.training.data.sources import load_examples
 from turncoat.training.data.splits import share, split
 
@@ -198,7 +198,7 @@ def test_cifar_is_read_from_either_version(tmp_path, protocol, unpacked):
     data = pickle.dumps(batch, protocol) if protocol else np.column_stack([y, rows]).tobytes()
     with tarfile.open(tmp_path / "cifar.tar.gz", "w:gz") as archive:
         (tmp_path / "batches").mkdir()
-        for name in CIFAR_BATCHES:
+        for name in CIFAR_10.batches:
             member = tarfile.TarInfo(f"batches/{name}" + ("" if protocol else ".bin"))
             member.size = len(data)
             archive.addfile(member, io.BytesIO(data))

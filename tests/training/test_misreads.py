@@ -14,7 +14,7 @@ from turncoat.spec import SpecError
 from turncoat.spec.flaws import as_of
 from turncoat.spec.schema import DataSpec
 from turncoat.training.data.examples import from_arrays, held_out
-from turncoat.training.data.images import CIFAR_BATCHES, IDX_FILES
+from turncoat.training.data.images import CIFAR_10, IDX_FILES
 from turncoat.training.data.sources import load_examples
 from turncoat.training.prepare import prepare_task
 from turncoat.training.unchanged import data_has_changed
@@ -22,7 +22,7 @@ from turncoat.training.unchanged import data_has_changed
 
 def write_cifar(folder, x, y):
     folder.mkdir(parents=True, exist_ok=True)
-    for name in CIFAR_BATCHES:
+    for name in CIFAR_10.batches:
         np.column_stack([y, x.reshape(len(x), -1)]).tofile(folder / f"{name}.bin")
 
 
@@ -53,7 +53,7 @@ def test_of_several_data_sets_only_a_folders_own_is_taken(tmp_path, name, write)
 )
 def test_a_cifar_batch_is_read_in_the_layout_that_it_was_saved_in(tmp_path, saved, order, protocol):
     x, y = pictures(12, 3, 32, 32)
-    for name in CIFAR_BATCHES:
+    for name in CIFAR_10.batches:
         batch = {"data": np.array(saved(x), order=order), "labels": y.tolist(), "filenames": ["猫.png"] * 12}
         (tmp_path / name).write_bytes(pickle.dumps(batch, protocol))
     examples = load(tmp_path, "cifar-10")
@@ -64,7 +64,7 @@ def test_a_cifar_batch_is_read_in_the_layout_that_it_was_saved_in(tmp_path, save
 @pytest.mark.parametrize("saved", [lambda x: x.reshape(len(x), -1).T.copy(), lambda x: x.view(np.int8)])
 def test_a_cifar_batch_in_any_other_layout_is_refused(tmp_path, saved):
     x, y = pictures(12, 3, 32, 32)
-    for name in CIFAR_BATCHES:
+    for name in CIFAR_10.batches:
         (tmp_path / name).write_bytes(pickle.dumps({"labels": y.tolist(), "data": saved(x)}))
     with pytest.raises(SpecError, match="not a CIFAR-10 batch"):
         load(tmp_path, "cifar-10")

@@ -37,6 +37,7 @@ from turncoat.protocol.manifest import (
     read_manifest,
 )
 from turncoat.protocol.statements import Signer, hash_of, key_seed
+from turncoat.results.files import TAKEN_NAMES
 from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import PLUGINS
@@ -48,6 +49,7 @@ from turncoat.spec.schema import (
     DataSpec,
     DefenseSpec,
     LossSpec,
+    MetricSpec,
     ModelSpec,
     OptimizerSpec,
     WorkerSpec,
@@ -55,15 +57,16 @@ from turncoat.spec.schema import (
 from turncoat.spec.seeds import derive
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.training.arithmetic import VERSION, made_with
+from turncoat.training.data.one_copy import note_copy
 from turncoat.training.forked import in_fork
 from turncoat.training.state import initial_state, make_optimizer
-from turncoat.training.stored import Form, Start, read_description
+from turncoat.training.stored import TRAINING_SET, Form, Start, read_description
 
 if TYPE_CHECKING:
     from turncoat.training.prepare import TaskInfo
 
 Pluggable = TypeVar(
-    "Pluggable", ModelSpec, DataSpec, LossSpec, OptimizerSpec, WorkerSpec, DefenseSpec, AttackSpec
+    "Pluggable", ModelSpec, DataSpec, LossSpec, OptimizerSpec, WorkerSpec, DefenseSpec, AttackSpec, MetricSpec
 )
 
 AUDIT_KEY_BYTES = 16
@@ -110,7 +113,7 @@ def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form]] | No
 def task_of(spec: Spec) -> bytes:
     """All that `check_task_here` reads, but for the seed."""
     own = [table for table in (spec.optimizer, spec.worker) if table.file]
-    return msgspec.json.encode((spec.model, spec.data, spec.loss, own, spec.workers, spec.flaws))
+    return msgspec.json.encode((spec.model, spec.data, spec.loss, own, spec.metric, spec.workers, spec.flaws))
 
 
 def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
@@ -118,7 +121,7 @@ def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
     with watched(PREPARE_PATIENCE), watching_files([spec], base):
         from turncoat.training.prepare import check_task  # loads PyTorch
 
-        return check_task(spec, base)
+        return check_task(spec, base, TAKEN_NAMES)
 
 
 def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
@@ -255,6 +258,7 @@ def build_bundle(
         draft.rename(folder)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+    note_copy(folder / TRAINING_SET, manifest.files[TRAINING_SET])
     sync(folder.parent)
     return manifest
 
@@ -324,6 +328,7 @@ def _write_manifest(
         trunk=experiment_of(read_manifest(start.bundle)[0], contents_held(start.bundle)) if start else "",
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],
         examples=shown(task.examples),
+        columns=task.columns,
     )
     (folder / FILE_NAME).write_bytes(manifest.encode())
     return manifest
@@ -341,6 +346,7 @@ def plugin_files(spec: Spec) -> dict[str, str]:
     """The plug-in files, by the table that names each."""
     files = {name: getattr(spec, name).file for name in TASK_TABLES} | plugin_files_of(spec.defense)
     files |= {f"attack.{index}": table.file for index, table in enumerate(spec.attack)}
+    files |= {f"metric.{index}": table.file for index, table in enumerate(spec.metric)}
     return {where: file for where, file in files.items() if file}
 
 
@@ -363,6 +369,7 @@ def _bundled(spec: Spec) -> Spec:
         worker=moved("worker", spec.worker),
         defense=moved("defense", with_stage_files(spec.defense, _place)),
         attack=[moved(f"attack.{index}", table) for index, table in enumerate(spec.attack)],
+        metric=[moved(f"metric.{index}", table) for index, table in enumerate(spec.metric)],
     )
 
 

@@ -16,9 +16,11 @@ from turncoat.spec.load import KEYS_OF_0_6, without_later_defaults
 from turncoat.spec.schema import TASK_TABLES
 from turncoat.training.stored import ARRAYS_FOLDER
 
-NO_BEARING = ("name", "seed", "storage", "evaluate_every", "files")  # of which only the contents count
+NO_BEARING = ("name", "seed", "storage", "evaluate_every", "metric", "files")  # whose contents count
 SHOWN_HASH_BYTES = 4
-EXAMPLE_FILES = [f"{ARRAYS_FOLDER}/{name}.npy" for name in ("train_x", "train_y", "test_x", "test_y")]
+EXAMPLE_FILES = [
+    f"{ARRAYS_FOLDER}/{name}.npy" for name in ("train_x", "train_y", "test_x", "test_y", "train_group")
+]
 UPLOADED = re.compile(r"\Afiles/[0-9]+/")  # the number depends on what else the submission held
 
 

@@ -13,10 +13,11 @@ from turncoat.lab.attacks import ATTACKS
 from turncoat.lab.plugin.guard import Guard
 from turncoat.spec import Spec, SpecError, load_plugin, plugin_errors
 from turncoat.spec.frozen.boundary import bind
-from turncoat.spec.schema import LossSpec
 from turncoat.spec.shadowed import shadowed
 from turncoat.training.data.sources import SOURCES
 from turncoat.training.forked import in_fork
+from turncoat.training.losses import LOSSES
+from turncoat.training.metrics import METRICS, OwnKeys
 from turncoat.training.models import MODELS
 from turncoat.training.optimizers import OPTIMIZERS
 from turncoat.training.own_optimizer import keys_of_schedule
@@ -28,7 +29,7 @@ def check_names(spec: Spec, base: Path) -> None:
     for where, table, built_in, function, arguments, ours in (
         ("model", spec.model, MODELS, "build", 2, ()),
         ("data", spec.data, SOURCES, "load", 0, ("normalize", "tokens")),
-        ("loss", spec.loss, [LossSpec().name], "loss", 2, ()),
+        ("loss", spec.loss, LOSSES, "loss", 2, ()),
         ("optimizer", spec.optimizer, OPTIMIZERS, "update", 4, keys_of_schedule(spec.optimizer.settings)),
         ("worker", spec.worker, (), "send", 2, ()),
         ("defense", spec.defense, RULES, "defend", 1, ("before", "root_size")),
@@ -39,6 +40,11 @@ def check_names(spec: Spec, base: Path) -> None:
             listed = _names_in_fork if where in ("model", "data", "loss", "worker") else _names
             names = {*listed(base / table.file, function, arguments)} - {passed_on}
             _check_settings(where, table, names, ours)
+    for index, metric in enumerate(spec.metric):
+        if metric.file:
+            _check_name(f"metric.{index}", metric, METRICS)
+            names = {*_names_in_fork(base / metric.file, "metric", 2)}
+            _check_settings(f"metric.{index}", metric, names, OwnKeys.__struct_fields__)
     for index, attack in enumerate(spec.attack):
         if attack.file:
             _check_name(f"attack.{index}", attack, ATTACKS)

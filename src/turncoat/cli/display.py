@@ -12,11 +12,12 @@ from rich.live import Live
 from rich.text import Text
 
 from turncoat.protocol.lead import Status
-from turncoat.results.files import Progress, Summary
+from turncoat.results.files import Progress, Scores, Summary
 from turncoat.spec import Spec
 
 LIVE_EVERY_S = 0.2
 LOGGED_EVERY_S = 5.0  # when the output is a file or a pipe
+MAX_FIGURES_SHOWN = 12
 MAX_IDS_SHOWN = 12
 
 
@@ -41,6 +42,7 @@ def progress_line(spec: Spec, status: Status, progress: Progress) -> str:
         parts.append(f"loss {loss:.3f}")
     if progress.accuracy is not None:
         parts.append(f"accuracy {progress.accuracy:.1%}")
+    parts += [f"{name} {text}" for name, text in _figures(progress, 1).items()]
     if progress.inputs:
         parts += [f"inputs {progress.inputs}/{spec.drawn}", f"convicted {progress.convictions}"]
     return plain("  ".join([*parts, status.reason]).rstrip())
@@ -107,6 +109,7 @@ def summary_text(summary: Summary, out: Path) -> str:
         "reason": summary.reason,
         "accuracy": percent(summary.accuracy),
         "backdoor": percent(summary.backdoor_rate),
+        **_figures(summary, MAX_FIGURES_SHOWN),
         "speed": summary.steps_per_s and f"{summary.steps_per_s:.2f} steps/s",
         "convicted": f"{guilty} of {len(summary.attackers)} attackers and "
         f"{len(summary.honest_convicted)} honest workers" + (f" ({ids})" if ids else ""),
@@ -118,6 +121,10 @@ def summary_text(summary: Summary, out: Path) -> str:
     lines = [f"{summary.name}: {summary.state} after {summary.steps} steps"]
     lines += [f"  {name:<14} {value}" for name, value in rows.items() if value]
     return plain("\n".join([*lines, *summary.notes]))
+
+
+def _figures(scores: Scores, most: int) -> dict[str, str]:
+    return {name: f"{value:.5g}" for name, value in [*scores.figures.items()][:most] if value is not None}
 
 
 def percent(share: float | None) -> str | None:

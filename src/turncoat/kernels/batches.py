@@ -17,7 +17,7 @@ Array = NDArray[Any]
 class Room:
     """Arrays for one batch, with the pointers that filling them takes."""
 
-    def __init__(self, x: Array, y: NDArray[np.int64]) -> None:
+    def __init__(self, x: Array, y: Array) -> None:
         self.x, self.y = x, y
         self.x_pointer, self.y_pointer = (ffi.from_buffer("char[]", array, True) for array in (x, y))
 
@@ -41,11 +41,13 @@ class Table:
             rows = (np.broadcast_to(part, (1, *x.shape[1:])).astype(np.float32, "C") for part in scaling)
             table.x.mean, table.x.gain = (self._hold("float[]", row) for row in rows)
         self._shapes = x.shape[1:], y.shape[1:]
-        self._dtype = np.float32 if table.x.mean or table.x.is_float32 else np.int64
+        self._dtypes = [
+            np.float32 if each.mean or each.is_float32 else np.int64 for each in (table.x, table.y)
+        ]
 
     def room(self, size: int) -> Room:
-        x_shape, y_shape = self._shapes
-        return Room(np.empty((size, *x_shape), self._dtype), np.empty((size, *y_shape), np.int64))
+        (x_shape, y_shape), (x_dtype, y_dtype) = self._shapes, self._dtypes
+        return Room(np.empty((size, *x_shape), x_dtype), np.empty((size, *y_shape), y_dtype))
 
     def draw(self, first: int, count: int, words: bytes, room: Room) -> None:
         """Fill a room of this table's making with one of the `count` rows from `first` on, for each word."""

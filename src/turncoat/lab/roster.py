@@ -15,7 +15,7 @@ from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
 from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
-from turncoat.lab.attacks.poison import Backdoor, triggered
+from turncoat.lab.attacks.poison import Backdoor, LabelFlip, triggered
 from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import may_ask
 from turncoat.lab.plugin.guard import Guard
@@ -238,12 +238,15 @@ class Roster:
         return first.attack.with_trigger
 
     def check_backdoors(self, form: Form) -> None:
-        """Refuse a target or a trigger that the data does not have."""
-        is_vocabulary = self.spec.model.file is None or (self.spec.data.name, self.spec.data.file) == (
-            "text",
-            None,
-        )
+        """Refuse a class, a target or a trigger that the data does not have."""
+        data = self.spec.data
+        is_vocabulary = self.spec.model.file is None or (data.name in ("text", "tokens") and not data.file)
         for coalition in self.coalitions:
+            if form.regression and (
+                isinstance(coalition.attack, LabelFlip) or coalition is self._first_backdoor
+            ):
+                advice = "A plug-in's `poison` can change the targets."
+                raise SpecError(coalition.name, f'needs classes, and data.task is "regression". {advice}')
             if isinstance(coalition.attack, Backdoor):
                 coalition.attack.check(form.classes, coalition.name, form.tokens, is_vocabulary)
                 coalition.attack.check_size(form, coalition.name)

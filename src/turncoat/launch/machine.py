@@ -45,6 +45,7 @@ from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync, write_atomi
 from turncoat.system.processes import ProcessEntry, Role, read_processes
 from turncoat.system.room import memory_kills
 from turncoat.system.stopwatch import Stopwatch
+from turncoat.training.stored import TRAINING_SET
 
 HostState = Literal["absent", "running", "stopping", "stopped", "ended", "refused"]
 
@@ -287,7 +288,8 @@ class Machine:
         check()
         try:
             manifest, genesis = read_manifest(host.bundle)
-            copy_bundle(host.bundle, host.folder / "bundle")
+            has_tokens = manifest.spec.data.name == "tokens" and not is_job  # a job could write to a link
+            copy_bundle(host.bundle, host.folder / "bundle", TRAINING_SET if has_tokens else "")
             (host.folder / REFUSAL_FILE).unlink(missing_ok=True)
             if is_job:
                 cluster_file = show_cluster_file(self._cluster_file, self.folder)
@@ -420,10 +422,11 @@ def _how(child: Child, code: int) -> str:
     return f"exited with code {code}" + (f" ({words})" if (words := child.last_logged()) else "")
 
 
-def copy_bundle(original: Path, copy: Path) -> bool:
+def copy_bundle(original: Path, copy: Path, linked: str = "") -> bool:
     """Make every file of `copy` equal to the original's. Returns whether any was not.
 
-    `verify` checks the copy, so whatever a kill or a power loss cuts short lies beside it.
+    `verify` checks the copy, so whatever a kill or a power loss cuts short lies beside it. The file
+    `linked` is too large to copy, and gets a hard link where it can.
     """
     clear_cache()
     scratch = copy.with_name(copy.name + PARTIAL_SUFFIX)
@@ -434,6 +437,10 @@ def copy_bundle(original: Path, copy: Path) -> bool:
         return False
     for name in wrong:
         (scratch / name).parent.mkdir(parents=True, exist_ok=True)
+        with suppress(OSError):
+            if name == Path(linked):
+                (scratch / name).hardlink_to(original / name)
+                continue
         sync(shutil.copyfile(original / name, scratch / name))
     if not copy.exists():
         for folder, _, _ in os.walk(scratch):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from turncoat.protocol.statements import Hash, hash_of
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.layout import FEW_STRIPES, Layout, layout_of
-from turncoat.spec.schema import MAX_STEPS, Spec
+from turncoat.spec.schema import MAX_STEPS, Column, Spec
 
 FORMAT = 1
 FILE_NAME = "manifest.json"
@@ -39,6 +39,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     trunk_seeds: list[int] = []  # the `seeds` of that origin
     examples: str = ""  # which examples a data plug-in gives, whatever the run's seed
     statistics: int = 0  # the model's running ones
+    columns: list[Column] = []  # of its metrics
 
     @property
     def seeds(self) -> tuple[int, ...]:

@@ -170,7 +170,9 @@ def seen_in_checks(specs: list[Spec], base: Path) -> dict[str, list[str]]:
     """Runs in a clean process of a client, and returns the files that each plug-in reads beside it."""
     with watching_files(specs, base, is_for_job=True) as watcher:
         kinds = {
-            msgspec.json.encode([s.model, s.data, s.loss, s.optimizer, s.worker, s.defense, s.attack]): s
+            msgspec.json.encode(
+                [s.model, s.data, s.loss, s.optimizer, s.worker, s.defense, s.attack, s.metric]
+            ): s
             for s in specs
         }
         for spec in kinds.values():

@@ -179,6 +179,7 @@ def file_settings(spec: dict[str, Any]) -> Iterator[tuple[dict[str, Any], str]]:
         spec["defense"],
         *stage_tables(spec["defense"]),
         *spec["attack"],
+        *spec.get("metric", ()),
     ):
         if isinstance(table.get("file"), str):
             yield table, "file"

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -39,6 +40,23 @@ def state_after(run: Path, step: int, cores: int | None = None) -> Floats:
     return np.frombuffer(state, np.float32).reshape(-1, manifest.layout.padded).copy()
 
 
+def inputs_of(run: Path, step: int, workers: Collection[int] | None = None) -> dict[int, Floats]:
+    """The inputs that a committed step admitted, by worker. Each is replayed, and held against its hash."""
+    manifest, history = read_manifest(run / BUNDLE)[0], FolderHistory(run)
+    layout, head = manifest.layout, history.head()[0]
+    if not 1 <= step <= head:
+        raise LookupError(f"the run has steps 1 to {head}, not {step}")
+    entries = decode_record(history.record(step)).entries
+    senders = [entry.worker for entry in entries if workers is None or entry.worker in workers]
+    with NamedTemporaryFile() as file:  # they may be too large for an answer
+        run_apart(_replay_inputs, run, step, senders, Path(file.name), flaws=manifest.spec.flaws)
+        encoded = (np.frombuffer(file.read(layout.input_bytes), np.uint8) for _ in senders)
+        decoded = (layout.pieces(each) * layout.scales(each)[:, None] for each in encoded)
+        return {
+            worker: each.reshape(-1)[: layout.size] for worker, each in zip(senders, decoded, strict=True)
+        }
+
+
 @contextmanager
 def replayed(run: Path, step: int, cores: int, workers: Collection[int] = ()) -> Iterator["Engine"]:
     """An engine with the state after a step, and the parents of these workers. For a clean process."""
@@ -69,3 +87,11 @@ def last_admitted(run: Path, step: int) -> dict[int, int]:
 def _replay_state(run: Path, step: int, cores: int) -> bytes:
     with replayed(run, step, cores) as engine:
         return engine.state.tobytes()
+
+
+def _replay_inputs(run: Path, step: int, workers: list[int], out: Path) -> None:
+    with (
+        replayed(run, step, min(usable_cores(), len(workers) or 1), workers) as engine,
+        out.open("wb") as file,
+    ):
+        file.writelines(engine.parent(worker).data for worker in workers)

@@ -12,13 +12,15 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property, partial
 
 import numpy as np
 
-from turncoat.report.curves import Curve
+from turncoat.report.curves import Curve, drawn_columns
 from turncoat.report.labels import NO_ATTACK, Place, Variant, label_order, variant_label, variant_order
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Summary
+from turncoat.spec.schema import Column
 
 WORST_CASE = "worst case"  # the row below the attacks
 LEAST_SHARE = 0.001  # that a percentage with one decimal can show
@@ -32,11 +34,17 @@ class Measure:
     is_share: bool
     higher_is_better: bool
     of: Callable[[Summary], float | None]
+    column: Column | None = None  # if it is a metric's
+
+    def of_run(self, run: StoredRun) -> float | None:
+        has_it = self.column is None or _identity(self.column) in map(_identity, run.manifest.columns)
+        return self.of(run.summary) if run.summary and has_it else None
 
     def shown(self, value: float, sign: str = "") -> str:
         if math.isinf(value):
-            return "∞"
-        return f"{100 * value:{sign}z.1f}" if self.is_share else f"{value:{sign}.3g}"
+            return "∞" if value > 0 else "-∞"
+        digits = 4 if self.column else 3
+        return f"{100 * value:{sign}z.1f}" if self.is_share else f"{value:{sign}.{digits}g}"
 
     def level(self, value: float) -> str:
         """Of a mean, and not a spread or a difference."""
@@ -45,7 +53,9 @@ class Measure:
     def rank(self, value: float) -> float:
         """Higher is better, and cells that read the same have the same."""
         text = self.level(value)
-        return self.goodness(math.inf if text == "∞" else float(text.lstrip("<>")) + NUDGES.get(text[0], 0))
+        return self.goodness(
+            value if math.isinf(value) else float(text.lstrip("<>")) + NUDGES.get(text[0], 0)
+        )
 
     def goodness(self, value: float) -> float:
         return value if self.higher_is_better else -value
@@ -60,7 +70,7 @@ def percent(share: float) -> str:
 
 def _loss(summary: Summary) -> float | None:
     """A summary has no number for a loss that is not finite."""
-    overflowed = summary.state == "diverged" or summary.accuracy is not None
+    overflowed = summary.state == "diverged" or summary.is_scored
     return math.inf if summary.loss is None and overflowed else summary.loss
 
 
@@ -96,6 +106,50 @@ MEASURES = (
     Measure("honest_included", "Honest inputs admitted, %", True, True, lambda s: s.honest_included),
     ATTACKER_SHARE,
 )
+
+
+def metric_measures(runs: Sequence[StoredRun]) -> list[Measure]:
+    """Figures of one name are never averaged if different code or settings gave them."""
+    columns = {_identity(column): column for run in runs for column in run.manifest.columns}
+    namesakes = Counter(name for name, _ in columns)
+    names = [f"{name}-{code}" if code and namesakes[name] > 1 else name for name, code in columns]
+    return [
+        Measure(
+            name,
+            f"Final {name}{', %' * each.is_share}",
+            each.is_share,
+            each.higher_is_better,
+            partial(_figure, each),
+            each,
+        )
+        for name, each in zip(names, columns.values(), strict=True)
+    ]
+
+
+def _identity(column: Column) -> tuple[str, str]:
+    return column.name, column.code
+
+
+def _figure(column: Column, summary: Summary) -> float | None:
+    """A built-in error or perplexity that has overflowed is the worst result, and not a missing one."""
+    value = summary.figures.get(column.name)
+    if value is not None or column.code or column.is_share:
+        return value
+    if column.higher_is_better:
+        return -math.inf if _loss(summary) == math.inf else None
+    return None if _loss(summary) is None else math.inf
+
+
+def headline_of(runs: Sequence[StoredRun], measures: Sequence[Measure]) -> Measure:
+    """What they are ranked by: that of the `measures` which they all name, or else what they all have."""
+    columns = [run.manifest.columns for run in runs if not run.planned]
+    named = {next((_identity(each) for each in own if each.ranks), None) for own in columns}
+    if len(named) == 1 and None not in named:
+        return next(each for each in measures if each.column and _identity(each.column) in named)
+    lacks_accuracy = any(
+        run.summary and run.summary.is_scored and run.summary.accuracy is None for run in runs
+    )
+    return LOSS if lacks_accuracy else ACCURACY
 
 
 @dataclass(frozen=True)
@@ -153,7 +207,7 @@ class Group:
     def by_seed(self, measure: Measure) -> dict[tuple[int, ...], float]:
         values = defaultdict(list)
         for run in self.runs:
-            if run.complete and run.summary and (value := measure.of(run.summary)) is not None:
+            if run.complete and (value := measure.of_run(run)) is not None:
                 values[run.manifest.seeds].append(value)
         return {seed: statistics.fmean(repeats) for seed, repeats in values.items()}
 
@@ -168,8 +222,8 @@ class Group:
 
     def outcome(self, measure: Measure) -> Outcome:
         found = self.estimate(measure)
-        ended = [run.summary for run in self.runs if run.complete and run.summary]
-        without = sum(measure.of(summary) is None for summary in ended) if found else 0
+        ended = [run for run in self.runs if run.complete]
+        without = sum(measure.of_run(run) is None for run in ended) if found else 0
         caveat = ", ".join(filter(None, [self.caveat, f"{without} without a figure" if without else ""]))
         return Outcome(found, len(ended) - without == len(self.runs), caveat)
 
@@ -206,9 +260,28 @@ class Grid:
     def estimates(self, measure: Measure) -> dict[tuple[str, str], Estimate]:
         return {cell: found for cell, group in self.groups.items() if (found := group.estimate(measure))}
 
+    @cached_property
+    def measures(self) -> list[Measure]:
+        """The one that it is ranked by comes first."""
+        metrics = metric_measures(self._runs)
+        first = headline_of(self._runs, metrics)
+        return [first, *(each for each in (*MEASURES, *metrics) if each is not first)]
+
+    @property
+    def headline(self) -> Measure:
+        return self.measures[0]
+
+    @property
+    def _runs(self) -> list[StoredRun]:
+        return [run for group in self.groups.values() for run in group.runs]
+
     def measured(self) -> list[Measure]:
-        """Accuracy always, so that there is a table to say which runs are missing."""
-        return [measure for measure in MEASURES if measure is ACCURACY or self.estimates(measure)]
+        """Those to lay out. The headline always, so that there is a table to say which runs are missing."""
+        drawn = {None, *(each for run in self._runs for each in drawn_columns(run.manifest.columns))}
+        return [
+            self.headline,
+            *(each for each in self.measures[1:] if each.column in drawn and self.estimates(each)),
+        ]
 
     def outcomes(self, measure: Measure) -> dict[tuple[str, str], Outcome]:
         """Of every cell that has runs, and of the row WORST_CASE if there is one."""
@@ -222,7 +295,8 @@ class Grid:
         return outcomes
 
     def has_worst_case(self, measure: Measure) -> bool:
-        return measure in (ACCURACY, BACKDOOR, LOSS) and len(self._attacks(measure)) > 1
+        is_score = measure.column is not None or measure in (ACCURACY, BACKDOOR, LOSS)
+        return is_score and len(self._attacks(measure)) > 1
 
     def label(self, row: str) -> str:
         return f"{row}, without the control" if row == WORST_CASE and NO_ATTACK in self.rows else row

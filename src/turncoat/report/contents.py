@@ -1,5 +1,6 @@
 """What a report holds, apart from how it is laid out: its runs, grids and named figures."""
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 from matplotlib.figure import Figure
 
 from turncoat.report.compare import Grid, make_grids
-from turncoat.report.curves import CHARTS, Scale
+from turncoat.report.curves import Scale, charts_for, scale_of
 from turncoat.report.figures import draw_chart, draw_panels
 from turncoat.report.labels import Place, label_order, place_runs, variant_order
 from turncoat.report.runs import StoredRun, find_runs
@@ -67,13 +68,18 @@ class Contents:
                 draw_timeline(run.spec, metrics, attackers, stalls, void, run.uncommitted),
             )
         curves = run.curves()
-        for chart in CHARTS:
+        for chart in charts_for(run.manifest.columns):
             if any(name in curves for name in chart.lines):
                 yield prefix + next(iter(chart.lines)), draw_chart(chart, curves)
 
     def grid_figures(self, index: int) -> Iterator[Drawing]:
         if index < MAX_DRAWN_GRIDS:
-            for name, (title, scale) in PANELS.items():
+            metrics = {
+                each.name: (f"Test {each.name}", scale_of(each.column))
+                for each in self.grids[index].measured()
+                if each.column and not re.fullmatch(r"accuracy_\d+", each.name)
+            }
+            for name, (title, scale) in (metrics | PANELS).items():
                 if figure := draw_panels(self.grids[index], name, title, scale):
                     yield f"{self.grid_prefix(index)}{name}-curves", figure
 

@@ -7,7 +7,7 @@ the file. A thinned curve keeps the least and the greatest value of each stretch
 import math
 import os
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -18,8 +18,10 @@ from numpy.typing import NDArray
 
 from turncoat.protocol.manifest import FormatError
 from turncoat.results.files import METRICS_FILE, Convicted
+from turncoat.spec.schema import Column
 
 MAX_POINTS = 400
+MAX_DRAWN = 12  # figures of one metric
 
 Scale = Literal["share", "linear", "log"]
 
@@ -48,6 +50,27 @@ CHARTS = (
     Chart("Seconds a step", "linear", {"step_s": "between commits"}),
 )
 NAMES = tuple(name for chart in CHARTS for name in chart.lines)
+
+
+def drawn_columns(columns: Sequence[Column]) -> list[Column]:
+    """Of a metric with many figures, such as one for each of 100 classes, only the first get a chart."""
+    by_metric: dict[str, list[Column]] = {}
+    for column in columns:
+        by_metric.setdefault(column.metric, []).append(column)
+    return [each for own in by_metric.values() for each in (own if len(own) <= MAX_DRAWN else own[:2])]
+
+
+def charts_for(columns: Sequence[Column]) -> list[Chart]:
+    """For a run with these metrics. A metric's shares lie in one chart."""
+    charts: dict[str, Chart] = {}
+    for each in drawn_columns(columns):
+        title = f"Test {each.metric if each.is_share else each.name}"
+        charts.setdefault(title, Chart(title, scale_of(each), {})).lines[each.name] = each.name
+    return [*charts.values(), *CHARTS]
+
+
+def scale_of(column: Column) -> Scale:
+    return "share" if column.is_share else "linear" if column.code or column.higher_is_better else "log"
 
 
 class Curve(Struct, frozen=True):
@@ -79,6 +102,7 @@ class _Point(Struct, gc=False):
     spot_audits: int
     caught: list[int]
     convicted: list[Convicted]
+    metrics: dict[str, float | None] = {}
 
     @property
     def attacker_share(self) -> float:
@@ -113,6 +137,7 @@ class Trace:
         self.times = array("d")  # of each step's commit
         self._offset = 0
         self._values = array("d")  # a row for each step, a column for each of NAMES
+        self._figures: dict[int, dict[str, float | None]] = {}  # of its metrics, by step from 0
 
     def catch_up(self) -> None:
         decode = msgspec.json.Decoder(_Point).decode
@@ -123,6 +148,8 @@ class Trace:
                 raise FormatError(f"line {self.steps + 1} of {self._path} is damaged: {error}") from error
             values = [getattr(point, name) for name in NAMES]
             self._values.extend([math.nan if value is None else value for value in values])
+            if point.metrics:
+                self._figures[self.steps] = point.metrics
             self.times.append(point.time)
             self.convicted += point.convicted
             self.steps += 1
@@ -142,14 +169,17 @@ class Trace:
                     return
                 yield line
 
-    def columns(self) -> dict[str, NDArray[np.float64]]:
+    def columns(self, metrics: Sequence[Column] = ()) -> dict[str, NDArray[np.float64]]:
         """A value for each step, or NaN, of everything that has a measurement."""
         columns = np.array(self._values).reshape(self.steps, len(NAMES)).T
-        named = zip(NAMES, columns, strict=True)
-        return {name: values for name, values in named if np.isfinite(values).any()}
+        named = dict(zip(NAMES, columns, strict=True))
+        for name in (column.name for column in drawn_columns(metrics)):
+            named[name] = np.full(self.steps, np.nan)
+            named[name][list(self._figures)] = [each.get(name) for each in self._figures.values()]
+        return {name: values for name, values in named.items() if np.isfinite(values).any()}
 
-    def curves(self, points: int = MAX_POINTS) -> dict[str, Curve]:
-        return {name: thin(values, points) for name, values in self.columns().items()}
+    def curves(self, points: int = MAX_POINTS, metrics: Sequence[Column] = ()) -> dict[str, Curve]:
+        return {name: thin(values, points) for name, values in self.columns(metrics).items()}
 
 
 def thin(values: NDArray[np.float64], points: int = MAX_POINTS) -> Curve:

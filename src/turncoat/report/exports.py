@@ -15,7 +15,7 @@ from turncoat.report.figures import draw_heat_map, save, style
 from turncoat.report.labels import variant_label
 from turncoat.report.latex import latex_table
 from turncoat.report.tables import grid_rows, run_rows, step_rows, to_csv, worst_rows
-from turncoat.results.files import read_metrics
+from turncoat.results.files import TAKEN_NAMES, read_metrics
 from turncoat.system.files import write_atomically
 
 TENSORBOARD_FOLDER = "tensorboard"
@@ -45,12 +45,15 @@ def _clear(out: Path) -> None:
     """Remove what an earlier export wrote. Which names that were depends on how many runs it had."""
     try:
         with (out / "runs.csv").open(newline="", encoding="utf-8", errors="replace") as file:
-            rows = len(list(islice(csv.reader(file), 3)))
+            rows = list(islice(csv.reader(file), 3))
     except FileNotFoundError:
         return
-    charts = "|".join(["timeline", *(next(iter(chart.lines)) for chart in CHARTS)])
-    measures, panels = "|".join(measure.name for measure in MEASURES), "|".join(PANELS)
-    of_runs = rf"(run[0-9]+-){'?' if rows <= 2 else ''}(steps\.csv|({charts})\.(svg|pdf))"
+    metrics = [
+        name for row in rows[:1] for name in row if name not in TAKEN_NAMES and re.fullmatch(r"[\w-]+", name)
+    ]
+    charts = "|".join(["timeline", *(next(iter(chart.lines)) for chart in CHARTS), *metrics])
+    measures, panels = "|".join([*(each.name for each in MEASURES), *metrics]), "|".join([*PANELS, *metrics])
+    of_runs = rf"(run[0-9]+-){'?' if len(rows) <= 2 else ''}(steps\.csv|({charts})\.(svg|pdf))"
     of_grids = rf"grid[0-9]*-(({measures})\.tex|(({measures})-map|({panels})-curves)\.(svg|pdf))"
     for path in list(out.iterdir()):
         if re.fullmatch(rf"{of_runs}|{of_grids}|(table|worst)\.csv", path.name):
@@ -66,14 +69,17 @@ def _write_events(contents: Contents, out: Path) -> list[Path]:
     written = []
     for number, (run, place) in enumerate(zip(contents.begun, contents.places, strict=False), 1):
         labels = [place.defense, place.attack, variant_label(place.variant), f"seed={run.spec.seed}"]
-        written.append(tensorboard.write_events(run.folder, out / tensorboard.folder_name(number, labels)))
+        written.append(tensorboard.write_events(run, out / tensorboard.folder_name(number, labels)))
     return written
 
 
 def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:
     yield from summary_files(contents).items()
     for index, run in enumerate(contents.begun):
-        yield f"{contents.run_prefix(index)}steps.csv", to_csv(step_rows(read_metrics(run.folder)))
+        yield (
+            f"{contents.run_prefix(index)}steps.csv",
+            to_csv(step_rows(read_metrics(run.folder), run.manifest.columns)),
+        )
     for index, grid in enumerate(contents.grids):
         for measure in grid.measured():
             yield f"{contents.grid_prefix(index)}{measure.name}.tex", latex_table(grid, measure)

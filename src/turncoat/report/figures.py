@@ -195,8 +195,9 @@ def _set_scale(axes: Axes, scale: Scale, curves: Sequence[Curve]) -> None:
         axes.yaxis.set_major_formatter(FuncFormatter(lambda value, _: f"{value:g}"))
         axes.yaxis.set_minor_formatter(NullFormatter())
         return
-    top = 1.06 * max(max(curve.high) for curve in curves) or 1
+    bottom = 1.06 * min(0, *(min(curve.low) for curve in curves))  # a metric may be negative
+    top = 1.06 * max(0, *(max(curve.high) for curve in curves)) or float(not bottom)
     if scale == "share":
         top = min(top, 1.02)
         axes.yaxis.set_major_formatter(FuncFormatter(lambda share, _: f"{100 * share:g}%"))
-    axes.set_ylim(-0.02 * top, top)
+    axes.set_ylim(bottom - 0.02 * top, top)

@@ -162,6 +162,7 @@ def _tell_files_apart(
     alike: dict[tuple[str, Variant], list[tuple[Settings, frozenset[str]]]] = defaultdict(list)
     for run, (attacks, defense, other) in zip(runs, splits, strict=True):
         read = contents_by_table(run.folder / BUNDLE)
+        read = {table: files for table, files in read.items() if not table.startswith("metric")}
         whole = json.dumps([attacks, defense, other], sort_keys=True)
         alike[whole, ()].append((other, frozenset(read.pop("", ()))))
         for index, table in enumerate(attacks):

@@ -19,24 +19,26 @@ from msgspec.structs import asdict
 
 from turncoat.protocol.lead import Status
 from turncoat.report.compare import (
-    ACCURACY,
     BACKDOOR,
     LOSS,
     WORST_CASE,
     Grid,
     Measure,
     baseline_of,
+    headline_of,
+    metric_measures,
     percent,
     steps_to_conviction,
 )
 from turncoat.report.contents import MAX_DRAWN_GRIDS, Contents, Drawing, gather
+from turncoat.report.curves import drawn_columns
 from turncoat.report.exports import summary_files
 from turncoat.report.figures import heat_colours, save, style
 from turncoat.report.labels import shared_settings, variant_label
 from turncoat.report.runs import StoredRun
 from turncoat.results.causes import cause_of
 from turncoat.results.events import read_events
-from turncoat.results.files import Caught, Metrics, Summary, read_metrics
+from turncoat.results.files import Caught, Metrics, Scores, Summary, read_metrics
 from turncoat.results.stalls import read_stalls
 from turncoat.results.summary import summarize
 from turncoat.system.files import write_atomically
@@ -101,6 +103,7 @@ def render(contents: Contents) -> str:
             settings=shared_settings(contents.runs),
             files={name: _data_url(data, "text/csv") for name, data in summary_files(contents).items()},
             max_drawn_grids=MAX_DRAWN_GRIDS,
+            headline=headline_of(contents.runs, metric_measures(contents.runs)),
             worst_case=WORST_CASE,
         )
 
@@ -120,7 +123,7 @@ def _run_section(contents: Contents, index: int) -> dict[str, Any]:
     faults = [event for event in events if event.kind not in ("state", "conviction")]
     return {
         "run": run,
-        "tiles": dict(_tiles(run, run.summary) if run.summary else _tiles_so_far(metrics)),
+        "tiles": dict(_tiles(run, run.summary) if run.summary else _tiles_so_far(run, metrics)),
         "convictions": _convictions(run, metrics),
         "pictures": _pictures(contents.run_figures(index)),
         "stalls": read_stalls(run.folder),
@@ -131,7 +134,7 @@ def _run_section(contents: Contents, index: int) -> dict[str, Any]:
 
 def _tiles(run: StoredRun, summary: Summary) -> Iterator[tuple[str, str]]:
     when = "" if summary.state == "finished" else f" at step {summary.steps:,}"
-    yield f"Test accuracy{when}", _percent(summary.accuracy)
+    yield from _score_tiles(run, summary, when)
     yield f"Test loss{when}", _number(LOSS.of(summary))
     if summary.backdoor_rate is not None:
         yield f"Backdoor success{when}", _percent(summary.backdoor_rate)
@@ -151,10 +154,20 @@ def _tiles(run: StoredRun, summary: Summary) -> Iterator[tuple[str, str]]:
     yield "Audits done by peers", _percent(summary.audits_by_peers)
 
 
-def _tiles_so_far(metrics: list[Metrics]) -> Iterator[tuple[str, str]]:
+def _tiles_so_far(run: StoredRun, metrics: list[Metrics]) -> Iterator[tuple[str, str]]:
     yield "Steps measured", _number(len(metrics))
-    if scored := next((line for line in reversed(metrics) if line.accuracy is not None), None):
-        yield f"Test accuracy at step {scored.step:,}", _percent(scored.accuracy)
+    if scored := next((line for line in reversed(metrics) if line.is_scored), None):
+        yield from _score_tiles(run, scored, f" at step {scored.step:,}")
+
+
+def _score_tiles(run: StoredRun, scores: Scores, when: str) -> Iterator[tuple[str, str]]:
+    if scores.accuracy is not None or not run.manifest.columns:
+        yield f"Test accuracy{when}", _percent(scores.accuracy)
+    for each in drawn_columns(run.manifest.columns):
+        yield (
+            f"Test {each.name}{when}",
+            (_percent if each.is_share else _number)(scores.figures.get(each.name)),
+        )
 
 
 def _convictions(run: StoredRun, metrics: list[Metrics]) -> list[Caught]:
@@ -173,9 +186,9 @@ def _convictions(run: StoredRun, metrics: list[Metrics]) -> list[Caught]:
 
 def _grid_section(contents: Contents, index: int) -> dict[str, Any]:
     grid = contents.grids[index]
-    tables = [_heat_table(grid, measure, measure in (ACCURACY, BACKDOOR)) for measure in grid.measured()]
+    tables = [_heat_table(grid, measure, measure in (grid.headline, BACKDOOR)) for measure in grid.measured()]
     baseline = baseline_of(grid, contents.grids)
-    if baseline and grid.differences(baseline, ACCURACY):
+    if baseline and grid.differences(baseline, grid.headline):
         tables.insert(1, _difference_table(grid, baseline))
     summaries = [run.summary for group in grid.groups.values() for run in group.runs if run.summary]
     return {
@@ -208,11 +221,12 @@ def _heat_table(grid: Grid, measure: Measure, prominent: bool) -> Table:
 
 def _difference_table(grid: Grid, baseline: Grid) -> Table:
     entries = {
-        cell: Entry(found.text(ACCURACY, "+"), found.basis)
-        for cell, found in grid.differences(baseline, ACCURACY).items()
+        cell: Entry(found.text(grid.headline, "+"), found.basis)
+        for cell, found in grid.differences(baseline, grid.headline).items()
     }
     against = variant_label(tuple(set(baseline.variant) - set(grid.variant)))
-    return Table(f"Points of accuracy against {against}, seed by seed", grid.rows, entries, prominent=True)
+    what = f"{'Points of' if grid.headline.is_share else 'Difference in'} {grid.headline.name}"
+    return Table(f"{what} against {against}, seed by seed", grid.rows, entries, prominent=True)
 
 
 def _pictures(drawings: Iterable[Drawing]) -> list[Picture]:

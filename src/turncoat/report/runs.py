@@ -162,7 +162,7 @@ class StoredRun:
     def curves(self, points: int = MAX_POINTS) -> dict[str, Curve]:
         trace = Trace(self.folder)
         trace.catch_up()
-        return trace.curves(points)
+        return trace.curves(points, self.manifest.columns)
 
     @cached_property
     def panel_curves(self) -> dict[str, Curve]:

@@ -7,24 +7,30 @@ from typing import Any
 
 import msgspec
 
-from turncoat.report.compare import ACCURACY, LOSS, MEASURES, WORST_CASE, Estimate, Grid, baseline_of
+from turncoat.report.compare import LOSS, WORST_CASE, Estimate, Grid, baseline_of, metric_measures
 from turncoat.report.labels import Place
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Metrics, Summary
+from turncoat.spec.schema import Column
 
 Row = dict[str, Any]
 
 FORMULA_STARTS = ("=", "+", "-", "@", "＝", "＋", "－", "＠")
-SUMMARY_COLUMNS = [name for name in Summary.__struct_fields__ if name not in ("format", "name", "state")]
+SUMMARY_COLUMNS = [
+    name for name in Summary.__struct_fields__ if name not in ("format", "name", "state", "metrics")
+]
 
 
-def step_rows(metrics: Iterable[Metrics]) -> Iterator[Row]:
+def step_rows(metrics: Iterable[Metrics], columns: Sequence[Column]) -> Iterator[Row]:
     for line in metrics:
         row = msgspec.structs.asdict(line)
-        yield {"step": line.step, **row, "convicted": [conviction.worker for conviction in line.convicted]}
+        del row["metrics"]
+        row["convicted"] = [conviction.worker for conviction in line.convicted]
+        yield {"step": line.step, **row} | {each.name: line.figures.get(each.name) for each in columns}
 
 
 def run_rows(runs: Sequence[StoredRun], places: Sequence[Place]) -> Iterator[Row]:
+    metrics = metric_measures(runs)
     for run, place in zip(runs, places, strict=True):
         row = {"name": run.spec.name, "attack": place.attack, "defense": place.defense, "seed": run.spec.seed}
         row["state"] = run.state
@@ -35,17 +41,18 @@ def run_rows(runs: Sequence[StoredRun], places: Sequence[Place]) -> Iterator[Row
             row["loss"] = LOSS.of(run.summary)
         row["reason"], row["steps_not_delivered"] = run.reason, run.steps_not_delivered
         row["uncommitted_convictions"] = [conviction.worker for conviction in run.uncommitted]
+        row |= {measure.name: measure.of_run(run) for measure in metrics}
         yield row | {f"spec.{key}": value for key, value in place.variant} | {"folder": run.source}
 
 
 def grid_rows(grids: Sequence[Grid]) -> Iterator[Row]:
     for grid in grids:
         baseline = baseline_of(grid, grids)
-        for measure in MEASURES:
+        for measure in grid.measures:
             differences = grid.differences(baseline, measure) if baseline else {}
             for cell, group in sorted(grid.groups.items()):
                 found, difference = group.estimate(measure), differences.get(cell)
-                if found or measure is ACCURACY:
+                if found or measure is grid.headline:
                     yield {
                         "variant": grid.title,
                         "attack": cell[0],

@@ -6,7 +6,8 @@ from pathlib import Path
 
 import numpy as np
 
-from turncoat.report.curves import CHARTS, Trace
+from turncoat.report.curves import Trace, charts_for
+from turncoat.report.runs import StoredRun
 from turncoat.system.files import PARTIAL_SUFFIX
 
 FILE_NAME = "events.out.tfevents.0.turncoat"  # always the same, so that another export replaces it
@@ -18,14 +19,14 @@ def folder_name(number: int, labels: Iterable[str]) -> str:
     return re.sub(r"[^A-Za-z0-9=.]+", "_", " ".join([str(number), *labels]))[:MAX_NAME_CHARS].strip("_.")
 
 
-def write_events(run: Path, folder: Path) -> Path:
+def write_events(run: StoredRun, folder: Path) -> Path:
     from tensorboardX.proto.event_pb2 import Event  # slow to import
     from tensorboardX.record_writer import RecordWriter
 
-    trace = Trace(run)
+    trace = Trace(run.folder)
     trace.catch_up()
-    measured = trace.columns()
-    tags = {name: f"{chart.title}/{name}" for chart in CHARTS for name in chart.lines if name in measured}
+    measured, charts = trace.columns(run.manifest.columns), charts_for(run.manifest.columns)
+    tags = {name: f"{chart.title}/{name}" for chart in charts for name in chart.lines if name in measured}
     folder.mkdir(parents=True, exist_ok=True)
     draft = folder / f".events{PARTIAL_SUFFIX}"
     writer = RecordWriter(str(draft.absolute()))

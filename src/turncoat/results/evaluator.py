@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+from msgspec import UNSET
 
 from turncoat.defenses import plugin_files_of
 from turncoat.lab.old_floats import floats_of_steps
@@ -17,6 +18,7 @@ from turncoat.process.lasting import LastingProcess
 from turncoat.protocol.manifest import flaws_in, read_manifest
 from turncoat.results.files import Evaluation
 from turncoat.results.summary import finite
+from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows
 from turncoat.spec.schema import Spec
@@ -64,17 +66,27 @@ def _spec_of(bundle: Path) -> Spec:
 
 @functools.cache
 def _load(bundle: Path) -> Callable[[Floats], Evaluation]:
-    from turncoat.training.task import Task  # loads PyTorch
+    from turncoat.training.metrics import make_metrics  # loads PyTorch
+    from turncoat.training.task import Task
 
-    task = Task(bundle, read_manifest(bundle)[0].files)
+    manifest = read_manifest(bundle)[0]
+    task, told = Task(bundle, manifest.files), read_description(bundle, manifest.files)
+    columns = {column.name: column.metric for column in manifest.columns}
+    metrics = make_metrics(manifest.spec, bundle, told.form, told.handling, columns.values())
     backdoor = Roster(_spec_of(bundle), bundle).backdoor()
 
     def evaluate(model: Floats) -> Evaluation:
-        loss, accuracy = task.evaluate(model)
+        loss, accuracy, figures = task.measure(model, metrics)
+        if new := figures.keys() - columns.keys():
+            raise PluginError(f'metric() must give the same names in every call, and "{min(new)}" is new.')
         rate = task.evaluate(model, backdoor)[1] if backdoor else None
         overflows = task.overflows(model) if finite(loss) is None else None
         return Evaluation(
-            loss=finite(loss), accuracy=finite(accuracy), backdoor_rate=finite(rate), overflows=overflows
+            loss=finite(loss),
+            accuracy=finite(accuracy),
+            backdoor_rate=finite(rate),
+            metrics={name: finite(figures.get(name)) for name in columns} or UNSET,
+            overflows=overflows,
         )
 
     return evaluate
@@ -82,7 +94,7 @@ def _load(bundle: Path) -> Callable[[Floats], Evaluation]:
 
 def _evaluate(bundle: Path, model: bytes) -> Evaluation:
     spec = _spec_of(bundle)
-    watch_only_if(spec.has_own_gradient or any(table.file for table in spec.attack))
+    watch_only_if(spec.has_own_gradient or spec.has_own_attack or any(table.file for table in spec.metric))
     with watched(EVALUATION_PATIENCE):
         return _load(bundle)(np.frombuffer(model, np.float32))
 

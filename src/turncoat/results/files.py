@@ -44,6 +44,16 @@ class Scores(Result, frozen=True, kw_only=True):
     loss: float | None = None
     accuracy: float | None = None
     backdoor_rate: float | None = None
+    metrics: dict[str, float | None] | UnsetType = UNSET  # only if the run has any
+
+    @property
+    def figures(self) -> dict[str, float | None]:
+        return {} if self.metrics is UNSET else self.metrics
+
+    @property
+    def is_scored(self) -> bool:
+        """Every task has an accuracy or a metric."""
+        return self.accuracy is not None or self.metrics is not UNSET
 
 
 class Evaluation(Scores, frozen=True, kw_only=True):
@@ -121,6 +131,15 @@ class Summary(Scores, frozen=True, kw_only=True):
     attacker_share: float | None = None
     worst_attacker_share: float | None = None
     steps_misseen: list[int] | None = None
+
+
+# Those of the columns and measures beside which a metric's are shown.
+TAKEN_NAMES = frozenset(
+    {*Metrics.__struct_fields__, *Summary.__struct_fields__}
+    | {"attack", "defense", "seed", "folder", "uncommitted_convictions", "timeline", "liars_caught"}
+    | {"attackers_convicted", "steps_to_conviction"}
+    | {"honest_left_out", "attackers_left_out", "audits_by_referees"}
+)
 
 
 class RunStatus(Result, frozen=True, kw_only=True):

@@ -35,6 +35,7 @@ from turncoat.results.files import (
     Evaluation,
     Metrics,
     Progress,
+    Scores,
     StepLine,
     StepLog,
     Summary,
@@ -278,8 +279,8 @@ class Scorer:
         self._update(
             train_loss=metrics.train_loss, convictions=self.latest.convictions + len(metrics.convicted)
         )
-        if metrics.accuracy is not None:
-            self._update(loss=metrics.loss, accuracy=metrics.accuracy, backdoor_rate=metrics.backdoor_rate)
+        if metrics.is_scored:
+            self._update(**{name: getattr(metrics, name) for name in Scores.__struct_fields__})
 
     def _update(self, **figures: object) -> None:
         self.latest = msgspec.structs.replace(self.latest, **figures)

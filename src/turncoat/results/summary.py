@@ -133,6 +133,7 @@ def summarize(
         loss=last.loss,
         accuracy=last.accuracy,
         backdoor_rate=last.backdoor_rate,
+        metrics=last.metrics,
         steps_per_s=_share(len(times), math.fsum(times)),
         median_step_s=float(np.median(times)) if len(times) else None,
         p99_step_s=float(np.quantile(times, 0.99, method="higher")) if len(times) else None,
@@ -249,7 +250,7 @@ def _task_notes(manifest: Manifest, metrics: Sequence[Metrics]) -> list[str]:
             notes.append(f"The schedule that it took over ends at its step {last}. The rate is then 0.")
     if every := manifest.spec.evaluate_every:
         due = metrics[every - 1 :: every]
-        if missed := [step.step for step in due if step.accuracy is None]:
+        if missed := [step.step for step in due if not step.is_scored]:
             notes.append(
                 f"{len(missed)} of {len(due)} evaluations are missing, the first at step {missed[0]}: "
                 "scoring failed, or those steps were thinned before they were scored."

@@ -294,6 +294,7 @@ FLAWS = (
     Flaw("no_ignored_label", "data", _has_own_data, ""),
     Flaw("pooled_channels", "data", _has_own_data, ""),
     Flaw("unpinned_numpy", "model", _has_plugin, ""),
+    Flaw("fewer_data_keys", "data", lambda spec: bool(spec.data.file), ""),
 )
 EDITION = len(FLAWS)
 

@@ -20,6 +20,8 @@ from turncoat.spec.schema import (
     MIN_WORKERS,
     OPEN_TABLES,
     REPEATED_TABLES,
+    DataSpec,
+    LossSpec,
     OptimizerSpec,
     Spec,
     Table,
@@ -44,10 +46,13 @@ LATER_KEYS = (
     "files",
     "flaws",
     "loss",
+    "metric",
     "optimizer.file",
     "origin",
 )  # all that 0.3.3 did not have
-PLUGIN_TABLE = re.compile(r"model|data|loss|optimizer|worker|defense|defense\.before(\.\d+)?|attack\.\d+")
+PLUGIN_TABLE = re.compile(
+    r"model|data|loss|optimizer|worker|defense|defense\.before(\.\d+)?|(attack|metric)\.\d+"
+)
 EITHER = ("name", "file")  # setting one in such a table takes out the other
 INTEGERS = range(-(2**63), 2**63)  # what TOML allows
 
@@ -174,6 +179,9 @@ def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = 
         elif name in OPEN_TABLES:
             value = _open_table(OPEN_TABLES[name], value, name, base)
         values[key] = value
+    data = next((table for table in values.values() if isinstance(table, DataSpec)), DataSpec())
+    if str(data.settings.get("task")).lower() == "regression" and "loss" not in map(str.lower, values):
+        values["loss"] = LossSpec(name="mse")
     spec = build(Spec, values, "")
     if spec.drawn < MIN_WORKERS:
         found = f"{spec.worker.participation:g} of {spec.workers} workers is {spec.drawn}"

@@ -22,6 +22,7 @@ MAX_STEPS = 10_000_000
 MAX_LOCAL_STEPS = 10_000
 MAX_SLOTS = 16
 MAX_NAME_CHARS = 200
+COLUMN_NAME = r"\A[A-Za-z][A-Za-z0-9_-]{0,63}\Z"  # safe in a file's name
 
 
 class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -38,7 +39,7 @@ class DataSpec(Table, frozen=True, kw_only=True):
     name: str = "fashion-mnist"
     file: str | None = None
     batch: Positive = 8
-    split: Literal["iid", "dirichlet", "sorted"] = "iid"
+    split: Literal["iid", "dirichlet", "sorted", "groups"] = "iid"
     alpha: Annotated[float, Meta(gt=0)] | None = None
     # Who shares the data. A new run stores "honest" unless told, and a stored run without it had "all".
     among: Literal["honest", "all"] | None = None
@@ -122,6 +123,25 @@ class AttackSpec(Table, frozen=True, kw_only=True):
     settings: dict[str, Any] = {}
 
 
+class MetricSpec(Table, frozen=True, kw_only=True):
+    name: str
+    file: str | None = None
+    rank: bool = False  # whether reports rank by it, in place of the task's own measure
+    settings: dict[str, Any] = {}
+
+
+class Column(Table, frozen=True, kw_only=True):
+    """One figure that a metric gives at each evaluation. A run's manifest lists them."""
+
+    name: Annotated[str, Meta(pattern=COLUMN_NAME)]
+    metric: str
+    higher_is_better: bool
+    is_share: bool = False
+    ranks: bool = False
+    code: str = ""  # a hash of a plug-in's file and settings
+    labels: int = 0  # the fewest on which it rests, if a near tie between two logits can move it
+
+
 class FaultSpec(Table, frozen=True, kw_only=True):
     settings: dict[str, Any] = {}
 
@@ -157,6 +177,7 @@ class Spec(Table, frozen=True, kw_only=True):
     storage: StorageSpec = field(default_factory=StorageSpec)
     attack: list[AttackSpec] = []
     fault: list[FaultSpec] = []
+    metric: list[MetricSpec] = []
     origin: Origin | None = None
     flaws: list[str] = []  # of an earlier release, which the run keeps: see `flaws.py`
 
@@ -201,6 +222,7 @@ OPEN_TABLES: dict[str, type[Table]] = {
     "defense": DefenseSpec,
     "attack": AttackSpec,
     "fault": FaultSpec,
+    "metric": MetricSpec,
 }
-REPEATED_TABLES = ("attack", "fault")
+REPEATED_TABLES = ("attack", "fault", "metric")
 TASK_TABLES = ("model", "data", "loss", "optimizer", "worker")  # each may name one plug-in file

@@ -12,6 +12,7 @@ from turncoat.spec.schema import Spec
 from turncoat.training.data.examples import Examples
 from turncoat.training.data.sources import load_examples
 from turncoat.training.forked import in_fork
+from turncoat.training.losses import LOSSES
 from turncoat.training.models import build_model
 from turncoat.training.network import Network
 
@@ -38,10 +39,10 @@ def gradient_s(spec: Spec, base: Path, size: int) -> float:
 
 def _timed_s(spec: Spec, base: Path, examples: Examples) -> float:
     torch.set_num_threads(1)
-    network = Network(build_model(spec.model, examples.form, base))
+    loss = LOSSES["mse" if examples.form.regression else "cross_entropy"]
+    network = Network(build_model(spec.model, examples.form, base), loss)
     rows = [row % len(examples.train_x) for row in range(min(spec.data.batch, MOST_SAMPLES))]
-    x = torch.from_numpy(examples.scaling.apply(examples.train_x[rows]))
-    y = torch.from_numpy(examples.train_y[rows]).long()
+    x, y = map(torch.from_numpy, examples.seen(examples.train_x[rows], examples.train_y[rows]))
     times_s = []
     for _ in range(TRIALS):
         began_s = time.thread_time()

@@ -17,9 +17,9 @@ POISONED_ROWS = "poisoned_rows"  # a worker and a row in each line. Releases up 
 def deal(spec: Spec, examples: Examples, sharers: Collection[int], start: Start | None) -> list[Indexes]:
     """`sharers` hold all the data between them, by default everyone."""
     if start is not None and start.keeps_split:
-        labels = map_array(start.bundle, "train_y")
-        is_as_long = len(labels) == len(examples.train_y)
-        if is_as_long and (spec.data.split == "iid" or np.array_equal(labels, examples.train_y)):
+        name = "train_group" if spec.data.split == "groups" else "train_y"
+        then, now = map_array(start.bundle, name), examples.to_store[name]
+        if len(then) == len(now) and (spec.data.split == "iid" or np.array_equal(then, now)):
             return _dealt(start, examples)
     everyone = range(spec.workers)
     return share(spec.data, examples.groups, spec.workers, sharers or everyone, generator(spec.seed, "split"))

@@ -7,7 +7,7 @@ matters, examples with a trigger are shown a few at a time among clean ones, as 
 A loss with class weights is no mean of its batches' losses, so a researcher's loss gets all logits at once.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -16,16 +16,17 @@ from torch import Tensor
 
 from turncoat.system.vigil import note_progress
 from turncoat.training.data.shards import Shards
+from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, Tally, are_right
 from turncoat.training.network import Network, counted
 from turncoat.training.randomness import seeded
 from turncoat.training.stored import Description
 
 Tamper = Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]
+Scored = tuple[float, float, Figures]  # loss, accuracy and the metrics
 
 EVALUATED_AT_ONCE = 250  # examples
 TOKENS_AT_ONCE = 4096
 ONE_TAMPERED_IN = 10
-MAX_JOINED_LOGITS = 1 << 27
 
 
 class TestSet:
@@ -39,15 +40,25 @@ class TestSet:
         else:
             self._batches = np.split(np.arange(count), range(at_once, count, at_once))
 
-    def score(self, network: Network, tamper: Tamper | None) -> tuple[float, float]:
-        """Loss and accuracy. With `tamper` the loss is NaN, and so is the accuracy if it leaves no label."""
-        loss, right, labels, kept = 0.0, 0, 0, []
+    def measure(self, network: Network, metrics: Sequence[Metric]) -> Scored:
+        tallies = [metric.begin(network.module) for metric in metrics]
+        loss, accuracy = self.score(network, None, tallies)
+        return loss, accuracy, {name: value for each in tallies for name, value in each.figures().items()}
+
+    def score(
+        self, network: Network, tamper: Tamper | None, tallies: Sequence[Tally] = ()
+    ) -> tuple[float, float]:
+        """Loss and accuracy. With `tamper` the loss is NaN, and so is the accuracy without any class."""
+        loss, right, labels, kept = 0.0, 0.0, 0, []
         for answers in self._answers(network, tamper):
             note_progress()
             logits, y = counted(*answers)
-            best, guess = logits.max(1)
-            right += int(((guess == y) & ~best.isnan()).sum())
+            if not len(y):  # as when a token file's windows are all padding
+                continue
+            right += np.nan if y.is_floating_point() else int(are_right(logits, y).sum())
             labels += len(y)
+            for tally in tallies:
+                tally.add(logits, y)
             if tamper is None and self._joins:
                 kept.append((logits.clone(), y))  # a model may reuse its output's memory
             elif tamper is None:
@@ -61,7 +72,7 @@ class TestSet:
         if len(self._batches) == 1:
             return True
         ends = [tuple(map(torch.from_numpy, self._shards.test(self._batches[at]))) for at in (0, -1)]
-        logits, y = counted(network.module(ends[0][0]).clone(), ends[0][1])
+        logits, y = counted(network.logits(ends[0][0]).clone(), ends[0][1])
         if logits.numel() * len(self._batches) > MAX_JOINED_LOGITS:
             return False
 
@@ -70,7 +81,7 @@ class TestSet:
                 return network.criterion(logits.repeat(copies, 1), y.repeat(copies))
 
         before = loss(1)
-        network.module(ends[1][0])
+        network.logits(ends[1][0])
         with suppress(Exception):
             loss(len(self._batches))
             return bool(loss(1).isclose(before, 0, 0, equal_nan=True))
@@ -85,7 +96,7 @@ class TestSet:
         for rows in self._batches:
             clean, y = map(torch.from_numpy, self._shards.test(rows))
             if tamper is None:
-                yield network.module(clean), y
+                yield network.logits(clean), y
                 continue
             x, y = tamper(clean.clone(), y)
             if not len(x):
@@ -93,11 +104,11 @@ class TestSet:
             if needs_company is None:
                 needs_company = _looks_at_others(network, clean, x)
             if not needs_company:
-                yield network.module(x), y
+                yield network.logits(x), y
                 continue
             few = max(1, len(clean) // ONE_TAMPERED_IN)
             for some, their_y in zip(torch.split(x, few), torch.split(y, few), strict=True):
-                yield network.module(torch.cat([some, clean[len(some) :]]))[: len(some)], their_y
+                yield network.logits(torch.cat([some, clean[len(some) :]]))[: len(some)], their_y
 
 
 def _looks_at_others(network: Network, clean: Tensor, tampered: Tensor) -> bool:
@@ -105,4 +116,4 @@ def _looks_at_others(network: Network, clean: Tensor, tampered: Tensor) -> bool:
     half = len(clean) // 2
     mixed = clean.clone()
     mixed[:half] = tampered[torch.arange(half) % len(tampered)]
-    return not torch.equal(network.module(mixed)[half:], network.module(clean.clone())[half:])
+    return not torch.equal(network.logits(mixed)[half:], network.logits(clean.clone())[half:])

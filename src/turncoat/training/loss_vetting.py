@@ -50,6 +50,8 @@ def refuse_own_ignoring(network: Network, examples: Examples, rows: int) -> None
 
     Such a label gets no gradient, whether it fills a batch of `rows` or half of one.
     """
+    if examples.form.regression:
+        return
     classes, rows = examples.form.classes, max(2, rows)
     logits = (torch.randn(rows, classes) / 100).requires_grad_()
 
@@ -62,7 +64,8 @@ def refuse_own_ignoring(network: Network, examples: Examples, rows: int) -> None
         return False
 
     written = np.arange(classes) if examples.labels is None else examples.labels
-    sizes = np.bincount(examples.train_y[examples.train_y != IGNORED], minlength=classes)
+    y = examples.train_y if examples.windows is None else examples.test_y  # a token file may be of any size
+    sizes = np.bincount(y[y != IGNORED], minlength=classes)
     commonest = np.argsort(-sizes, kind="stable")[
         : np.clip(TRIED_LOGITS // logits.numel(), FEWEST_TRIED, MOST_TRIED)
     ]

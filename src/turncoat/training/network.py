@@ -25,7 +25,9 @@ MAX_KNOWN_ADDRESSES = 16
 
 
 def counted(logits: Tensor, y: Tensor) -> tuple[Tensor, Tensor]:
-    """One row for each label that counts."""
+    """One row for each label that counts, or for each example's targets."""
+    if y.is_floating_point():
+        return logits.reshape(y.shape), y
     logits, y = logits.flatten(0, -2), y.flatten()
     counts = y != IGNORED
     return (logits, y) if counts.all() else (logits[counts], y[counts])
@@ -98,10 +100,16 @@ class Network:
             parameter.data = view
         self._address = address
 
+    def logits(self, x: Tensor) -> Tensor:
+        """A Hugging Face model gives them under that name, among other things."""
+        output = self.module(x)
+        logits: Tensor = output.get("logits", output) if isinstance(output, dict) else output
+        return logits
+
     def loss(self, x: Tensor, y: Tensor) -> Tensor:
         """The batch's loss. The gradients of any earlier loss are forgotten."""
         self.forget_gradients()
-        logits, y = counted(self.module(x), y)
+        logits, y = counted(self.logits(x), y)
         note_progress()
         return self.criterion(logits, y) if len(y) else logits.sum()
 

@@ -26,18 +26,20 @@ from torch import Tensor
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import running
-from turncoat.spec.schema import Encoding, LossSpec, Spec
+from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.training.data.examples import Array, Examples
+from turncoat.training.data.names import blocks_of
 from turncoat.training.data.shards import Poison, write_shards
 from turncoat.training.data.sources import load_examples
-from turncoat.training.data.splits import check_split
+from turncoat.training.data.splits import check_groups, check_split
 from turncoat.training.deal import deal, note_poisoned_rows
 from turncoat.training.encoding import TRIALS, why_not_int8
 from turncoat.training.evaluation import EVALUATED_AT_ONCE
 from turncoat.training.forked import in_fork
 from turncoat.training.loss_vetting import refuse_own_ignoring, refuse_untrained
-from turncoat.training.losses import make_loss
+from turncoat.training.losses import check_loss, make_loss
+from turncoat.training.metrics import columns_of
 from turncoat.training.models import build_model, built_in_size, load_model, set_training_mode
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
@@ -85,10 +87,14 @@ class TaskInfo(NamedTuple):
     remarks: dict[str, str]  # on how the data was read, and on the encoding
     examples: bytes  # the hash of what a data plug-in gives under one fixed seed
     some_tests: tuple[Tensor, Tensor]  # examples and labels, as a model sees them
+    columns: list[Column]
 
 
-def check_task(spec: Spec, base: Path) -> tuple[int, Form]:
-    """Refuse a model or data that cannot run, and return the number of parameters and the data's form."""
+def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> tuple[int, Form]:
+    """Refuse a model or data that cannot run, and return the number of parameters and the data's form.
+
+    No metric may have a name that is `taken`.
+    """
     examples = _checked_examples(spec, base, base, loading_seed(spec))
     size = _built_in_size(spec, examples)
     if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file or spec.worker.file:
@@ -98,6 +104,7 @@ def check_task(spec: Spec, base: Path) -> tuple[int, Form]:
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
         size = len(model)
+    _columns(spec, base, examples, taken)
     return size, examples.form
 
 
@@ -143,6 +150,7 @@ def prepare_task(
         model=spec.model,
         loss=spec.loss,
         form=examples.form,
+        handling=examples.handling,
         model_seed=model_seed,
         data_seed=data_seed(spec.seed),
         loading_seed=drawn_from if start else b"",
@@ -159,7 +167,12 @@ def prepare_task(
     vet_optimizer(spec, folder, map_array(folder, INITIAL_MODEL)[: stored.size], stored.sizes)
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
     remarks |= examples.remarks | ({"scores.loss": BY_BATCHES} if stored.joins_loss is False else {})
-    return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests))
+    columns = _columns(spec, folder, examples)
+    return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests), columns)
+
+
+def _columns(spec: Spec, plugins: Path, examples: Examples, taken: Collection[str] = ()) -> list[Column]:
+    return columns_of(spec, plugins, examples, partial(_new_network, spec, plugins, examples, NO_SEED), taken)
 
 
 def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
@@ -223,6 +236,8 @@ def _checked_examples(spec: Spec, plugins: Path, base: Path, seed: bytes) -> Exa
         raise SpecError("data", "was misread by an earlier release, and gives other examples now.")
     if len(examples.train_x) < spec.workers:
         raise SpecError("workers", f"is more than the data's {len(examples.train_x):,} training examples.")
+    check_groups(spec, examples.train_group)
+    check_loss(spec.loss, examples.form)
     return examples
 
 
@@ -270,8 +285,9 @@ def hash_of_source(spec: Spec, base: Path) -> bytes:
 
 def _hash_of(examples: Examples) -> bytes:
     digest = blake3()
-    for array in (examples.train_x, examples.train_y, examples.test_x, examples.test_y):
-        digest.update(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
+    for array in examples.to_store.values():
+        for block in blocks_of(array):
+            digest.update(block.reshape(-1).view(np.uint8).data)
     return digest.digest()
 
 
@@ -286,7 +302,8 @@ def _new_network(spec: Spec, plugins: Path, examples: Examples, seed: bytes) -> 
 
 def _built_in_size(spec: Spec, examples: Examples) -> int:
     """The number of a built-in model's parameters, or its refusal."""
-    return 0 if spec.model.file else built_in_size(spec.model, examples.form, labels=examples.train_y[0].size)
+    labels = 1 if examples.form.regression else examples.train_y[0].size
+    return 0 if spec.model.file else built_in_size(spec.model, examples.form, labels)
 
 
 def _vetted_model(
@@ -301,7 +318,7 @@ def _vetted_model(
 
 def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> None:
     x, y = _trial_batch(spec, examples)
-    expected = (len(x), *examples.train_y.shape[1:], examples.form.classes)
+    expected = tuple(y.shape) if examples.form.regression else (*y.shape, examples.form.classes)
     with seeded(derive(spec.seed, "trial")):
         vet_forward(network, x, expected)
         vet_views(network, x)
@@ -318,7 +335,8 @@ def _trial_batch(spec: Spec, examples: Examples) -> tuple[Tensor, Tensor]:
 
 
 def _seen(examples: Examples, x: Array, y: Array) -> tuple[Tensor, Tensor]:
-    return torch.from_numpy(examples.scaling.apply(x)), torch.from_numpy(y.astype("int64"))
+    x, y = examples.seen(x, y)
+    return torch.from_numpy(x), torch.from_numpy(y)
 
 
 def _needs_every_product(spec: Spec, network: Network, examples: Examples) -> bool:

@@ -23,6 +23,7 @@ from turncoat.spec.seeds import derive
 FORMAT = 1
 TASK_FILE = "task.json"
 ARRAYS_FOLDER = "arrays"
+TRAINING_SET = f"{ARRAYS_FOLDER}/train_x.npy"
 INITIAL_MODEL = "initial_model"
 INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a branch
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
@@ -32,6 +33,7 @@ MAX_HEADER_BYTES = 4096  # of an array that we wrote
 
 Digests = Mapping[str, bytes]  # of a bundle's files, by their names there
 Shortcuts = Literal["loose", "checked", "watched", "none"]  # see `shortcuts.py`. The first two are flaws
+Augmentation = Literal["crop", "flip"]
 
 
 class Rotten(OSError):
@@ -42,8 +44,20 @@ class Form(msgspec.Struct, frozen=True):
     """What a model is told about the data."""
 
     shape: tuple[int, ...]  # of one example
-    classes: int
+    classes: int  # or the targets of one example
     tokens: bool  # whether examples are int64 ids, and not float32 values
+    regression: bool = False  # whether labels are rows of float32 targets
+
+
+class Handling(msgspec.Struct, frozen=True, kw_only=True):
+    """What lies between the stored arrays and a batch or a score."""
+
+    augment: tuple[Augmentation, ...] = ()
+    black: tuple[float, ...] = ()  # what a 0 in each channel of an image has become
+    windows: bool = False  # whether each training row is one token longer, and so holds its labels too
+    ignored_token: int = IGNORED  # as a label in such rows
+    target_mean: tuple[float, ...] = ()  # in the data's own units
+    target_deviation: tuple[float, ...] = ()
 
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,6 +75,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order
     statistics: int = 0  # the model's running ones
     form: Form
+    handling: Handling = Handling()
     model_seed: bytes
     data_seed: bytes
     loading_seed: bytes = b""  # of a branch's data, which was drawn for its origin

@@ -8,7 +8,7 @@ is wrong only now and then would else be committed, and no replay could repeat i
 has made a task of such code is that model's for good, and makes no other.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import cached_property, partial
@@ -33,11 +33,12 @@ from turncoat.system.plugin_process import passing_settings
 from turncoat.training.autograd import Autograd, Encode, Unfinished
 from turncoat.training.data.checked_rows import CheckedRows, lasting_rows
 from turncoat.training.data.shards import Shards
+from turncoat.training.evaluation import Scored, TestSet
 from turncoat.training.evaluation import Tamper as Tamper
-from turncoat.training.evaluation import TestSet
 from turncoat.training.forked import in_fork
 from turncoat.training.local_steps import descend
 from turncoat.training.losses import make_loss
+from turncoat.training.metrics import Metric
 from turncoat.training.models import build_model, set_training_mode
 from turncoat.training.network import Network
 from turncoat.training.own_step import OwnStep
@@ -83,7 +84,7 @@ class Task:
         self.classes = description.form.classes
         self.data_seed = description.data_seed
         self.initial_model: Floats = read_array(folder, INITIAL_MODEL, digests)
-        self._shards = Shards(folder, description.form, digests)
+        self._shards = Shards(folder, description, digests)
         self._network = self._load_network()
         self._stack = self._as_stack()
         table, self._own_step = description.worker, None
@@ -189,6 +190,17 @@ class Task:
 
         # A researcher's model may cache what follows from its weights until it next trains.
         return in_fork(score, tuple[float, float]) if self._description.model.file else score()
+
+    def measure(self, model: Floats, metrics: Sequence[Metric]) -> Scored:
+        """As `evaluate`, with the figures of these metrics from the same pass."""
+        tests = self._tests
+
+        def score() -> Scored:
+            with self._evaluating(model):
+                return tests.measure(self._network, metrics)
+
+        is_own = self._description.model.file or any(metric.spec.file for metric in metrics)
+        return in_fork(score, Scored) if is_own else score()
 
     def try_evaluation(self) -> None:
         """Raise what `evaluate` would for a batch of any of its sizes, at a small part of its cost."""

@@ -14,7 +14,7 @@ import numpy as np
 
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.schema import Spec
-from turncoat.training.data.examples import Array
+from turncoat.training.data.names import Array, blocks_of
 from turncoat.training.data.sources import load_examples
 from turncoat.training.forked import in_fork
 from turncoat.training.randomness import seeded
@@ -31,7 +31,6 @@ if TYPE_CHECKING:
 
 DATA_ROUNDING = 1e-6
 MODEL_ROUNDING = 1e-4  # an orthogonal start passes through a matrix library
-COMPARED_AT_ONCE = 1 << 22  # values
 
 
 def data_has_changed(spec: Spec, base: Path, bundle: Path) -> bool:
@@ -53,13 +52,17 @@ def data_has_changed(spec: Spec, base: Path, bundle: Path) -> bool:
         return not (is_gone or is_earlier)
     if is_earlier and examples.was_misread:
         return False
-    labels = np.concatenate([examples.train_y, examples.test_y])
-    stored_labels = np.concatenate([map_array(bundle, "train_y"), map_array(bundle, "test_y")])
-    return not (
-        _is_same(examples.train_x, map_array(bundle, "train_x"))
-        and _is_same(examples.test_x, map_array(bundle, "test_x"))
-        and _is_same(_ranks(labels), _ranks(stored_labels))
-    )
+    scales = [
+        (each.target_mean, each.target_deviation)
+        for each in (examples.handling, read_description(bundle).handling)
+    ]
+    if not _is_same(np.array(scales[0]), np.array(scales[1])):
+        return True
+    now = examples.to_store
+    stored = {name: map_array(bundle, name) for name in now}
+    for arrays in () if examples.form.regression or examples.handling.windows else (now, stored):
+        arrays["y"] = _ranks(np.concatenate([arrays.pop("train_y"), arrays.pop("test_y")]))
+    return not all(_is_same(now[name], stored[name]) for name in now)
 
 
 def model_has_changed(spec: Spec, bundle: Path) -> bool:
@@ -102,7 +105,8 @@ def _ranks(labels: Array) -> Array:
 
 
 def _is_same(one: Array, other: Array, rounding: float = DATA_ROUNDING) -> bool:
-    if one.shape != other.shape or one.dtype.kind not in "fc":
-        return np.array_equal(one, other)
-    blocks = (np.array_split(array.reshape(-1), array.size // COMPARED_AT_ONCE + 1) for array in (one, other))
-    return all(np.allclose(a, b, rounding, rounding, equal_nan=True) for a, b in zip(*blocks, strict=True))
+    is_exact = one.dtype.kind not in "fc"
+    return one.shape == other.shape and all(
+        np.array_equal(a, b) if is_exact else np.allclose(a, b, rounding, rounding, equal_nan=True)
+        for a, b in zip(blocks_of(one), blocks_of(other), strict=True)
+    )

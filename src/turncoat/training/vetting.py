@@ -130,13 +130,14 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
     with plugin_errors():  # under no mode, which would turn PyTorch's fused attention off
         untrained, attributes = {_evaluated(network, x) for _ in range(2)}, _attributes(module)
     with plugin_errors(), DataAliases() as aliases:
-        outputs = [module(x.clone())]
+        outputs = [network.logits(x.clone())]
         with network.evaluating():
-            outputs.append(module(x.clone()))
+            outputs.append(network.logits(x.clone()))
     for logits in outputs:
         found = tuple(logits.shape) if isinstance(logits, Tensor) else type(logits).__name__
-        if found != logits_shape:
-            raise SpecError("model", f"must return logits of shape {logits_shape} here, not {found}.")
+        if logits_shape not in (found, (*found, 1)):  # a single target needs no axis
+            advice = " For more classes, set data.classes." if found[:-1] == logits_shape[:-1] else ""
+            raise SpecError("model", f"must return logits of shape {logits_shape} here, not {found}.{advice}")
     if outputs[1].isnan().any() and not outputs[0].isnan().any():
         raise SpecError("model", "returns NaN in evaluation mode, so it could not be scored.")
     network.statistics.load(statistics)
@@ -159,7 +160,7 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
 
 def _evaluated(network: Network, x: Tensor) -> bytes | None:
     with seeded(bytes(32)), network.evaluating():
-        logits = network.module(x.clone())
+        logits = network.logits(x.clone())
     return _fingerprint(logits)[1] if isinstance(logits, Tensor) else None
 
 

@@ -22,6 +22,7 @@ from turncoat.replay.replayer import Replayer
 from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import METRICS_FILE, Evaluation
 from turncoat.results.summary import over_bound
+from turncoat.spec.schema import Column
 from turncoat.system.warm import fork_starter
 from turncoat.training.stored import map_array
 from turncoat.verify.stored_files import StoredFiles, differences, evaluation_of
@@ -29,6 +30,7 @@ from turncoat.verify.stored_files import StoredFiles, differences, evaluation_of
 MAX_WAITING_MODELS = 4
 PROGRESS_EVERY_S = 30.0
 LOSS_ROUNDING = 1e-5  # of the loss, or of 1 if that is more
+METRIC_ROUNDING = 1e-4  # likewise
 NEAR_TIES = 2.5  # test labels that rounding may tip, with room for a share's own rounding
 
 
@@ -131,21 +133,29 @@ class _Recheck(Replayer):
             step, evaluating = self._evaluations.popleft()
             evaluation = evaluating.result()
             logged = evaluation_of(self._files.metrics[step - 1])
-            if not _agree(logged, evaluation, self._test_labels):
+            if not _agree(logged, evaluation, self._test_labels, self._files.manifest.columns):
                 self._problems += [
                     f"step {step}: {wrong}" for wrong in differences(METRICS_FILE, logged, evaluation)
                 ]
             self._evaluated += 1
 
 
-def _agree(logged: Evaluation, repeated: Evaluation, labels: int) -> bool:
+def _agree(logged: Evaluation, repeated: Evaluation, labels: int, columns: Sequence[Column]) -> bool:
     """PyTorch evaluates every model, and rounds by the processor's maker even where the probe does not."""
 
     def near(first: float | None, second: float | None, margin: float) -> bool:
         return first == second if first is None or second is None else abs(first - second) <= margin
 
+    def near_in(column: Column) -> bool:
+        first, second = logged.figures[column.name], repeated.figures[column.name]
+        margin = METRIC_ROUNDING + (column.labels and NEAR_TIES / column.labels)
+        is_exact = logged.loss == repeated.loss  # and so no logit was rounded otherwise
+        return near(first, second, (METRIC_ROUNDING if is_exact else margin) * max(1.0, abs(second or 0.0)))
+
     return (
-        near(logged.loss, repeated.loss, LOSS_ROUNDING * max(1.0, repeated.loss or 0.0))
+        logged.figures.keys() == repeated.figures.keys()
+        and all(map(near_in, columns))
+        and near(logged.loss, repeated.loss, LOSS_ROUNDING * max(1.0, repeated.loss or 0.0))
         and logged.overflows in (None, repeated.overflows)
         and near(logged.accuracy, repeated.accuracy, NEAR_TIES / labels)
         and near(logged.backdoor_rate, repeated.backdoor_rate, NEAR_TIES / labels)

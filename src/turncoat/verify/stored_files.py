@@ -263,12 +263,7 @@ class StoredFiles:
 
 
 def evaluation_of(metrics: Metrics) -> Evaluation:
-    return Evaluation(
-        loss=metrics.loss,
-        accuracy=metrics.accuracy,
-        backdoor_rate=metrics.backdoor_rate,
-        overflows=metrics.overflows,
-    )
+    return Evaluation(**{name: getattr(metrics, name) for name in Evaluation.__struct_fields__})
 
 
 def differences(file: str, written: Struct, expected: Struct) -> Iterator[str]:

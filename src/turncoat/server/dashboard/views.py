@@ -19,7 +19,7 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
 from turncoat.report.compare import LOSS
-from turncoat.report.curves import CHARTS, Curve, Scale, Trace, thin
+from turncoat.report.curves import Curve, Scale, Trace, charts_for, drawn_columns, thin
 from turncoat.report.labels import shared_settings
 from turncoat.report.runs import StoredRun
 from turncoat.results.causes import cause_of
@@ -63,6 +63,7 @@ class Result(Struct):
     uncaught_strikes: int
     notes: list[str]
     loss_is_infinite: bool = False
+    shown_metrics: list[tuple[str, float | None, bool]] = []  # with whether each is a share
     doubts: list[str] = []  # as its report has them
     attackers_by_attack: list[tuple[str, list[int]]] = []
 
@@ -187,8 +188,9 @@ class Watch:
         ]
 
     def _charts(self, summary: Summary | None) -> list[ChartView]:
-        columns, last = self._trace.columns(), self._trace.steps
-        scores = [columns[name] for name in Evaluation.__struct_fields__ if name in columns]
+        columns, last = self._trace.columns(self._manifest.columns), self._trace.steps
+        evaluated = {*Evaluation.__struct_fields__, *(each.name for each in self._manifest.columns)}
+        scores = [columns[name] for name in evaluated if name in columns]
         scored = max((int(np.flatnonzero(np.isfinite(each))[-1]) + 1 for each in scores), default=0)
         if summary and summary.state == "diverged":
             scored = last
@@ -196,12 +198,12 @@ class Watch:
             columns.setdefault("loss", np.full(last, np.nan))
 
         def latest(name: str) -> Latest:
-            step = scored if name in Evaluation.__struct_fields__ else last
+            step = scored if name in evaluated else last
             value = finite(columns[name][step - 1])
             return Latest(step, value, name == "loss" and value is None)
 
         charts = []
-        for chart in CHARTS:
+        for chart in charts_for(self._manifest.columns):
             if names := [name for name in chart.lines if name in columns]:
                 lines = {chart.lines[name]: thin(columns[name]) for name in names}
                 charts.append(ChartView(chart.title, chart.scale, lines, list(map(latest, names))))
@@ -243,6 +245,10 @@ def _result(run: StoredRun, summary: Summary) -> Result:
     return replace(
         msgspec.convert(summary, Result, from_attributes=True),
         loss_is_infinite=LOSS.of(summary) == math.inf,
+        shown_metrics=[
+            (each.name, summary.figures.get(each.name), each.is_share)
+            for each in drawn_columns(run.manifest.columns)
+        ],
         never_caught=run.never_caught,
         doubts=list(run.doubts()),
         attackers_by_attack=run.attackers_by_attack(),

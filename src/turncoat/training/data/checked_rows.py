@@ -11,6 +11,7 @@ import math
 import os
 import signal
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from tokenize import TokenError
@@ -89,7 +90,20 @@ class CheckedRows:
             os._exit(1)
 
 
-Rows = NDArray[Any] | CheckedRows
+class Viewed:
+    """What a function makes of some of those rows."""
+
+    def __init__(self, rows: CheckedRows, view: Callable[[NDArray[Any]], NDArray[Any]]) -> None:
+        self._rows, self._view = rows, view
+
+    def __len__(self) -> int:
+        return len(self._rows)
+
+    def __getitem__(self, rows: NDArray[np.int64]) -> NDArray[Any]:
+        return self._view(self._rows[rows])
+
+
+Rows = NDArray[Any] | CheckedRows | Viewed
 
 
 def _digest(data: bytes) -> int:
@@ -121,6 +135,6 @@ class GatheringTable:
 def make_table(
     x: Rows, y: Rows, order: Rows | None, scaling: tuple[Floats, Floats] | None
 ) -> Table | GatheringTable:
-    if isinstance(x, CheckedRows) or isinstance(y, CheckedRows) or isinstance(order, CheckedRows):
-        return GatheringTable(x, y, order, scaling)
-    return Table(x, y, order, scaling)
+    if isinstance(x, np.ndarray) and isinstance(y, np.ndarray) and isinstance(order, np.ndarray | None):
+        return Table(x, y, order, scaling)
+    return GatheringTable(x, y, order, scaling)

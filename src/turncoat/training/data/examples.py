@@ -8,18 +8,29 @@ which keeps images four times smaller on disk and in memory.
 import math
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
-from typing import Any, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import numpy as np
+from msgspec import Meta, structs
 from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import Floats
+from turncoat.spec.schema import Table
 from turncoat.spec.seeds import generator
-from turncoat.training.data.labels import MAX_CLASSES, checked_labels, lone_classes, numbered, require_finite
+from turncoat.training.data.augment import black_of
+from turncoat.training.data.labels import (
+    MAX_CLASSES,
+    checked_labels,
+    checked_targets,
+    given_classes,
+    lone_classes,
+    numbered,
+    require_finite,
+)
 from turncoat.training.data.names import Array as Array
-from turncoat.training.data.names import find_arrays
-from turncoat.training.stored import IGNORED, Form
+from turncoat.training.data.names import find_arrays, take_groups
+from turncoat.training.stored import IGNORED, Augmentation, Form, Handling
 
 HELD_OUT_SHARE = 0.1  # of data that comes without a test set
 MAX_HELD_OUT = 10_000
@@ -30,7 +41,23 @@ ROUNDING = 1e-13  # a column whose range is a smaller share of its mean is const
 UNLIKE = 4  # times a channel's range, beyond which that of all values would drown it
 UNLIKE_IN_SQUARES = 256  # a picture's border may be all but blank
 LEAST_SIDE = 8  # of such a picture
-SECTIONS = 10  # sequences have no single label, so splits go by their tenth of the data
+SECTIONS = 10  # sequences and targets have no class, so splits go by their tenth of the data
+
+Classes = Annotated[int, Meta(ge=2, le=MAX_CLASSES)]
+
+
+class Labelled(Table, frozen=True, kw_only=True):
+    """The keys of any data that comes as examples and labels."""
+
+    task: Literal["classification", "regression"] = "classification"
+    classes: Classes | None = None
+    ignore_label: int | str = IGNORED
+    augment: tuple[Augmentation, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.task == "regression" and (self.classes or self.ignore_label != IGNORED):
+            key = "classes" if self.classes else "ignore_label"
+            raise SpecError(f"data.{key}", 'applies only to task = "classification".')
 
 
 class Scaling(NamedTuple):
@@ -48,6 +75,11 @@ class Scaling(NamedTuple):
         return values
 
 
+def seen_labels(y: Array, ignored: int = IGNORED) -> Array:
+    """Stored labels as a loss gets them."""
+    return y.copy() if y.dtype.kind == "f" else np.where(y == ignored, IGNORED, y.astype(np.int64))
+
+
 @dataclass(frozen=True)
 class Examples:
     train_x: Array
@@ -59,11 +91,28 @@ class Examples:
     remarks: dict[str, str] = field(default_factory=dict)  # on how it was read, by topic, for the manifest
     labels: Array | None = None  # what each class was written as
     was_misread: bool = False  # whether releases up to 0.4.0 took other examples from the same files
+    handling: Handling = field(default_factory=Handling)
+    train_group: Array | None = None  # each training example's client, if the split goes by that
+    windows: Array | None = None  # of a token file. `train_x` and `train_y` are views of these
+
+    def seen(self, x: Array, y: Array) -> tuple[Array, Array]:
+        """Some of its examples and labels, as a model and a loss get them."""
+        return self.scaling.apply(x), seen_labels(y, self.handling.ignored_token)
+
+    @property
+    def to_store(self) -> dict[str, Array]:
+        x, y = (self.train_x, self.train_y) if self.windows is None else (self.windows, self.windows[:, :0])
+        groups = {} if self.train_group is None else {"train_group": self.train_group}
+        return {"train_x": x, "train_y": y, "test_x": self.test_x, "test_y": self.test_y, **groups}
 
     @property
     def groups(self) -> Array:
         """What uneven splits go by."""
         count = len(self.train_y)
+        if self.train_group is not None:
+            return self.train_group
+        if self.form.regression:
+            return self.train_y[:, 0].argsort(kind="stable").argsort() * SECTIONS // count
         return self.train_y if self.train_y.ndim == 1 else np.arange(count) * SECTIONS // count
 
     def with_labels_as_classes(self) -> "Examples":
@@ -84,14 +133,21 @@ class Examples:
 def from_arrays(
     named: Mapping[str, Any],
     where: str,
+    keys: Labelled | None = None,
+    flaws: Collection[str] = (),
+    by_groups: bool = False,
     normalize: bool = True,
     tokens: bool = False,
-    ignore_label: int | str = IGNORED,
-    flaws: Collection[str] = (),
 ) -> Examples:
     """Check and convert train_x, train_y, test_x and test_y, or else x and y. Errors name `where`."""
+    keys, named, handling = keys or Labelled(), dict(named), Handling()
+    ignore_label, is_regression = keys.ignore_label, keys.task == "regression"
+    clients = take_groups(named, where) if by_groups else None
     (x, y), test, unused, was_misread = find_arrays(named, where)
     count = len(x)
+    if clients is not None and len(clients) != count:
+        raise SpecError(where, f"has {count:,} examples, and the groups of {len(clients):,}.")
+    trained = np.arange(count)  # the rows of those that stay in the training set
     if test is not None:
         test_x, test_y = test
         if test_x.shape[1:] != x.shape[1:] or test_y.shape[1:] != y.shape[1:]:
@@ -103,13 +159,15 @@ def from_arrays(
             raise SpecError(where, "has words as labels in one of its two sets, and numbers in the other.")
         x, y = np.concatenate([x, test_x]), np.concatenate([y, test_y])
     x = _examples(x, where)
-    y = checked_labels(y, where)
+    y = (checked_targets if is_regression else checked_labels)(y, where)
     is_whole = x.dtype.kind in "iu"
-    tokens = tokens or (is_whole and x.ndim == 2 and x.shape == y.shape)
+    tokens = tokens or (is_whole and x.ndim == 2 and x.shape == y.shape and not is_regression)
     counts_all = "no_ignored_label" in flaws
-    y, classes, labels, remarks = numbered(
-        y, where, tokens and y.ndim > 1, None if counts_all else ignore_label
-    )
+    if is_regression:
+        classes, labels, remarks = y.shape[1], None, dict[str, str]()
+    else:
+        keeps_ids = bool(keys.classes) or (tokens and y.ndim > 1)
+        y, classes, labels, remarks = numbered(y, where, keeps_ids, None if counts_all else ignore_label)
     if unused:
         remarks["data.unused"] = f"the arrays {', '.join(unused)} are not used"
     if test is None:
@@ -117,13 +175,15 @@ def from_arrays(
             raise SpecError(where, "has too few examples to hold any out for testing.")
         held = held_out(count)
         order = np.argsort(held, kind="stable")
-        x, y, count = x[order], y[order], count - int(held.sum())
+        x, y, count, trained = x[order], y[order], count - int(held.sum()), trained[~held]
 
     if tokens:
         if not is_whole or x.min() < 0 or x.max() >= MAX_CLASSES:
             raise SpecError(where, f"has tokens that are not whole numbers from 0 to {MAX_CLASSES - 1:,}.")
         classes = max(classes, int(x.max()) + 1) if y.ndim > 1 else classes
-        scaling = Scaling()
+        scaling, black = Scaling(), None
+        if x.shape == y.shape and ((x == y) | (y == IGNORED)).all():
+            remarks["data.labels"] = "each label is its own token, not the next. Labels are never shifted"
     else:
         x = _channels_first(x)
         axis = usual = 1 if x.ndim in (2, 4) else None
@@ -135,12 +195,15 @@ def from_arrays(
             remarks["data.normalize"] = (
                 f"axis {axis} holds channels of unlike ranges, each standardised by itself"
             )
-        x, scaling, was_misscaled = _scaled(x, count, normalize, axis, where)
+        x, scaling, black, was_misscaled = _scaled(x, count, normalize, axis, where)
         was_misread |= was_misscaled
-    if not (has_label := (y != IGNORED).reshape(len(y), -1).any(1)).all():  # so that no batch is without one
+    if is_regression:
+        y, handling = _scaled_targets(y, count, normalize, where)
+    elif not (has_label := (y != IGNORED).reshape(len(y), -1).any(1)).all():  # so that every batch has one
         remarks["data.unlabelled"] = (
             f"{(~has_label).sum():,} examples have no label that counts, and are left out"
         )
+        trained = trained[has_label[:count]]
         x, y, count = x[has_label], y[has_label], int(has_label[:count].sum())
         if not 0 < count < len(y):
             raise SpecError(
@@ -150,8 +213,11 @@ def from_arrays(
         remarks |= lone_classes(y[:count], y[count:], labels)
         if test is not None and not np.isin(y[count:], y[:count][y[:count] != IGNORED]).any():
             raise SpecError(where, f"has two sets with no class in common: {remarks['data.untrained']}.")
-    form = Form(x.shape[1:], classes, tokens=scaling.mean is None)
-    return Examples(x[:count], y[:count], x[count:], y[count:], form, scaling, remarks, labels, was_misread)
+    form = Form(x.shape[1:], given_classes(keys.classes, classes), tokens, is_regression)
+    if keys.augment:
+        handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
+    sets, groups = (x[:count], y[:count], x[count:], y[count:]), None if clients is None else clients[trained]
+    return Examples(*sets, form, scaling, remarks, labels, was_misread, handling, groups)
 
 
 def held_out(count: int) -> NDArray[np.bool_]:
@@ -191,24 +257,39 @@ def _unlike_axis(x: Array) -> int | None:
 
 def _scaled(
     x: Array, train_count: int, normalize: bool, by: int | None, where: str
-) -> tuple[Array, Scaling, bool]:
+) -> tuple[Array, Scaling, Array, bool]:
     """Standardise each column or channel along the axis `by`, or else all values together.
 
-    It also says whether releases up to 0.4.0 gave other values.
+    It also says what a 0 has become, and whether releases up to 0.4.0 gave other values.
     """
     unchanged, was_misread = Scaling(np.zeros(1, np.float32), np.ones(1, np.float32)), False
+    black: Array = np.zeros((1,) * x.ndim, np.float32)
     if normalize:
         axes = tuple(axis for axis in range(x.ndim) if axis != by)
         if x.dtype == np.uint8:
-            return x, *_scaling_of_bytes(x[:train_count], axes, max(1, x.size // SAMPLE_VALUES))
+            scaling, was_misread = _scaling_of_bytes(x[:train_count], axes, max(1, x.size // SAMPLE_VALUES))
+            return x, scaling, scaling.apply(np.zeros_like(x[:1])), was_misread
         mean, deviation, spread = _moments(x[:train_count], axes)
         varies = spread > ROUNDING * np.abs(mean)
-        x, was_misread = (x - mean) * (1 / np.where(varies, deviation, 1)), bool(spread[~varies].any())
+        gain, was_misread = 1 / np.where(varies, deviation, 1), bool(spread[~varies].any())
+        x, black = (x - mean) * gain, -mean * gain
     if x.dtype != np.uint8:
         with np.errstate(over="ignore"):
             x = x.astype(np.float32)
         require_finite(x, "example", where)
-    return x, unchanged, was_misread
+    return x, unchanged, black, was_misread
+
+
+def _scaled_targets(y: Array, train_count: int, normalize: bool, where: str) -> tuple[Array, Handling]:
+    """Each is standardised, so that one rate and one radius serve prices as well as shares."""
+    mean, deviation = np.zeros((1, y.shape[1])), np.ones((1, y.shape[1]))
+    if normalize:
+        mean, deviation, spread = _moments(y[:train_count], (0,))
+        deviation = np.where(spread > ROUNDING * np.abs(mean), deviation, 1)
+    with np.errstate(over="ignore"):
+        y = ((y - mean) / deviation).astype(np.float32)
+    require_finite(y, "label", where)
+    return y, Handling(target_mean=tuple(mean[0].tolist()), target_deviation=tuple(deviation[0].tolist()))
 
 
 def _scaling_of_bytes(x: Array, axes: tuple[int, ...], stride: int) -> tuple[Scaling, bool]:

@@ -1,4 +1,4 @@
-"""The files in which MNIST, Fashion-MNIST and CIFAR-10 are published."""
+"""The files in which MNIST, Fashion-MNIST, CIFAR-10 and CIFAR-100 are published."""
 
 import gzip
 import math
@@ -6,7 +6,7 @@ import pickletools
 import re
 import tarfile
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -23,8 +23,17 @@ IDX_FILES = {
 IDX_OF_BYTES = b"\0\0\x08"
 CIFAR_SHAPE, CHANNELS_LAST = (3, 32, 32), (32, 32, 3)
 CIFAR_LAYOUTS = ((math.prod(CIFAR_SHAPE),), CIFAR_SHAPE, CHANNELS_LAST)
-CIFAR_BATCHES = (*(f"data_batch_{number}" for number in range(1, 6)), "test_batch")
 MAX_FOLDER_DEPTH = 3  # torchvision keeps MNIST in MNIST/raw
+
+
+class Cifar(NamedTuple):
+    title: str
+    batches: tuple[str, ...]  # the last is for testing
+    labels: tuple[bytes, ...]  # their keys in the Python version, in their order in a binary record
+
+
+CIFAR_10 = Cifar("CIFAR-10", (*(f"data_batch_{at}" for at in range(1, 6)), "test_batch"), (b"labels",))
+CIFAR_100 = Cifar("CIFAR-100", ("train", "test"), (b"coarse_labels", b"fine_labels"))
 
 
 def read_idx_folder(folder: Path) -> dict[str, Array]:
@@ -73,18 +82,18 @@ def _read_idx(path: Path) -> Array:
     return values.reshape(shape)
 
 
-def read_cifar(path: Path) -> tuple[dict[str, Array], bool]:
+def read_cifar(path: Path, kind: Cifar, label: int = 0) -> tuple[dict[str, Array], bool]:
     """The binary or the Python version, as its archive or unpacked, and whether 0.4.0 misread it."""
-    copies: dict[str, list[tuple[Path, tuple[Array, Array]]]] = {name: [] for name in CIFAR_BATCHES}
-    files, was_misread = _cifar_files(path)
+    copies: dict[str, list[tuple[Path, tuple[Array, Array]]]] = {name: [] for name in kind.batches}
+    files, was_misread = _cifar_files(path, kind)
     for file, data in files:
         if file.suffix:
-            batch = _binary_batch(file.name, data)
+            batch = _binary_batch(file.name, data, kind, label)
         else:
-            batch = _pickled_batch(file.name, data)
+            batch = _pickled_batch(file.name, data, kind, label)
             was_misread |= not batch[0].flags.c_contiguous
         copies[file.stem].append((file, batch))
-    for name in CIFAR_BATCHES:
+    for name in kind.batches:
         if not copies[name]:
             raise ValueError(f"it holds no {name} or {name}.bin")
     *train, (test_x, test_y) = map(_the_one, copies.values())
@@ -92,15 +101,15 @@ def read_cifar(path: Path) -> tuple[dict[str, Array], bool]:
     return {"train_x": train_x, "train_y": train_y, "test_x": test_x, "test_y": test_y}, was_misread
 
 
-def _cifar_files(path: Path) -> tuple[list[tuple[Path, bytes]], bool]:
+def _cifar_files(path: Path, kind: Cifar) -> tuple[list[tuple[Path, bytes]], bool]:
     """And whether others lie below them."""
     if path.is_dir():
         below = _files_below(path)
-        found = {name: [file for file in below if _batch_of(file) == name] for name in CIFAR_BATCHES}
+        found = {name: [file for file in below if _batch_of(file) == name] for name in kind.batches}
         meant = _own_or_all(path, found)
         return [(file, file.read_bytes()) for files in meant.values() for file in files], meant != found
     with tarfile.open(path) as archive:
-        members = (each for each in archive if each.isfile() and _batch_of(Path(each.name)) in CIFAR_BATCHES)
+        members = (each for each in archive if each.isfile() and _batch_of(Path(each.name)) in kind.batches)
         return [
             (Path(each.name), file.read()) for each in members if (file := archive.extractfile(each))
         ], False
@@ -110,18 +119,18 @@ def _batch_of(file: Path) -> str:
     return file.name.removesuffix(".bin")
 
 
-def _binary_batch(name: str, data: bytes) -> tuple[Array, Array]:
-    record_bytes = 1 + math.prod(CIFAR_SHAPE)
+def _binary_batch(name: str, data: bytes, kind: Cifar, label: int) -> tuple[Array, Array]:
+    record_bytes = len(kind.labels) + math.prod(CIFAR_SHAPE)
     if not data or len(data) % record_bytes:
-        raise ValueError(f"{name} is not a whole number of CIFAR-10 records")
+        raise ValueError(f"{name} is not a whole number of {kind.title} records")
     records = np.frombuffer(data, np.uint8).reshape(-1, record_bytes)
-    return records[:, 1:].reshape(-1, *CIFAR_SHAPE), records[:, 0]
+    return records[:, len(kind.labels) :].reshape(-1, *CIFAR_SHAPE), records[:, label]
 
 
-def _pickled_batch(name: str, data: bytes) -> tuple[Array, Array]:
+def _pickled_batch(name: str, data: bytes, kind: Cifar, label: int) -> tuple[Array, Array]:
     """Loading a pickle runs its code, so this only lists its constants.
 
-    The pixels are the longest string, and the labels are the integers that follow the key "labels". NumPy
+    The pixels are the longest string, and the labels are the integers that follow their key. NumPy
     writes an array's order as the last flag before its values, or from protocol 5 on as a letter after them.
     """
     pixels, last_string, flag, labels = b"", b"", False, []
@@ -137,7 +146,7 @@ def _pickled_batch(name: str, data: bytes) -> tuple[Array, Array]:
                 order = last_string
         elif opcode.name in ("NEWTRUE", "NEWFALSE") or isinstance(value, bool):
             flag = opcode.name == "NEWTRUE" or value is True
-        elif opcode.name == "BININT1" and last_string == b"labels":
+        elif opcode.name == "BININT1" and last_string == kind.labels[label]:
             labels.append(value)
         elif opcode.name.startswith("TUPLE"):
             shapes.add(tuple(numbers[-2:] if opcode.name == "TUPLE2" else numbers))
@@ -147,7 +156,7 @@ def _pickled_batch(name: str, data: bytes) -> tuple[Array, Array]:
     shape = next((each for each in CIFAR_LAYOUTS if (count, *each) in shapes), None)
     if not (count and shape and len(pixels) == count * size and b"u1" in strings and order in (b"C", b"F")):
         raise ValueError(
-            f"{name} is not a CIFAR-10 batch, which has a list of labels and a contiguous array of bytes "
+            f"{name} is not a {kind.title} batch, which has a list of labels and a contiguous array of bytes "
             f"with {size:,} for each"
         )
     x = np.frombuffer(pixels, np.uint8).reshape((count, *shape), order="F" if order == b"F" else "C")

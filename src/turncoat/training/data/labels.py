@@ -15,7 +15,7 @@ MAX_NAMED_CLASSES = 30
 class Numbered(NamedTuple):
     y: Array
     classes: int
-    labels: Array | None  # what each class was written as, unless the labels are tokens
+    labels: Array | None  # what each class was written as, unless the labels keep their ids
     remarks: dict[str, str]
 
 
@@ -25,7 +25,9 @@ def checked_labels(y: Array, where: str) -> Array:
         require_finite(y, "label", where)
         if (fractional := y != np.floor(y)).any():
             raise SpecError(
-                where, f"has the label {y[fractional][0]}. Labels are classes: whole numbers or words."
+                where,
+                f"has the label {y[fractional][0]}. Labels are classes: whole numbers or words. "
+                'To predict a number, set data.task = "regression".',
             )
         if y.ndim == 2 and ((y == 0) | (y == 1)).all() and (y.sum(1) == 1).all():
             y = y.argmax(1)
@@ -37,7 +39,24 @@ def checked_labels(y: Array, where: str) -> Array:
     return y
 
 
-def numbered(y: Array, where: str, is_vocabulary: bool, ignore_label: int | str | None) -> Numbered:
+def checked_targets(y: Array, where: str) -> Array:
+    """A row of them for each example."""
+    if y.dtype.kind not in "biuf" or y.ndim > 2:
+        found = f"labels of type {y.dtype} and shape {y.shape}"
+        raise SpecError(
+            where, f"has {found}. Regression needs a number or a row of numbers for each example."
+        )
+    require_finite(y, "label", where)
+    return y.reshape(len(y), -1).astype(np.float64)
+
+
+def given_classes(given: int | None, found: int) -> int:
+    if given is not None and given < found:
+        raise SpecError("data.classes", f"is {given:,}, and the data has ids up to {found - 1:,}.")
+    return given or found
+
+
+def numbered(y: Array, where: str, keeps_ids: bool, ignore_label: int | str | None) -> Numbered:
     """Number the labels that occur from 0, in sorted order. An empty class would mislead every attack."""
     are_words, labels, remarks = y.dtype.kind in "US", None, {}
     counts = np.ones(y.shape, np.bool_)
@@ -46,7 +65,7 @@ def numbered(y: Array, where: str, is_vocabulary: bool, ignore_label: int | str 
     if ignore_label not in (None, IGNORED) and counts.all():
         raise SpecError("data.ignore_label", f"is {ignore_label!r}, and the data has no such label.")
     kept = y[counts]
-    if are_words or not is_vocabulary:
+    if are_words or not keeps_ids:
         labels, kept = np.unique(kept, return_inverse=True)
         if are_words or not np.array_equal(labels, np.arange(len(labels))):
             remarks["data.classes"] = f"classes 0 to {len(labels) - 1} are the labels {_listed(labels)}"

@@ -1,7 +1,8 @@
 """Which of a file's arrays are the examples, and which the labels. None is passed over in silence."""
 
+import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +17,8 @@ WORDS = {
     "x": ("x", "images", "image", "features", "inputs", "data"),
     "y": ("y", "labels", "label", "targets", "target"),
 }
+GROUP_NAMES = ("traingroup", "traingroups", "grouptrain", "groupstrain", "group", "groups")
+BLOCK_VALUES = 1 << 22
 TRAIN_PARTS = ("train", "", "training")
 TEST_PARTS = ("test", "testing", "val", "valid", "validation", "dev", "eval", "holdout")
 EARLIER_TEST_PARTS = ("test", "val", "valid")  # all that 0.4.0 knew
@@ -76,6 +79,24 @@ def find_arrays(named: Mapping[str, Any], where: str) -> Found:
             "join them to the training set, or remove them.",
         )
     return Found(train, test, list(map(str, shapes)), test_part not in (None, *EARLIER_TEST_PARTS))
+
+
+def take_groups(named: dict[str, Any], where: str) -> Array:
+    """Each training example's client, numbered from 0 in sorted order."""
+    if len(found := [name for name in named if _spelled(name) in GROUP_NAMES]) != 1:
+        names = ", ".join(map(str, named))
+        raise SpecError(where, f'needs one array train_group for data.split = "groups". It has: {names}.')
+    ids = as_array(named.pop(found[0]))
+    if ids.size != len(ids) or ids.dtype.kind not in "biufUS" or (ids != ids).any():
+        raise SpecError(where, f"needs one number or word for each example in {found[0]}, with none missing.")
+    return np.unique(ids.ravel(), return_inverse=True)[1]
+
+
+def blocks_of(array: Array) -> Iterator[Array]:
+    """Its rows, a few contiguous ones at a time, since it may be mapped and larger than memory."""
+    array = np.atleast_1d(array)
+    rows = max(1, BLOCK_VALUES // max(1, math.prod(array.shape[1:])))
+    return (np.ascontiguousarray(array[at : at + rows]) for at in range(0, len(array), rows))
 
 
 def as_array(value: Any) -> Array:

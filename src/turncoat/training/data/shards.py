@@ -6,32 +6,47 @@ A poisoned shard may hold values that bytes cannot, so it lies in a second table
 """
 
 from collections.abc import Callable
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
 from blake3 import blake3
-from numpy.typing import NDArray
 from torch import Tensor
 
 from turncoat.kernels.batches import WORD_BYTES, Room, Table
-from turncoat.spec.errors import PluginError
-from turncoat.training.data.checked_rows import GatheringTable, Rows, lasting_rows, make_table
-from turncoat.training.data.examples import Array, Examples, Scaling
+from turncoat.spec.errors import PluginError, SpecError
+from turncoat.training.data.augment import augment
+from turncoat.training.data.checked_rows import (
+    CheckedRows,
+    GatheringTable,
+    Rows,
+    Viewed,
+    lasting_rows,
+    make_table,
+)
+from turncoat.training.data.examples import Array, Examples, Scaling, seen_labels
+from turncoat.training.data.one_copy import write_once
 from turncoat.training.data.splits import Indexes
-from turncoat.training.stored import IGNORED, Digests, Form, read_array, write_array
+from turncoat.training.stored import IGNORED, Description, Digests, Form, array_path, read_array, write_array
 
 # Given a worker, its examples and labels as a model sees them, and the number of classes.
 Poison = Callable[[int, Tensor, Tensor, int], tuple[Tensor, Tensor] | None]
-Batch = tuple[Array, NDArray[np.int64]]
+Batch = tuple[Array, Array]
+
+MAX_POISONED_TOKENS = 1 << 26  # in a token file. Each takes 16 bytes of memory once it is poisoned
 
 
 def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison: Poison | None) -> None:
     def seen(rows: Indexes) -> Batch:
-        return examples.scaling.apply(examples.train_x[rows]), examples.train_y[rows].astype(np.int64)
+        return examples.seen(examples.train_x[rows], examples.train_y[rows])
 
+    if poison and examples.handling.windows and examples.train_x.size > MAX_POISONED_TOKENS:
+        limit = f"so it takes a file of at most {MAX_POISONED_TOKENS:,} tokens"
+        raise SpecError(
+            "attack", f'via = "data" holds poisoned shards in memory, {limit}. Use via = "input".'
+        )
     nothing = shards[0][:0]
     clean, poisoned = [nothing], [seen(nothing)]
     ranges = []  # for each worker: whether poisoned, first row, rows
@@ -52,16 +67,16 @@ def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison
     arrays = {
         "shards": np.array(ranges, np.int64),
         "order": np.concatenate(clean),
-        "train_x": examples.train_x,
-        "train_y": examples.train_y,
         "poisoned_x": np.concatenate([x for x, _ in poisoned]),
         "poisoned_y": np.concatenate([y for _, y in poisoned]),
-        "test_x": examples.test_x,
-        "test_y": examples.test_y,
+        **examples.to_store,
         **{name: array for name, array in examples.scaling._asdict().items() if array is not None},
     }
     for name, array in arrays.items():
-        write_array(folder, name, array)
+        if name == "train_x" and examples.handling.windows:
+            write_once(array_path(folder, name), array)
+        else:
+            write_array(folder, name, array)
 
 
 def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> Batch:
@@ -70,18 +85,26 @@ def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> 
         x.shape[1:] == like[0].shape[1:] and y.shape[1:] == like[1].shape[1:] and len(x) == len(y) > 0
     )
     counted = y[y != IGNORED] if y.ndim > 1 else y
-    if not keeps_shapes or (counted < 0).any() or (counted >= form.classes).any():
+    if not keeps_shapes or (not form.regression and ((counted < 0) | (counted >= form.classes)).any()):
+        labels = "" if form.regression else f" and labels from 0 to {form.classes - 1}"
         raise PluginError(
-            f"The poisoned shard of worker {worker} must keep the data's shapes, with at least one example "
-            f"and labels from 0 to {form.classes - 1}."
+            f"The poisoned shard of worker {worker} must keep the data's shapes, with at least one example"
+            f"{labels}."
         )
     return x, y
+
+
+@lru_cache(4)  # a root set is asked for in every step
+def _sampled(count: int, size: int, seed: bytes) -> Indexes:
+    return np.argsort(np.frombuffer(blake3(seed).digest(8 * count), "<u8"), kind="stable")[:size].copy()
 
 
 class Shards:
     """Each set is read when it is first needed, since a scorer needs only the one and a worker the other."""
 
-    def __init__(self, folder: Path, form: Form, digests: Digests | None) -> None:
+    def __init__(self, folder: Path, description: Description, digests: Digests | None) -> None:
+        form, self._handling = description.form, description.handling
+        self._windows = partial(CheckedRows, folder, "train_x", digests)
         self._array = partial(read_array, folder, digests=digests)
         self._rows = partial(lasting_rows, folder, digests=digests)
         self._ranges: list[list[int]] = self._array("shards").tolist()
@@ -90,7 +113,13 @@ class Shards:
 
     @cached_property
     def _train(self) -> tuple[Rows, Rows]:
-        return self._rows("train_x"), self._rows("train_y")
+        if not self._handling.windows:
+            return self._rows("train_x"), self._rows("train_y")
+        windows, ignored = self._windows(), self._handling.ignored_token
+        return (
+            Viewed(windows, lambda rows: rows[:, :-1].astype(np.int64)),
+            Viewed(windows, lambda rows: seen_labels(rows[:, 1:], ignored)),
+        )
 
     @cached_property
     def _tables(self) -> tuple[Table | GatheringTable, ...]:
@@ -112,12 +141,14 @@ class Shards:
         """Fill `room` with a batch from a worker's shard, drawn with replacement."""
         is_poisoned, first, count = self._ranges[worker]
         self._tables[is_poisoned].draw(first, count, blake3(seed).digest(WORD_BYTES * len(room.x)), room)
+        if self._handling.augment:
+            augment(room.x, self._handling, seed)
 
     def sample(self, size: int, seed: bytes) -> Batch:
         """Up to `size` different examples of the whole training set, as they were before any poisoning."""
         x, y = self._train
-        rows = np.argsort(np.frombuffer(blake3(seed).digest(8 * len(x)), "<u8"), kind="stable")[:size]
-        return self._scaling.apply(x[rows]), y[rows].astype(np.int64)
+        rows = _sampled(len(x), size, seed)
+        return self._scaling.apply(x[rows]), seen_labels(y[rows])
 
     def tests_by_contents(self) -> Indexes:
         """The test set's rows in an order that looks random and follows from the examples alone."""
@@ -126,4 +157,4 @@ class Shards:
 
     def test(self, rows: Indexes) -> Batch:
         x, y = self._test
-        return self._scaling.apply(x[rows]), y[rows].astype(np.int64)
+        return self._scaling.apply(x[rows]), seen_labels(y[rows])

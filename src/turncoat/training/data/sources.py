@@ -1,6 +1,7 @@
 """The data sets that a spec can name, each with its settings. They are read once, as a run is prepared."""
 
 import csv
+import inspect
 import tarfile
 import unicodedata
 import zipfile
@@ -11,28 +12,38 @@ from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
 from tokenize import TokenError
-from typing import Annotated, Any
+from typing import Any, Literal
 
 import numpy as np
-from msgspec import Meta
+from msgspec import structs
 from safetensors import SafetensorError
 
 from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.frozen.index import after_data
-from turncoat.spec.plugins import plugin_errors
+from turncoat.spec.plugins import load_plugin, plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
 from turncoat.system.floats import with_floats
 from turncoat.training.data.cells import folded
-from turncoat.training.data.examples import HELD_OUT_SHARE, Array, Examples, Scaling, from_arrays
-from turncoat.training.data.images import read_cifar, read_idx_folder
+from turncoat.training.data.examples import (
+    HELD_OUT_SHARE,
+    Array,
+    Classes,
+    Examples,
+    Labelled,
+    Scaling,
+    from_arrays,
+)
+from turncoat.training.data.images import CIFAR_10, CIFAR_100, read_cifar, read_idx_folder
+from turncoat.training.data.labels import given_classes
 from turncoat.training.data.names import as_array
 from turncoat.training.data.tables import TableFormat, read_table
+from turncoat.training.data.token_files import Context, TokenFormat, read_tokens
 from turncoat.training.debian import package_root, unpack_package
 from turncoat.training.forked import in_fork
 from turncoat.training.plugins import call_plugin
-from turncoat.training.stored import IGNORED, Form
+from turncoat.training.stored import Form
 
 PATH_FIELD = "data.path"
 FASHION_PACKAGE = "dataset-fashion-mnist"
@@ -56,17 +67,15 @@ READ_ERRORS = (
 )
 
 
-class Labelled(Table, frozen=True, kw_only=True):
-    ignore_label: int | str = IGNORED
-
-
 class FashionMnist(Labelled, frozen=True, kw_only=True):
     path: str | None = None
 
-    def load(self, base: Path, flaws: Collection[str] = ()) -> Examples:
+    def load(self, base: Path, flaws: Collection[str] = (), by_groups: bool = False) -> Examples:
+        keys = structs.asdict(self)
         if self.path is not None:
-            return Mnist(path=self.path, ignore_label=self.ignore_label).load(base, flaws)
-        return _packaged_examples(_packaged_folder(), self.ignore_label)
+            return Mnist(**keys).load(base, flaws, by_groups)
+        keys["path"] = str(_packaged_folder())
+        return _packaged_examples(Mnist(**keys))
 
 
 def _packaged_folder() -> Path:
@@ -82,9 +91,9 @@ def fetch_examples(spec: DataSpec) -> None:
 
 
 @cache
-def _packaged_examples(folder: Path, ignore_label: int | str) -> Examples:
+def _packaged_examples(source: "Mnist") -> Examples:
     """A package's files do not change, so a process reads them once."""
-    return Mnist(path=str(folder), ignore_label=ignore_label).load(folder, ())
+    return source.load(Path(), (), False)
 
 
 def preload_default() -> None:
@@ -96,21 +105,31 @@ def preload_default() -> None:
 class Mnist(Labelled, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path, flaws: Collection[str]) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
             arrays = _read_arrays(path) if path.is_file() else read_idx_folder(path)
         with_channel = {name: array[:, None] if array.ndim == 3 else array for name, array in arrays.items()}
-        return from_arrays(with_channel, PATH_FIELD, ignore_label=self.ignore_label, flaws=flaws)
+        return from_arrays(with_channel, PATH_FIELD, self, flaws, by_groups)
 
 
 class Cifar10(Labelled, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path, flaws: Collection[str]) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
-            arrays, was_misread = read_cifar(path)
-            examples = from_arrays(arrays, PATH_FIELD, ignore_label=self.ignore_label, flaws=flaws)
+            arrays, was_misread = read_cifar(path, CIFAR_10)
+            examples = from_arrays(arrays, PATH_FIELD, self, flaws)
         return replace(examples, was_misread=examples.was_misread or was_misread)
+
+
+class Cifar100(Labelled, frozen=True, kw_only=True):
+    path: str
+    labels: Literal["fine", "coarse"] = "fine"
+
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+        with _reading(base, self.path) as path:
+            arrays, _ = read_cifar(path, CIFAR_100, int(self.labels == "fine"))
+            return from_arrays(arrays, PATH_FIELD, self, flaws)
 
 
 class Arrays(Labelled, frozen=True, kw_only=True):
@@ -118,23 +137,23 @@ class Arrays(Labelled, frozen=True, kw_only=True):
     normalize: bool = True
     tokens: bool = False
 
-    def load(self, base: Path, flaws: Collection[str]) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
             return from_arrays(
-                _read_arrays(path), PATH_FIELD, self.normalize, self.tokens, self.ignore_label, flaws
+                _read_arrays(path), PATH_FIELD, self, flaws, by_groups, self.normalize, self.tokens
             )
 
 
 class Csv(TableFormat, frozen=True, kw_only=True):
     path: str
     normalize: bool = True
-    ignore_label: int | str = IGNORED
 
-    def load(self, base: Path, flaws: Collection[str]) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
-            arrays, remarks = read_table(path, self)
+            arrays, remarks = read_table(path, self, by_groups)
             label = folded(self.ignore_label) if isinstance(self.ignore_label, str) else self.ignore_label
-            examples = from_arrays(arrays, PATH_FIELD, self.normalize, False, label, flaws)
+            keys = structs.replace(self, ignore_label=label)
+            examples = from_arrays(arrays, PATH_FIELD, keys, flaws, by_groups, self.normalize)
         return replace(examples, remarks=examples.remarks | remarks)
 
 
@@ -142,9 +161,10 @@ class Text(Table, frozen=True, kw_only=True):
     """Windows of a text's UTF-8 bytes, each labelled with the bytes that follow. The end is for testing."""
 
     path: str
-    context: Annotated[int, Meta(ge=2, le=8192)] = 32
+    context: Context = 32
+    classes: Classes | None = None
 
-    def load(self, base: Path, flaws: Collection[str]) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
             text = unicodedata.normalize("NFC", path.read_text(encoding="utf-8-sig"))
         tokens = np.frombuffer(text.encode(), np.uint8)
@@ -153,45 +173,69 @@ class Text(Table, frozen=True, kw_only=True):
             raise SpecError(PATH_FIELD, f"has {len(tokens)} bytes, too few for a context of {self.context}.")
         x, y = (tokens[shift:][: windows * self.context].reshape(windows, -1) for shift in (0, 1))
         count = windows - min(MAX_TEST_WINDOWS, max(1, int(windows * HELD_OUT_SHARE)))
-        form = Form((self.context,), BYTE_VALUES, tokens=True)
+        form = Form((self.context,), given_classes(self.classes, BYTE_VALUES), tokens=True)
         return Examples(x[:count], y[:count], x[count:], y[count:], form, Scaling())
 
 
-Source = FashionMnist | Mnist | Cifar10 | Arrays | Csv | Text
+class Tokens(TokenFormat, frozen=True, kw_only=True):
+    path: str
+
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+        with _reading(base, self.path) as path:
+            return read_tokens(path, self)
+
+
+Source = FashionMnist | Mnist | Cifar10 | Cifar100 | Arrays | Csv | Text | Tokens
 SOURCES: dict[str, type[Source]] = {
     "fashion-mnist": FashionMnist,
     "mnist": Mnist,
     "cifar-10": Cifar10,
+    "cifar-100": Cifar100,
     "arrays": Arrays,
     "csv": Csv,
     "text": Text,
+    "tokens": Tokens,
 }
 
 
 def load_examples(spec: DataSpec, plugins: Path, base: Path, flaws: Collection[str] = ()) -> Examples:
     """`data.file` lies relative to `plugins`, and `data.path` relative to `base`."""
+    by_groups = spec.split == "groups"
     if spec.file is None:
-        return build(choose(SOURCES, spec.name, "data.name"), spec.settings, "data").load(base, flaws)
+        source = build(choose(SOURCES, spec.name, "data.name"), spec.settings, "data")
+        return source.load(base, flaws, by_groups)
     settings = dict(spec.settings)
-    ours = ("normalize", "tokens") if "no_ignored_label" in flaws else ("normalize", "tokens", "ignore_label")
-    common = build(Arrays, {"path": ""} | {key: settings.pop(key) for key in ours if key in settings}, "data")
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    examples = in_fork(partial(_own_examples, plugins / spec.file, settings, common, flaws), Examples)
+    examples = in_fork(partial(_own_examples, plugins / spec.file, settings, flaws, by_groups), Examples)
     for look_again in after_data:
         look_again()
     return examples
 
 
-def _own_examples(
-    path: Path, settings: Mapping[str, Any], common: Arrays, flaws: Collection[str]
-) -> Examples:
+def _own_examples(path: Path, settings: dict[str, Any], flaws: Collection[str], by_groups: bool) -> Examples:
     bind(path, "data")
+    keys = _take_our_keys(path, settings, flaws)
     arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):
         raise SpecError("data.file", f"load() must return a dict of arrays, not {type(arrays).__name__}.")
     with plugin_errors(), with_floats():
-        return from_arrays(arrays, "data.file", common.normalize, common.tokens, common.ignore_label, flaws)
+        return from_arrays(arrays, "data.file", keys, flaws, by_groups, keys.normalize, keys.tokens)
+
+
+def _take_our_keys(path: Path, settings: dict[str, Any], flaws: Collection[str]) -> Arrays:
+    """Leaves the plug-in's. `task`, `classes` and `augment` are those of a `load` that names them."""
+    ours = ("normalize", "tokens") if "no_ignored_label" in flaws else ("normalize", "tokens", "ignore_label")
+    taken = {key: settings.pop(key) for key in ours if key in settings}
+    with plugin_errors():
+        parameters = inspect.signature(load_plugin(path, "load")).parameters
+    takes_any = any(each.kind == each.VAR_KEYWORD for each in parameters.values())
+    if "fewer_data_keys" not in flaws or not takes_any:
+        for key in {"task", "classes", "augment"}.intersection(settings).difference(parameters):
+            taken[key] = settings[key] if takes_any else settings.pop(key)
+    if settings.get("task") == "regression":  # which has chosen the loss
+        taken["task"] = "regression"
+    return build(Arrays, {"path": ""} | taken, "data")
 
 
 def _existing(base: Path, name: str) -> Path:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
-from turncoat.spec.schema import DataSpec
+from turncoat.spec.schema import DataSpec, Spec
 
 Indexes = NDArray[np.int64]
 
@@ -17,6 +17,15 @@ DEFAULT_ALPHA = 0.5
 def check_split(spec: DataSpec) -> None:
     if spec.alpha is not None and spec.split != "dirichlet":
         raise SpecError("data.alpha", 'applies only to split = "dirichlet".')
+
+
+def check_groups(spec: Spec, clients: NDArray[Any] | None) -> None:
+    if spec.data.split != "groups":
+        return
+    if clients is None:
+        raise SpecError("data.split", f'"groups" needs client ids, and {spec.data.name} has none.')
+    if (count := int(clients.max()) + 1) < spec.workers:
+        raise SpecError("workers", f"is more than the data's {count:,} groups, and no group is divided.")
 
 
 def share(
@@ -37,6 +46,10 @@ def share(
 
 def split(spec: DataSpec, groups: NDArray[Any], workers: int, random: np.random.Generator) -> list[Indexes]:
     """Each worker's examples, given every example's group. There must be an example for each worker."""
+    if spec.split == "groups":
+        count = int(groups.max()) + 1
+        holders = random.permutation(count) % workers if count > workers else np.arange(count)
+        return _by_owner(np.arange(len(groups)), holders[groups], workers)
     order = random.permutation(len(groups))
     if spec.split == "iid":
         return np.array_split(order, workers)
@@ -48,10 +61,14 @@ def split(spec: DataSpec, groups: NDArray[Any], workers: int, random: np.random.
     sizes = np.unique(groups, return_counts=True)[1]
     counts = (random.multinomial(size, random.dirichlet(alphas)) for size in sizes)
     owners = np.concatenate([np.repeat(np.arange(workers), count) for count in counts])
-    ends = np.cumsum(np.bincount(owners, minlength=workers))
-    shards = np.split(order[np.argsort(owners, kind="stable")], ends[:-1])
+    shards = _by_owner(order, owners, workers)
     _top_up(shards, min(spec.batch, len(groups) // workers))
     return shards
+
+
+def _by_owner(rows: Indexes, owners: NDArray[Any], workers: int) -> list[Indexes]:
+    ends = np.cumsum(np.bincount(owners, minlength=workers))
+    return np.split(rows[np.argsort(owners, kind="stable")], ends[:-1])
 
 
 def _top_up(shards: list[Indexes], least: int) -> None:

@@ -12,9 +12,9 @@ from typing import Literal
 import numpy as np
 
 from turncoat.spec.errors import suggestion
-from turncoat.spec.schema import Positive, Table
+from turncoat.spec.schema import Positive
 from turncoat.training.data.cells import NUMBER, QUOTE_ADVICE, Row, bare_rows, folded, headed_rows
-from turncoat.training.data.examples import Array, held_out
+from turncoat.training.data.examples import Array, Labelled, held_out
 
 NO_VALUE = frozenset({"", "?", "??", "na", "n/a", "n.a.", "<na>", "nan", "null", "#n/a"})
 NO_NUMBER = NO_VALUE | {"-", "--", "–", "—", ".", "none"}  # these can be words, and so classes
@@ -32,8 +32,9 @@ MISSING_ADVICE = 'Set data.missing = "skip" to leave out such rows, or "fill" to
 Column = str | Positive  # its name, or its number from 1
 
 
-class TableFormat(Table, frozen=True, kw_only=True):
+class TableFormat(Labelled, frozen=True, kw_only=True):
     label: Column | None = None  # None: "label", or without a header the last
+    group: Column | None = None  # of client ids. None: "group" if the split goes by groups
     header: bool | None = None  # None: true, unless the first row looks like an example
     separator: Literal[",", ";", "\t", "|", " "] | None = None
     decimal: Literal[".", ","] = "."
@@ -42,10 +43,12 @@ class TableFormat(Table, frozen=True, kw_only=True):
     missing: Literal["refuse", "skip", "fill"] = "refuse"
 
 
-def read_table(path: Path, form: TableFormat) -> tuple[dict[str, Array], dict[str, str]]:
-    """The arrays x and y, and remarks on what was skipped, filled in or taken as words."""
+def read_table(path: Path, form: TableFormat, by_groups: bool) -> tuple[dict[str, Array], dict[str, str]]:
+    """The arrays x, y and any group, and remarks on what was skipped, filled in or taken as words."""
     header, rows, label = _cut(path.read_text(encoding="utf-8-sig"), form)
     ignored = {_column(name, header, "ignore") for name in form.ignore}
+    if by_groups or form.group:
+        ignored.add(group := _column(form.group or "group", header, "group"))
     as_words = {_column(name, header, "categories") for name in form.categories}
     # pandas and R put row numbers in a column without a name
     columns = [column for column, name in enumerate(header) if name and column not in {label, *ignored}]
@@ -71,7 +74,10 @@ def read_table(path: Path, form: TableFormat) -> tuple[dict[str, Array], dict[st
         _one_hot(rows, column, header[column]) if column in as_words else numbers[column]
         for column in columns
     ]
-    return {"x": np.column_stack(features), "y": _labels(rows, label, form.decimal)}, remarks
+    is_regression = form.task == "regression"
+    y = _numbers(rows, label, header[label], form) if is_regression else _labels(rows, label, form.decimal)
+    groups = {"group": _clients(rows, group)} if by_groups else {}
+    return {"x": np.column_stack(features), "y": y, **groups}, remarks
 
 
 def _cut(text: str, form: TableFormat) -> tuple[list[str], list[Row], int]:
@@ -186,6 +192,14 @@ def _labels(rows: list[Row], label: int, decimal: str) -> Array:
         return np.array(numbers)
     _refuse_lookalikes(words, rows, "the labels")
     return np.array(words)
+
+
+def _clients(rows: list[Row], column: int) -> Array:
+    """Ids are taken as they are written, and sorted by length first, so that 9 comes before 10."""
+    for line, cells in rows:
+        if folded(cells[column]) in NO_VALUE:
+            raise ValueError(f'line {line} has no group, only "{cells[column]}"')
+    return np.array([f"{len(cells[column]):06}{cells[column]}" for _, cells in rows])
 
 
 def _refuse_lookalikes(words: list[str], rows: list[Row], what: str) -> None:

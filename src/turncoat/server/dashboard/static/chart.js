@@ -7,13 +7,14 @@ const [LEFT, RIGHT, TOP, BOTTOM] = [48, WIDTH - 16, 8, HEIGHT - 22];
 const TICKS = 4;
 const LOG_ABOVE = 10; // the ratio of greatest to least value from which a log axis helps
 
-/** From zero to `high`, with ticks at round numbers. */
-function linearAxis(high, from, to, leastGap = 0) {
-  const top = high || 1;
+/** From `low`, which is zero unless a metric is negative, to `high`, with ticks at round numbers. */
+function linearAxis(high, from, to, leastGap = 0, low = 0) {
+  const top = high - low || 1;
   const power = 10 ** Math.floor(Math.log10(top / TICKS));
   const gap = Math.max(leastGap, power * [1, 2, 5, 10].find((times) => power * times * (TICKS + 1) >= top));
-  const ticks = Array.from({ length: Math.floor(top / gap + 1e-9) + 1 }, (_, index) => index * gap);
-  return { ticks, place: (value) => from + ((to - from) * value) / top };
+  const below = Math.floor(-low / gap);
+  const ticks = Array.from({ length: below + Math.floor((top + low) / gap + 1e-9) + 1 }, (_, index) => (index - below) * gap);
+  return { ticks, place: (value) => from + ((to - from) * (value - low)) / top };
 }
 
 function logAxis(low, high) {
@@ -28,7 +29,8 @@ function valueAxis(scale, curves) {
   const high = Math.max(0, ...curves.flatMap((curve) => curve.high));
   const low = Math.min(...curves.flatMap((curve) => curve.mean).filter((value) => value > 0));
   if (scale === "log" && high > LOG_ABOVE * low) return logAxis(low, high);
-  return linearAxis(scale === "share" ? Math.min(1, 1.1 * high) : 1.1 * high, BOTTOM, TOP);
+  const least = Math.min(0, ...curves.flatMap((curve) => curve.low));
+  return linearAxis(scale === "share" ? Math.min(1, 1.1 * high) : 1.1 * high, BOTTOM, TOP, 0, 1.1 * least);
 }
 
 function nearest(steps, step) {

@@ -84,7 +84,8 @@ function drawResult({ result, convicted }) {
   const last = (name) =>
     result.state === "finished" ? `Final ${name.toLowerCase()}` : `${name} at step ${count(result.steps)}`;
   const figures = [
-    [last("Test accuracy"), percent(result.accuracy)],
+    (result.accuracy != null || !result.shown_metrics.length) && [last("Test accuracy"), percent(result.accuracy)],
+    ...result.shown_metrics.map(([name, value, isShare]) => [last(`Test ${name}`), (isShare ? percent : number)(value)]),
     [last("Test loss"), result.loss_is_infinite ? "∞" : number(result.loss)],
     result.backdoor_rate != null && [last("Backdoor success"), percent(result.backdoor_rate)],
     ["Honest inputs admitted", percent(result.honest_included)],

@@ -1,0 +1,105 @@
+"""Files of token ids, cut into windows. They are mapped, and only the test set is ever held in memory."""
+
+import math
+from pathlib import Path
+from typing import Annotated, Literal
+
+import numpy as np
+from msgspec import Meta
+from numpy.lib.stride_tricks import sliding_window_view
+
+from turncoat.spec.errors import SpecError
+from turncoat.spec.schema import Table
+from turncoat.system.vigil import note_progress
+from turncoat.training.data.examples import HELD_OUT_SHARE, Classes, Examples, Scaling, seen_labels
+from turncoat.training.data.labels import MAX_CLASSES, given_classes
+from turncoat.training.data.names import TEST_PARTS, Array, blocks_of
+from turncoat.training.stored import IGNORED, Form, Handling
+
+SUFFIXES = (".bin", ".npy")
+MAX_WINDOWS = 1 << 26  # a run lists them, at 8 bytes each
+
+Context = Annotated[int, Meta(ge=2, le=8192)]
+
+
+class TokenFormat(Table, frozen=True, kw_only=True):
+    context: Context = 128
+    dtype: Literal["uint8", "uint16", "uint32", "int32", "int64"] = "uint16"  # of a .bin file
+    classes: Classes | None = None
+    ignore_label: int = IGNORED
+    test_tokens: Annotated[int, Meta(ge=1, le=1 << 24)] = 1 << 15
+
+
+def read_tokens(path: Path, keys: TokenFormat) -> Examples:
+    train_file, test_file, unused = _files(path)
+    windows = _windows(train_file, keys)
+    if len(windows) > MAX_WINDOWS:
+        raise SpecError("data.context", f"gives {len(windows):,} windows, and the limit is {MAX_WINDOWS:,}.")
+    wanted = math.ceil(keys.test_tokens / keys.context)
+    remarks = {"data.unused": f"the files {', '.join(unused)} are not used"} if unused else {}
+    if test_file:
+        tests = _windows(test_file, keys)
+    elif len(windows) < 2:
+        raise ValueError(f"it has too few tokens to hold any out for testing, at a context of {keys.context}")
+    else:
+        windows, tests = np.split(windows, [-min(wanted, math.ceil(len(windows) * HELD_OUT_SHARE))])
+    classes = given_classes(keys.classes, _vocabulary([windows, tests], keys.ignore_label))
+    if len(tests) > wanted:
+        remarks["data.test_tokens"] = (
+            f"{wanted:,} of the {len(tests):,} test windows are scored, evenly spaced"
+        )
+        tests = tests[np.arange(wanted) * len(tests) // wanted]
+    test_x, test_y = np.array(tests[:, :-1]), seen_labels(tests[:, 1:], keys.ignore_label)
+    if (test_y == IGNORED).all():
+        raise ValueError(f"it has no label but {keys.ignore_label} in its test set")
+    form = Form((keys.context,), classes, tokens=True)
+    handling = Handling(windows=True, ignored_token=keys.ignore_label)
+    sets = windows[:, :-1], windows[:, 1:], test_x, test_y
+    return Examples(*sets, form, Scaling(), remarks, handling=handling, windows=windows)
+
+
+def _files(path: Path) -> tuple[Path, Path | None, list[str]]:
+    """Those for training and for testing, and the names of any others."""
+    if not path.is_dir():
+        return path, None, []
+    files = [file for file in sorted(path.glob("[!.]*")) if file.suffix.lower() in SUFFIXES]
+    named = {file.stem.lower(): file for file in files}
+    if "train" not in named or len(named) < len(files):
+        raise ValueError(
+            "it must hold either train.bin or train.npy, and may hold one such file named val or test"
+        )
+    train, test = named["train"], next((named[part] for part in TEST_PARTS if part in named), None)
+    return train, test, [file.name for file in files if file not in (train, test)]
+
+
+def _windows(file: Path, keys: TokenFormat) -> Array:
+    """Each ends with the first token of the next, which is its last label."""
+    match file.suffix.lower():
+        case ".npy":
+            tokens = np.lib.format.open_memmap(file, "r")
+        case ".bin":
+            tokens = np.memmap(file, keys.dtype, "r")
+        case _:
+            raise ValueError(
+                'it is not a .bin or .npy file, or a folder of them. A text is data.name = "text"'
+            )
+    if tokens.ndim != 1 or tokens.dtype.kind not in "iu" or len(tokens) <= keys.context:
+        found = f"{tokens.dtype} of shape {tokens.shape}"
+        raise ValueError(f"{file.name} must be one row of over {keys.context} whole numbers, and has {found}")
+    if file.suffix.lower() == ".bin" and not next(blocks_of(tokens))[1::2].any():
+        raise ValueError(
+            f"every second id in {file.name} is 0, so they are wider than {keys.dtype}. Set data.dtype"
+        )
+    return sliding_window_view(tokens, keys.context + 1)[:: keys.context]
+
+
+def _vocabulary(sets: list[Array], ignored: int) -> int:
+    most, has_ignored = 1, ignored == IGNORED
+    for block in (block for windows in sets for block in blocks_of(windows)):
+        note_progress()
+        most, has_ignored = max(most, int(block.max())), has_ignored or ignored in block
+        if block.min() < 0 or most >= MAX_CLASSES:
+            raise ValueError(f"as {block.dtype} (data.dtype) it has ids outside 0 to {MAX_CLASSES - 1:,}")
+    if not has_ignored:
+        raise SpecError("data.ignore_label", f"is {ignored}, and the data has no such label.")
+    return most + 1
