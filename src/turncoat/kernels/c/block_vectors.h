@@ -21,6 +21,19 @@ INLINE void PER_ISA(put_in_order)(PER_ISA(integers) *low, PER_ISA(integers) *hig
 #endif
 }
 
+/* Lanes of `a` and `b` in turn, from their lower or their `upper` halves. */
+INLINE PER_ISA(integers) PER_ISA(interleave)(PER_ISA(integers) a, PER_ISA(integers) b, const int upper) {
+#if ISA == ISA_AVX512
+    PER_ISA(integers) from = {0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23};
+    return (PER_ISA(integers))_mm512_permutex2var_epi32((__m512i)a, (__m512i)(from + 8 * upper), (__m512i)b);
+#elif ISA == ISA_AVX2
+    __m256i low = _mm256_unpacklo_epi32((__m256i)a, (__m256i)b), high = _mm256_unpackhi_epi32((__m256i)a, (__m256i)b);
+    return (PER_ISA(integers))(upper ? _mm256_permute2x128_si256(low, high, 0x31) : _mm256_permute2x128_si256(low, high, 0x20));
+#else
+    return (PER_ISA(integers)){a[2 * upper], b[2 * upper], a[2 * upper + 1], b[2 * upper + 1]};
+#endif
+}
+
 /* sum + value * value, rounded once. */
 INLINE PER_ISA(floats) PER_ISA(add_square)(PER_ISA(floats) sum, PER_ISA(floats) value) {
 #if ISA == ISA_AVX512

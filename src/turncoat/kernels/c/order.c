@@ -1,6 +1,7 @@
 /* Order statistics of each column, and means of subsets of the rows. */
 #include "combine.h"
 #include "block.h"
+#include "twins.h"
 
 #define KERNELS "order_strips.h"
 #include "each_isa.h"
@@ -10,6 +11,8 @@
 #define KERNELS "order_sorting.h"
 #include "each_isa.h"
 #define KERNELS "order_sieve.h"
+#include "each_isa.h"
+#define KERNELS "order_bins.h"
 #include "each_isa.h"
 #define KERNELS "order_middles.h"
 #include "each_isa.h"

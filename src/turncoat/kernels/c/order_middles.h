@@ -31,13 +31,20 @@ static int PER_ISA(middle_mean)(const struct block *block, int64_t first, int64_
     if (open_source(&source, block, subsets)) return -1;
     strip values = allocate(padded_rows(rows) * sizeof *values);
     struct sieve sieve = is_sieved ? make_sieve(rows) : (struct sieve){0};
-    int failed = !values || (is_sieved && !sieve.kept);
+    int is_binned = !subsets && !by_value && !block->is_float && rows >= FEWEST_BINNED;
+    struct bins bins = is_binned ? make_bins(rows, trim, keep) : (struct bins){0};
+    int failed = !values || (is_sieved && !sieve.kept) || (is_binned && !bins.listed);
     int32_t (*keys)[LANES] = (void *)values;
     for (int64_t row = rows; row < padded_rows(rows) && !failed; row++)
         EACH_LANE(k, LANES) keys[row][k] = INT32_MAX;
-    for (int64_t slice = first; slice < end && !failed; slice++)
+    for (int64_t slice = first; slice < end && !failed; slice++) {
+        float *means = out + slice * block->width;
+        int has_means = is_binned && open_bins(&bins, block, slice);
+        if (has_means) PER_ISA(bin_slice)(&bins, block->width, means);
         for (int64_t column = 0; column < block->width; column += LANES) {
-            int32_t from[LANES] = {0};
+            int32_t from[LANES] = {0}, is_open = !has_means;
+            if (has_means) EACH_LANE(k, LANES) is_open |= means[column + k] != means[column + k];
+            if (!is_open) continue;
             PER_ISA(open_strip)(&source.tile, slice, column);
             int32_t (*middle)[LANES] = is_sieved ? PER_ISA(sieve_ranks)(&sieve, &source.tile, trim, keep) : NULL;
             if (!middle) {
@@ -46,8 +53,10 @@ static int PER_ISA(middle_mean)(const struct block *block, int64_t first, int64_
                 middle = keys + trim;
             }
             if (by_value) PER_ISA(find_nearest)(keys, rows, keep, from);
-            PER_ISA(average_ranks)(middle, rows - 2 * trim, from, keep, out + slice * block->width + column);
+            PER_ISA(average_ranks)(middle, rows - 2 * trim, from, keep, means + column);
         }
+    }
+    free(bins.listed);
     free(sieve.kept);
     free(values);
     close_source(&source);

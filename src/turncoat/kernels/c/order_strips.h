@@ -63,11 +63,12 @@ INLINE void PER_ISA(copy_tile)(const struct tile tile, const int size) {
 /* The strips of a slice must be opened in order. */
 static void PER_ISA(open_strip)(struct tile *tile, int64_t slice, int64_t column) {
     int64_t within = column % tile_columns(&tile->block);
-    tile->slice = slice, tile->column = column, tile->open = tile->values + within / LANES * tile->stride;
-    if (within) return;
-    tile->prefetched = 0;
-    if (tile->block.is_float) PER_ISA(copy_tile)(*tile, sizeof(float));
-    else PER_ISA(copy_tile)(*tile, sizeof(int8_t));
+    if (!tile->open || slice != tile->slice || column - within > tile->column) {
+        tile->slice = slice, tile->column = column - within, tile->prefetched = 0;
+        if (tile->block.is_float) PER_ISA(copy_tile)(*tile, sizeof(float));
+        else PER_ISA(copy_tile)(*tile, sizeof(int8_t));
+    }
+    tile->column = column, tile->open = tile->values + within / LANES * tile->stride;
 }
 
 /* `count` rows of the open strip: those listed, or else the first. */

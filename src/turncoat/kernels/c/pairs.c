@@ -12,7 +12,16 @@ INLINE int64_t pair_index(int64_t i, int64_t j) { return i * (i - 1) / 2 + j; }
 #define KERNELS "pairs_nearest.h"
 #include "each_isa.h"
 #include "pairs_choices.h"
-#include "pairs_twins.h"
+#include "twins.h"
+
+/* Turns the pairs of the distinct rows into those of all `rows`. From the end, none is lost unread. */
+static void spread_pairs(const int64_t *among, int64_t rows, double *pairs) {
+    for (int64_t i = rows - 1; i > 0; i--)
+        for (int64_t j = i - 1; j >= 0; j--) {
+            int64_t low = LEAST(among[i], among[j]), high = among[i] + among[j] - low;
+            pairs[pair_index(i, j)] = low == high ? 0 : pairs[pair_index(high, low)];
+        }
+}
 
 int pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs) {
     struct distinct distinct = find_distinct(block, first, end);

@@ -54,30 +54,40 @@ INLINE PER_ISA(integers) PER_ISA(add_word_pair)(PER_ISA(integers) sum, PER_ISA(i
     return sum + PER_ISA(multiply_shorts)(panel, row);
 }
 
+/* Each level interleaves the first half of the rows with the second. */
+INLINE void PER_ISA(transpose)(PER_ISA(integers) *rows) {
+    UNROLLED(level, __builtin_ctz(VECTOR_LANES)) {
+        PER_ISA(integers) mixed[VECTOR_LANES];
+        UNROLLED(i, VECTOR_LANES) mixed[i] = PER_ISA(interleave)(rows[i / 2], rows[(i + VECTOR_LANES) / 2], i % 2);
+        UNROLLED(i, VECTOR_LANES) rows[i] = mixed[i];
+    }
+}
+
 /* Takes `depth` words of one pass, of the panel at `side` and all rows from there. It adds to the
  * earlier passes: integers all in one sum, and floats as in a binary counter.
  */
 INLINE void PER_ISA(multiply_panel)(const struct packed *packed, int32_t (*packed_rows)[DEPTH], void *into,
                                     int64_t side, int depth, int pass, const enum form form) {
     int64_t room = packed->room;
-    union {
-        int32_t lanes[PANEL];
-        PER_ISA(integers) vectors[PANEL_VECTORS];
-    } panel[DEPTH];
+    PER_ISA(integers) panel[DEPTH][PANEL_VECTORS];
     PER_ISA(integers) (*stored)[PANEL_VECTORS] = into;
     /* The byte instruction takes one side unsigned, so the panel is raised by 128. */
-    for (int lane = 0; lane < PANEL; lane++)
-        for (int k = 0; k < depth; k++)
-            panel[k].lanes[lane] = packed_rows[side + lane][k] ^ (form == AS_BYTES ? 0x80808080 : 0);
+    for (int k = 0; k < depth; k += VECTOR_LANES)
+        for (int j = 0; j < PANEL_VECTORS; j++) {
+            PER_ISA(integers) square[VECTOR_LANES];
+            UNROLLED(i, VECTOR_LANES) square[i] = *(PER_ISA(integers) *)(packed_rows[side + j * VECTOR_LANES + i] + k);
+            PER_ISA(transpose)(square);
+            UNROLLED(i, VECTOR_LANES) panel[k + i][j] = square[i] ^ (int32_t)(form == AS_BYTES ? 0x80808080 : 0);
+        }
     int joined = form == AS_FLOATS ? __builtin_ctz(~pass) : pass > 0, level = form == AS_FLOATS ? joined : 0;
     for (int64_t top = side, rows = packed->block->rows; top < rows; top += TILE) {
         PER_ISA(integers) sums[TILE][PANEL_VECTORS] = {{{0}}};
-        for (int k = 0; k < depth; k++) {
+        _Pragma("GCC unroll 2") for (int64_t k = 0; k < depth; k++) {
             __builtin_prefetch(packed_rows[top + TILE] + k * TILE);
             UNROLLED(i, TILE) {
                 PER_ISA(integers) row = packed_rows[top + i][k] + (PER_ISA(integers)){0};
                 UNROLLED(j, PANEL_VECTORS)
-                    sums[i][j] = PER_ISA(add_word_pair)(sums[i][j], panel[k].vectors[j], row, form);
+                    sums[i][j] = PER_ISA(add_word_pair)(sums[i][j], panel[k][j], row, form);
             }
         }
         UNROLLED(i, TILE)
