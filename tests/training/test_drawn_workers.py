@@ -21,6 +21,7 @@ FEATURES = {
     "resnet": {"model": {"name": "resnet", "depth": 8}, "data": {"path": "images.npz"}},
     "clip": {"worker": {"clip": 0.5, "noise": 0.001}},
     "top_k": {"worker": {"file": "top_k.py", "slots": 1, "share": 0.2}},
+    "bfloat16": {"compute": {"dtype": "bfloat16"}},
     "no_momentum": {"optimizer": {"worker_momentum": 0}},
 }
 OWN_ATTACK = """

@@ -153,7 +153,7 @@ def test_a_step_that_audits_could_not_follow_or_a_key_without_effect_is_refused(
         check_spec(small_spec(tmp_path, worker={"file": "own.py"} | keys), tmp_path)
 
 
-@pytest.mark.parametrize("name", ["local-steps", "resnet", "own-step"])
+@pytest.mark.parametrize("name", ["local-steps", "resnet", "own-step", "bfloat16"])
 def test_an_example_learns(tmp_path, name):
     spec = load_spec(EXAMPLES / f"{name}.toml", ["steps=12", "evaluate_every=12"])
     assert simulate(spec, EXAMPLES, tmp_path / "run", cores=2).accuracy > 0.3

@@ -1,6 +1,6 @@
 """The gradient on the root set, which some defenses compare the inputs with.
 
-A built-in model is computed in this process, and a researcher's in one of its own.
+A built-in model on portable instructions is computed in this process, and any other in one of its own.
 """
 
 import threading
@@ -25,8 +25,8 @@ class Root:
     def __init__(self, spec: Spec, bundle: Path, digests: dict[str, bytes], size: int) -> None:
         self._bundle, self._digests, self._size = bundle, digests, size
         self._process, self._turn = LastingProcess(), threading.Lock()
-        self._task = _new_task(bundle, digests) if size and not spec.has_own_gradient else None
-        if size and spec.has_own_gradient:
+        self._task = _new_task(bundle, digests) if size and not spec.keeps_model_apart else None
+        if size and spec.keeps_model_apart:
             self._process.call(_load, bundle, digests, floats.usual)
 
     def gradient(self, model: Floats, step: int) -> Floats:

@@ -38,6 +38,7 @@ class Inheritance:
     def check(self, run: Path) -> None:
         spec, theirs = self._spec, self._theirs
         for field, given, had in (
+            ("compute.instructions", spec.compute.instructions, theirs.compute.instructions),
             ("workers", spec.workers, theirs.workers),
             ("exchange.encoding", spec.exchange.encoding, theirs.exchange.encoding),
         ):

@@ -34,7 +34,10 @@ MAX_FILE_BYTES = 1 << 20
 MAX_DEPTH = 16
 MAX_NAME_BYTES, MAX_PATH_BYTES = 255, 3072  # Linux takes 4,096, of which a job's folder needs some
 NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
-KEYS_OF_0_6 = ("worker",)
+KEYS_OF_0_6 = (
+    "compute",
+    "worker",
+)
 LATER_KEYS = (
     *KEYS_OF_0_6,
     "audit.key",

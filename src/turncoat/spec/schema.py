@@ -7,7 +7,7 @@ other keys go to `settings`, and the named thing validates them.
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 Count = Annotated[int, Meta(ge=0)]
 Positive = Annotated[int, Meta(ge=1)]
@@ -76,6 +76,18 @@ class WorkerSpec(Table, frozen=True, kw_only=True):
     @property
     def has_own_step(self) -> bool:
         return bool(self.clip or self.noise or self.file)
+
+
+class ComputeSpec(Table, frozen=True, kw_only=True):
+    dtype: Literal["float32", "bfloat16"] = "float32"
+    instructions: Literal["portable", "native"] | None = None  # None is replaced by the dtype's default
+    # Halves the cost of a plug-in's gradient. It is off because a rare odd result could then be committed.
+    # Turn it on for a model that has already run without it (journal/real-speed.md).
+    once: bool = False
+
+    def __post_init__(self) -> None:
+        if self.instructions is None:  # AVX2 has no bfloat16, which it emulates very slowly
+            force_setattr(self, "instructions", "portable" if self.dtype == "float32" else "native")
 
 
 class DefenseSpec(Table, frozen=True, kw_only=True):
@@ -171,6 +183,7 @@ class Spec(Table, frozen=True, kw_only=True):
     loss: LossSpec = field(default_factory=LossSpec)
     optimizer: OptimizerSpec = field(default_factory=OptimizerSpec)
     worker: WorkerSpec = field(default_factory=WorkerSpec)
+    compute: ComputeSpec = field(default_factory=ComputeSpec)
     defense: DefenseSpec = field(default_factory=DefenseSpec)
     audit: AuditSpec = field(default_factory=AuditSpec)
     exchange: ExchangeSpec = field(default_factory=ExchangeSpec)
@@ -201,6 +214,11 @@ class Spec(Table, frozen=True, kw_only=True):
     def has_own_gradient(self) -> bool:
         """Whether a researcher's code takes part in computing an input."""
         return bool(self.model.file or self.loss.file or self.worker.file)
+
+    @property
+    def keeps_model_apart(self) -> bool:
+        """Whether a process that has built its model can serve no other."""
+        return self.has_own_gradient or self.compute.instructions == "native"
 
     @property
     def has_parents(self) -> bool:

@@ -56,6 +56,15 @@ def pin() -> None:
     os.environ.update(PINNED)
 
 
+def use_native_instructions() -> None:
+    """Let PyTorch's matrix and convolution libraries use all that the processor has.
+
+    Each reads its limit at its first call, so this process must not have multiplied matrices yet.
+    """
+    for name in ("ONEDNN_MAX_CPU_ISA", "MKL_CBWR"):
+        os.environ.pop(name, None)
+
+
 def worker_environment(flaws: Collection[str] = ()) -> dict[str, str]:
     """This process's environment, with what a process that computes for a run with these flaws needs."""
     variables = first_surroundings()[0]

@@ -7,7 +7,7 @@ Running statistics are copied out of it, since a pass changes them.
 
 import ctypes
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from itertools import accumulate
 
 import numpy as np
@@ -45,6 +45,7 @@ class Network:
         self.statistics = Statistics(module)
         self._views: dict[int, list[Tensor]] = {}  # by address; they own no memory
         self._address = 0
+        self.autocasts = False  # whether `loss` runs the module in bfloat16
         self._aligned: Tensor | None = None
 
     def vector(self, padded: int) -> Floats:
@@ -109,7 +110,9 @@ class Network:
     def loss(self, x: Tensor, y: Tensor) -> Tensor:
         """The batch's loss. The gradients of any earlier loss are forgotten."""
         self.forget_gradients()
-        logits, y = counted(self.logits(x), y)
+        with torch.autocast("cpu", torch.bfloat16) if self.autocasts else nullcontext():
+            logits = self.logits(x)
+        logits, y = counted(logits.float() if self.autocasts else logits, y)
         note_progress()
         return self.criterion(logits, y) if len(y) else logits.sum()
 

@@ -147,6 +147,7 @@ def prepare_task(
         batch=spec.data.batch,
         worker_momentum=spec.optimizer.worker_momentum,
         worker=replace(spec.worker, local_rate=make_optimizer(spec).local_rate()),
+        compute=spec.compute,
         model=spec.model,
         loss=spec.loss,
         form=examples.form,
@@ -177,7 +178,7 @@ def _columns(spec: Spec, plugins: Path, examples: Examples, taken: Collection[st
 
 def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
     """For work that builds the model."""
-    return in_fork(work, kind) if spec.has_own_gradient else work()
+    return in_fork(work, kind) if spec.keeps_model_apart else work()
 
 
 def _write_model(

@@ -37,9 +37,10 @@ def allowed_shortcuts(module: nn.Module, wanted: Shortcuts) -> Shortcuts:
 
 def tried_shortcuts(folder: Path, description: Description) -> Shortcuts:
     """Those of the description, or none. It writes over the one in `folder`."""
+    bare = replace(description, worker=WorkerSpec(), compute=replace(description.compute, once=True))
 
     def gradients(shortcuts: Shortcuts) -> tuple[list[Floats], bool]:
-        write_description(folder, replace(description, shortcuts=shortcuts, worker=WorkerSpec()))
+        write_description(folder, replace(bare, shortcuts=shortcuts))
         task = Task(folder)
         return [task.gradient(task.initial_model, step + 1, 0)[0] for step in range(TRIALS)], task.is_stack
 

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout
-from turncoat.spec.schema import Encoding, LossSpec, ModelSpec, Spec, WorkerSpec
+from turncoat.spec.schema import ComputeSpec, Encoding, LossSpec, ModelSpec, Spec, WorkerSpec
 from turncoat.spec.seeds import derive
 
 FORMAT = 1
@@ -70,6 +70,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     batch: int
     worker_momentum: float
     worker: WorkerSpec = WorkerSpec()  # with its `local_rate`
+    compute: ComputeSpec = ComputeSpec()
     model: ModelSpec
     loss: LossSpec = LossSpec()
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order

@@ -4,8 +4,9 @@ Three seeds come from the data seed, the step and the worker: one draws the batc
 generators for dropout, and one rounds. A task keeps buffers, so threads take turns with it.
 
 A gradient that runs a researcher's code is computed twice. Audits are a sample, so an odd result of code that
-is wrong only now and then would else be committed, and no replay could repeat it. A process that
-has made a task of such code is that model's for good, and makes no other.
+is wrong only now and then would else be committed, and no replay could repeat it. Once is enough
+for a result that is compared with another process's. A process that has made a task of such code, or one
+on native instructions, is that model's for good, and makes no other.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -30,6 +31,7 @@ from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.seeds import derive
 from turncoat.system.floats import take_floats, with_floats
 from turncoat.system.plugin_process import passing_settings
+from turncoat.training.arithmetic import use_native_instructions
 from turncoat.training.autograd import Autograd, Encode, Unfinished
 from turncoat.training.data.checked_rows import CheckedRows, lasting_rows
 from turncoat.training.data.shards import Shards
@@ -80,6 +82,9 @@ class Task:
         self._description = description = read_description(folder, digests)
         self._is_own = bool(description.model.file or description.loss.file)
         self._local_steps = description.worker.local_steps
+        self._repeats = self._is_own and not description.compute.once
+        if description.compute.instructions == "native":
+            use_native_instructions()
         self.layout = description.layout
         self.classes = description.form.classes
         self.data_seed = description.data_seed
@@ -131,6 +136,19 @@ class Task:
 
         loss = self._differentiate(model, step, worker, 0, None, encode, out)
         return digests[0], loss
+
+    def recompute(
+        self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, committed: bytes
+    ) -> bytes:
+        """The digest of the true input, for an audit of one that has the `committed` digest."""
+
+        def digest() -> bytes:
+            with self._once(self._local_steps):
+                return self.hash_input(model, step, worker, parent, out, False)[0]
+
+        if (found := digest()) != committed and self._repeats and digest() != found:
+            raise PluginError(WAVERS)
+        return found
 
     def encode(self, gradient: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes) -> None:
         """As `compute_input`, for a given gradient. It reports no running statistics."""
@@ -226,8 +244,7 @@ class Task:
 
     def probe(self) -> bytes:
         """A hash of this process's arithmetic: one gradient in full precision, and two inputs in a row."""
-        self._local_steps = min(self._local_steps, PROBED_LOCAL_STEPS)
-        try:
+        with self._once(min(self._local_steps, PROBED_LOCAL_STEPS)):
             digest = blake3(self.gradient(self.initial_model, 1, 0)[0].view(np.uint8).data)
             parent = None
             for step in (2, 3):
@@ -236,8 +253,15 @@ class Task:
                 digest.update(out.data)
                 parent = out
             return digest.digest()
+
+    @contextmanager
+    def _once(self, local_steps: int) -> Iterator[None]:
+        usual = self._repeats, self._local_steps
+        self._repeats, self._local_steps = False, local_steps
+        try:
+            yield
         finally:
-            self._local_steps = self._description.worker.local_steps
+            self._repeats, self._local_steps = usual
 
     def state_dict(self, model: Floats) -> dict[str, Tensor]:
         self._network.bind(model)
@@ -344,7 +368,7 @@ class Task:
                     return self._autograd.differentiate(model, x, y, encode)
 
         loss = once()
-        if self._is_own:
+        if self._repeats:
             first = hash_rows(out[None])
             once()
             if hash_rows(out[None]) != first:
@@ -375,6 +399,7 @@ class Task:
             or form.tokens
             or description.loss.file
             or description.shortcuts == "none"
+            or description.compute.dtype != "float32"
             or lasting_rows(self._folder, "train_y", self._digests)[np.array([0])].ndim > 1
         ):
             return None
@@ -410,6 +435,7 @@ class Task:
             with plugin_errors():
                 set_training_mode(module)
         network = Network(module, make_loss(description.loss, module, self._folder))
+        network.autocasts = description.compute.dtype == "bfloat16"
         stored, fixed = self._fixed_tensors(), network.fixed_tensors()
         shapes = [{name: tensor.shape for name, tensor in tensors.items()} for tensors in (stored, fixed)]
         if network.size != description.size or shapes[0] != shapes[1]:

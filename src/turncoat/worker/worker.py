@@ -179,7 +179,9 @@ class Worker:
             model = kit.arena.array(request.model)
 
             def recompute() -> bytes:
-                return kit.task.hash_input(model, claim.step, claim.subject, parent, self._scratch, False)[0]
+                return kit.task.recompute(
+                    model, claim.step, claim.subject, parent, self._scratch, claim.result
+                )
 
             return self._conduct.audit(claim.step, claim.subject, claim.result, recompute), 0.0
         self._patience_s = request.patience_s
