@@ -71,7 +71,7 @@ def _serve(arguments: argparse.Namespace) -> None:
     where = cluster, machine, hosts, bundle, disk, folder, cores, arguments.home
     disks = [disk_of(cluster.path, keeper) for keeper in cluster.keepers if keeper not in cluster.hosts]
     parts = briefing.worker_keys, lab, faults.at, fork_server, replay, check_code
-    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.optimizer.worker_momentum else ()))
+    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_parents else ()))
 
 
 if __name__ == "__main__":
