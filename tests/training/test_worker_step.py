@@ -11,8 +11,9 @@ from torch.nn import functional
 
 import turncoat
 from tests.lab.small_runs import simulated, small_spec
-from tests.training.bundles import EXAMPLES, make_task
+from tests.training.bundles import EXAMPLES, make_task, new_input
 from turncoat.bundle.bundle import check_settings, check_spec
+from turncoat.kernels.examine import examine
 from turncoat.simulate.command import simulate
 from turncoat.spec import PluginError, SpecError, load_spec, spec_to_dict
 from turncoat.training.task import Task
@@ -121,6 +122,14 @@ def test_noise_is_normal_comes_after_clipping_and_is_new_for_each_worker_and_ste
     assert not padding.any()
     np.testing.assert_allclose(noise @ noise.T / noise.shape[1], np.eye(3) / 4, atol=0.02)
     assert np.mean(abs(noise) < 0.5) == pytest.approx(0.683, abs=0.015)
+
+
+@pytest.mark.parametrize("table", [{}, {"local_steps": 2}, {"clip": 0.1}, {"noise": 0.1}], ids=str)
+def test_a_worker_and_an_auditor_sign_the_input_that_a_simulation_computes(tmp_path, table):
+    task = make_task(tmp_path, worker=table)
+    true = examine(task.layout, out := new_input(task, task.initial_model, 1, 0)).digest
+    assert task.hash_input(task.initial_model, 1, 0, None, out)[0] == true
+    assert task.recompute(task.initial_model, 1, 0, None, out, bytes(32)) == true
 
 
 def test_a_worker_who_lies_only_about_its_slots_is_convicted(tmp_path):

@@ -102,6 +102,11 @@ class Task:
         """Whether its gradient runs none of a researcher's code."""
         return self._stack is not None and not self._description.worker.file
 
+    @property
+    def _is_one_pass(self) -> bool:
+        """Whether one batch's gradient goes straight to the encoder."""
+        return self._local_steps == 1 and self._own_step is None
+
     def compute_input(
         self,
         model: Floats,
@@ -112,7 +117,7 @@ class Task:
         tamper: Tamper | None = None,
     ) -> float:
         """Write the encoded input to `out`, and return the batch's loss. No parent means the initial one."""
-        if self._local_steps == 1 and self._own_step is None:
+        if self._is_one_pass:
             encode = self._encoder(step, worker, parent, out)
             loss = self._differentiate(model, step, worker, 0, tamper, encode, out)
         else:
@@ -126,7 +131,7 @@ class Task:
         self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, keeps: bool = True
     ) -> tuple[bytes, float]:
         """As `compute_input`, with the input's digest. Unless it `keeps`, `out` need get no pieces."""
-        if self._stack is None or self._local_steps > 1:
+        if self._stack is None or not self._is_one_pass:
             loss = self.compute_input(model, step, worker, parent, out)
             return hash_rows(out[None])[0], loss
         digests, mixing = [], self._mixing(step, worker, parent)
