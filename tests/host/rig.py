@@ -73,7 +73,7 @@ class Rig:
         self.inputs = Inputs(self.arena, folder)
         self.heard = []  # each commitment that reached the protocol, or None for an absence
         self.switchboard = SlowSwitchboard(self.manifest.public_keys, 2)
-        self.bodies, self._sockets = [], []
+        self.bodies, self._sockets, self.changes = [], [], 0
         self.has_caught_up = True
         self.host_workers = Workers(
             self,

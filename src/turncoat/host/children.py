@@ -59,6 +59,7 @@ class ForkServer:
                 [*command, str(theirs.fileno())], pass_fds=descriptors, env=worker_environment()
             )
         send_whole(self._socket, encode(plan))
+        self.changes = 0  # how often one of its children has started or been stopped
         self._births: deque[socket.socket] = deque()
         self._loop.add_reader(self._socket, self._on_readable)
 
@@ -153,6 +154,7 @@ class Child:
             self._had_request |= self._switchboard.attach(self._line, -1)
             self._socket.close()
         self.has_joined = False
+        self._fork_server.changes += 1
         self._socket = self._timer = self._pidfd = self.pid = None
 
     def _fork(self) -> None:
@@ -174,6 +176,7 @@ class Child:
             return
         self._loop.remove_reader(sock)
         self._pidfd, self.pid = pidfd, int(frame)
+        self._fork_server.changes += 1
         had_request, self._had_request = self._had_request, False
         self._on_started(had_request)  # which may yet withdraw what was meant for the last process
         if self._socket is sock:

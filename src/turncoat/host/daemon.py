@@ -8,6 +8,7 @@ import signal
 import sys
 import time
 import traceback
+from functools import lru_cache, partial
 from typing import Any, NoReturn
 
 import uvloop
@@ -31,6 +32,7 @@ REFUSAL_FILE = "refused.txt"
 FAREWELL_S = 2.0  # for the last step to arrive, and then for each next worker to log it
 RETELL_S = 0.25
 CHORES_S = 0.1
+GARBAGE_S = 3.0
 
 
 class Daemon:
@@ -41,19 +43,22 @@ class Daemon:
         self._chores = Latest("chores")
         self._steps = read_manifest(config.bundle)[0].spec.steps
         self._listed: list[ProcessEntry] = []
-        self._has_taken_part = self._ending = False
+        self._processes = lru_cache(maxsize=1)(self._list_processes)
+        self._has_workers = self._has_taken_part = self._ending = False
         self._node = RealPorts(config, self._on_child_started, self._leave)
         self._node.start(self._on_lead)
         self._loop.add_signal_handler(signal.SIGTERM, self._stop)
         self._tick()
         self._do_chores()
+        self._loop.call_later(GARBAGE_S, self._collect_garbage)
 
     def _tick(self) -> None:
         self._loop.call_later(self._node.timing.tick_s, self._tick)
         self._node.on_tick()
 
     def _on_child_started(self) -> None:
-        if self._node.host_workers.started and len(self._node.referees.pids) >= 2:
+        self._has_workers = self._node.host_workers.started
+        if self._has_workers and len(self._node.referees.pids) >= 2:
             self._node.agent.on_workers_started()
 
     def _on_lead(self, lead: Lead) -> None:
@@ -73,15 +78,8 @@ class Daemon:
     def _do_chores(self) -> None:
         """Files are written on another thread, so that a busy disk cannot make this host fall silent."""
         self._loop.call_later(CHORES_S, self._do_chores)
-        node, machine = self._node, self._config.machine
-        entries = [
-            ProcessEntry(role="host", machine=machine, pid=os.getpid(), leader=node.agent.leader is not None)
-        ]
-        entries += [ProcessEntry(role="referee", machine=machine, pid=pid) for pid in node.referees.pids]
-        entries += [
-            ProcessEntry(role="worker", machine=machine, pid=p, worker=w)
-            for w, p in node.host_workers.pids.items()
-        ]
+        node = self._node
+        entries = self._processes(node.agent.leader is not None, node.fork_server.changes)
         spent = node.agent.host.host_seal is not None and node.agent.host.host_seal.proposed is not None
         milestones = self._milestones()
 
@@ -89,7 +87,7 @@ class Daemon:
             for milestone in milestones:
                 reached(milestone)
             node.phases.flush()
-            if entries != self._listed:
+            if entries is not self._listed:
                 with contextlib.suppress(OSError):
                     write_processes(self._config.folder, entries)
                     self._listed = entries
@@ -99,12 +97,26 @@ class Daemon:
 
         self._chores.submit(chores)
 
+    def _list_processes(self, is_leader: bool, changes: int) -> list[ProcessEntry]:
+        """It holds until the number of `changes` is another."""
+        node, entry = self._node, partial(ProcessEntry, machine=self._config.machine)
+        return [
+            entry(role="host", pid=os.getpid(), leader=is_leader),
+            *(entry(role="referee", pid=pid) for pid in node.referees.pids),
+            *(entry(role="worker", pid=pid, worker=worker) for worker, pid in node.host_workers.pids.items()),
+        ]
+
+    def _collect_garbage(self) -> None:
+        """By the clock. By count, each step's requests would set it off several times for nothing."""
+        self._loop.call_later(GARBAGE_S, self._collect_garbage)
+        gc.collect()
+
     def _milestones(self) -> list[str]:
         agent = self._node.agent
         parts = {
             "has read the ledger": agent.lead is not None,
             "has caught up": self._node.has_caught_up(),
-            "has started its workers": self._node.host_workers.started,
+            "has started its workers": self._has_workers,
             "is admitted": agent.host.begin is not None,
             "has worked on a step": agent.host.host_seal is not None,
         }
@@ -171,6 +183,7 @@ def serve(config: Config) -> None:
     async def main() -> None:
         Daemon(config)
         gc.freeze()
+        gc.disable()
         await asyncio.Event().wait()
 
     start_log()

@@ -53,13 +53,18 @@ class Inputs:
 
     def prune(self, standing: Standing, owed: Collection[bytes] = ()) -> None:
         """Keep only what is a parent at this committed step, or may become one, or is owed to the keepers."""
+        parents, head = standing.parents, standing.step
         for worker, by_step in self._steps.items():
-            kept = set()  # a worker who repeats one input must not pile up copies of it
-            for step in sorted((step for step in by_step if step <= standing.step), reverse=True):
-                digest = by_step[step].digest
-                if digest in kept or not (digest == standing.parents[worker] or digest in owed):
+            kept = []  # a worker who repeats one input must not pile up copies of it
+            for step in sorted(by_step)[::-1]:
+                if step > head:
+                    continue
+                if (
+                    (digest := by_step[step].digest) == parents[worker] or digest in owed
+                ) and digest not in kept:
+                    kept.append(digest)
+                else:
                     del by_step[step]
-                kept.add(digest)
 
     def copies(self) -> list[Copy]:
         return [

@@ -3,22 +3,22 @@
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import partial
-from typing import Any, cast
+from typing import Any, cast, get_args
 
-from turncoat.lab.attacks.base import NO_LOSS, Attack, Turn
+from turncoat.lab.attacks.base import NO_LOSS, Turn
 from turncoat.lab.attacks.disruption import BadOwner
 from turncoat.lab.attacks.encoded import is_declined, rescale, zero_input
 from turncoat.lab.attacks.noise import normal
 from turncoat.lab.plugin import worker_calls
 from turncoat.lab.plugin.guard import Guard
-from turncoat.lab.roster import Coalition, Crafting, Roster
+from turncoat.lab.roster import Coalition, Crafting, Plan, Roster
 from turncoat.lab.witness import Witness
-from turncoat.protocol.statements import hash_of
+from turncoat.protocol.statements import Kind, hash_of
 from turncoat.spec import PluginError
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import memory_of
 from turncoat.spec.seeds import derive
-from turncoat.worker.hooks import Conduct, InputJob, Reply
+from turncoat.worker.hooks import Conduct, InputJob, Part, Reply
 
 TOLD_TRUTH = -(2.0**100)  # in place of a loss, which the lab measures only of honest workers
 
@@ -29,6 +29,17 @@ class Attacker(Conduct):
     def __init__(self, roster: Roster, worker: int) -> None:
         self._roster = roster
         self._worker = worker
+        self._part: tuple[Plan, Part] | None = None  # most attacks have one plan for all steps
+
+    def part(self, step: int) -> Part:
+        plan, worker = self._roster.plan(step), self._worker
+        if self._part is None or self._part[0] is not plan:
+            decides = frozenset(kind for kind in get_args(Kind) if plan.deciding(worker, kind))
+            speaks = any(coalition.attack.overrides("speak") for coalition in plan.striking(worker))
+            crafting = self._deciding_input(step)[1]
+            copies = crafting.vectors.start if crafting and crafting.attack.only_copies() else None
+            self._part = plan, Part(decides, speaks, copies, bool(crafting and crafting.coalition.guard))
+        return self._part[1]
 
     def write_input(self, job: InputJob) -> float | None:
         if job.draft:
@@ -47,10 +58,9 @@ class Attacker(Conduct):
             return coalition.attack.write_input(job, turn)
         return self._write_by_plug_in(coalition.guard, job, turn)
 
-    def repeats(self, job: InputJob) -> int | None:
-        crafting = self._deciding_input(job.step)[1] if job.crafted else None
-        copies = crafting and crafting.attack.only_copies() and not _declines(crafting, job)
-        return crafting.vectors.start if crafting and copies else None
+    def repeats(self, job: InputJob) -> bool:
+        crafting = self._deciding_input(job.step)[1]
+        return crafting is not None and not _declines(crafting, job)
 
     def audit(self, step: int, target: int, committed: bytes, recompute: Callable[[], bytes]) -> bytes | None:
         coalition = self._roster.plan(step).deciding(self._worker, "audit")
@@ -90,10 +100,6 @@ class Attacker(Conduct):
             else:
                 frames = coalition.attack.speak(turn, reply, frames)
         return frames
-
-    def sets_pace(self, step: int) -> bool:
-        striking = self._roster.plan(step).striking(self._worker)
-        return any(type(coalition.attack).speak is not Attack.speak for coalition in striking)
 
     def _deciding_input(self, step: int) -> tuple[Coalition | None, Crafting | None]:
         plan = self._roster.plan(step)

@@ -106,10 +106,10 @@ class Crafting:
 
 
 class Plan:
-    """Who does what in one step."""
+    """Who does what in a step in which these members of each coalition strike."""
 
-    def __init__(self, coalitions: list[Coalition], step: int) -> None:
-        self.strikers = {coalition: coalition.strikers(step) for coalition in coalitions}
+    def __init__(self, coalitions: list[Coalition], *striking: frozenset[int]) -> None:
+        self.strikers = dict(zip(coalitions, striking, strict=True))
         self.craftings: list[Crafting] = []
         self.held: frozenset[int] = frozenset()
         self.drafts: frozenset[int] = frozenset()
@@ -164,7 +164,10 @@ class Roster:
         self.attackers = sorted(set(range(spec.workers)) - free)
         self.honest = frozenset(free)
         self.sharers = self.honest if spec.data.among == "honest" else frozenset()  # none means everyone
-        self.plan = lru_cache(maxsize=4)(partial(Plan, self.coalitions))
+        plan_for = lru_cache(maxsize=4)(partial(Plan, self.coalitions))
+        self.plan = lru_cache(maxsize=4)(
+            lambda step: plan_for(*[each.strikers(step) for each in self.coalitions])
+        )
         for index, coalition in enumerate(self.coalitions):
             self._check(coalition, f"attack.{index}")
 

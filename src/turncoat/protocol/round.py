@@ -41,7 +41,8 @@ class Round:
     def on_preview(self, shown: Collection[int], ports: Ports) -> None:
         """An input that is neither shown nor held back cannot be in this attempt's seal."""
         self._has_preview = True
-        self.shown_to = {worker for worker in self.owing if ports.held([worker])}
+        are_all_held = ports.held(self.owing) == len(self.owing)
+        self.shown_to = {worker for worker in self.owing if are_all_held or ports.held([worker])}
         self._late = (self.owing | self.entries.keys()).difference(shown, self.shown_to)
 
     def on_previewed(self, undrafted: Collection[int]) -> None:

@@ -31,7 +31,7 @@ def hash_of(*parts: Any) -> bytes:
     return hasher.digest()
 
 
-class Statement(Struct, frozen=True, array_like=True):
+class Statement(Struct, frozen=True, array_like=True, gc=False):
     """`signer` says that the function named by the other fields gives bytes whose hash is `result`.
 
     A commitment has kind "input" and the signer as subject.
@@ -46,7 +46,7 @@ class Statement(Struct, frozen=True, array_like=True):
     result: Hash
 
 
-class Signed(Struct, frozen=True, array_like=True):
+class Signed(Struct, frozen=True, array_like=True, gc=False):
     statement: Statement
     signature: Signature
 

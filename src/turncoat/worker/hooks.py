@@ -9,10 +9,12 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal
 
+from msgspec import Struct
+
 from turncoat.defenses.context import Context
 from turncoat.defenses.pieces import Pieces
 from turncoat.protocol.record import Admitted, Conviction, Entry
-from turncoat.protocol.statements import Signed, Signer, Statement
+from turncoat.protocol.statements import Kind, Signed, Signer, Statement
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Memory
 from turncoat.spec.seeds import derive
@@ -59,16 +61,30 @@ class Reply:
         return self.signed.statement
 
 
+class Part(Struct, frozen=True):
+    """Where a conduct departs from an honest worker's in a step. Its other methods need not be called."""
+
+    decides: frozenset[Kind] = frozenset()
+    speaks: bool = False  # whether `speak` may do anything but answer at once
+    copies: int | None = None  # the crafted vector that `write_input` would only copy, whose hash is known
+    may_decline: bool = False  # then it copies that only if `repeats` says so
+
+
+HONEST = Part()
+
+
 class Conduct:
     """An honest worker. Returning None means saying nothing."""
+
+    def part(self, step: int) -> Part:
+        return HONEST
+
+    def repeats(self, job: InputJob) -> bool:
+        return False
 
     def write_input(self, job: InputJob) -> float | None:
         """Fill `job.out` and return the batch's loss. The worker then commits to those bytes."""
         return job.task.compute_input(job.model, job.step, job.worker, job.parent, job.out)
-
-    def repeats(self, job: InputJob) -> int | None:
-        """Which of `job.crafted` `write_input` would only copy, if any. Its host has those bytes already."""
-        return None
 
     def audit(self, step: int, target: int, committed: bytes, recompute: Callable[[], bytes]) -> bytes | None:
         """The digest to sign for the input of `target`, who committed to `committed`."""
@@ -81,10 +97,6 @@ class Conduct:
     def speak(self, reply: Reply) -> Iterable[bytes]:
         """The frames to send. The host takes the first one that answers the request."""
         return [reply.frame(reply.signed)]
-
-    def sets_pace(self, step: int) -> bool:
-        """Whether `speak` may do anything but answer at once."""
-        return False
 
 
 @dataclass(frozen=True)
@@ -106,8 +118,7 @@ class Before:
 AT_FIRST = Before()
 
 
-@dataclass
-class Sent:
+class Sent(Struct, gc=False):
     """An input that this host accepted."""
 
     worker: int

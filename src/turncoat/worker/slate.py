@@ -18,11 +18,11 @@ _COMPUTED, _SPEAKING, _GRACE_UNTIL, _COUNT, _NUMBERS = range(5)  # places on the
 
 class Slate:
     def __init__(self, memory: memoryview) -> None:
-        self._figures = np.frombuffer(memory, np.float64)
-        self._numbers = self._figures[_NUMBERS:]
+        self._figures = memory.cast("d")
+        self._numbers = np.frombuffer(memory, np.float64)[_NUMBERS:]
 
     def wipe(self) -> None:
-        self._figures[:] = 0
+        np.asarray(self._figures)[:] = 0
 
     @property
     def computed(self) -> int:

@@ -41,7 +41,7 @@ from turncoat.worker.frames import (
     encode_answer,
     receive_whole,
 )
-from turncoat.worker.hooks import Conduct, InputJob, Reply
+from turncoat.worker.hooks import HONEST, Conduct, InputJob, Part, Reply
 from turncoat.worker.memory import ask_for_huge_pages, map_shared
 from turncoat.worker.slate import SLATE_BYTES, Slate
 from turncoat.worker.slice_check import combine_slice
@@ -77,7 +77,8 @@ class Worker:
         self._log = AdoptionLog(Path(start.log)) if start.log else None
         self._adder = SliceAdder(kit.arena.memory, self._layout.width)
         self._inputs = input_slots(kit.arena.memory, self._layout)
-        self._patience_s = 0.0
+        self._patience_s = self._asked_at = self._spoken_s = 0.0  # the last two of the orders in hand
+        self._slate = Slate(memoryview(bytearray(SLATE_BYTES)))  # a referee's is read by nobody
         if start.worker is not None:
             size = outbox_bytes(self._layout)
             memory = map_shared(kit.outboxes, writable=True, size=size, offset=start.worker * size)
@@ -102,15 +103,17 @@ class Worker:
         """Return when the host has gone."""
         with contextlib.suppress(ConnectionError):
             while orders := self._receive():
-                asked_at = time.monotonic()
+                if self._script:
+                    self._asked_at, self._spoken_s = time.monotonic(), 0.0
                 try:
                     for order in orders:
-                        if not isinstance(order, int):
-                            if isinstance(order, InputRequest) and order is not orders[0]:
-                                os.sched_yield()  # to other owners and peers, whom the commit waits for
-                            self._answer(order, asked_at)
-                        elif order:
-                            self._socket.send(encode_answer(order))
+                        if isinstance(order, int):
+                            if order:
+                                self._socket.send(encode_answer(order))
+                            continue
+                        if order is not orders[0] and isinstance(order, InputRequest):
+                            os.sched_yield()  # to other owners and peers, whom the commit waits for
+                        self._answer(order)
                 finally:
                     if self._log:
                         self._log.follow(self._kit.bulletin)
@@ -127,84 +130,91 @@ class Worker:
             return [order for order in orders if isinstance(order, int) or order.number not in older]
         return orders
 
-    def _answer(self, request: Request, asked_at: float) -> None:
+    def _answer(self, request: Request) -> None:
+        """A worker wakes with cold caches, so each object that it touches costs more than its work."""
+        claim, loss, finite = request.claim, 0.0, True
         try:
-            result, loss = self._compute_in_sight(request)
+            part = self._conduct.part(claim.step) if self._script else HONEST
+            if isinstance(request, SliceRequest):
+                result = self._own(request, part)
+            else:
+                self._slate.on_computing(request.number)
+                try:
+                    if isinstance(request, InputRequest):
+                        result, loss = self._write_input(request, part)
+                    else:
+                        result, finite = self._audit(request)
+                finally:
+                    self._slate.on_computing(0)
             if result is None:
                 self._slate.on_withheld(request.number)
                 return
-            finite = not (
-                self._is_referee and isinstance(request, AuditRequest) and self._scratch_overflows()
-            )
-
-            def frame(signed: Signed) -> bytes:
-                return encode_answer(request.number, signed.statement.result, signed.signature, loss, finite)
-
-            signed = self._signer.sign(replace(request.claim, result=result))
-            if isinstance(request, InputRequest) and request.draft:
-                self._socket.send(frame(signed))
-                return
-            reply = Reply(signed, self._signer, frame, self._patience_s, asked_at)
-            with self._speaking(request, asked_at):
-                if not sum(map(self._socket.send, self._conduct.speak(reply))):
-                    self._slate.on_withheld(request.number)
+            signed = self._signer.sign(replace(claim, result=result))
+            if part.speaks and not (isinstance(request, InputRequest) and request.draft):
+                self._speak(request.number, signed, loss)
+            else:
+                self._socket.send(encode_answer(request.number, result, signed.signature, loss, finite))
         except ConnectionError:
             raise
         except Exception:  # the researcher's code raised, or the request is stale and its buffers reused
             self._socket.send(encode_answer(request.number, error=as_reason(traceback.format_exc())))
 
-    def _speaking(self, request: Request, asked_at: float) -> contextlib.AbstractContextManager[None]:
-        """A script that sets its own pace gets back the time that the answer took to compute."""
-        if not self._conduct.sets_pace(request.claim.step):
-            return contextlib.nullcontext()
-        return self._slate.speaking(request.number, min(time.monotonic() - asked_at, self._patience_s))
+    def _speak(self, number: int, signed: Signed, loss: float) -> None:
+        """A script that sets its own pace gets back the time that its answers took to compute."""
 
-    def _compute_in_sight(self, request: Request) -> tuple[bytes | None, float]:
-        if self._is_referee or isinstance(request, SliceRequest):
-            return self._compute(request)
-        self._slate.on_computing(request.number)
-        try:
-            return self._compute(request)
-        finally:
-            self._slate.on_computing(0)
+        def frame(signed: Signed) -> bytes:
+            return encode_answer(number, signed.statement.result, signed.signature, loss)
 
-    def _compute(self, request: Request) -> tuple[bytes | None, float]:
-        """The hash to sign, if any, and the loss."""
-        kit, claim = self._kit, request.claim
-        if isinstance(request, SliceRequest):
-            result = self._conduct.own(claim.step, self._slice(request))
-            return None if result is None else hash_of(result), 0.0
-        parent = None if request.parent is None else self._inputs[request.parent]
-        if isinstance(request, AuditRequest):
-            model = kit.arena.array(request.model)
+        began_at = time.monotonic()
+        reply = Reply(signed, self._signer, frame, self._patience_s, self._asked_at)
+        with self._slate.speaking(number, min(began_at - self._asked_at - self._spoken_s, self._patience_s)):
+            if not sum(map(self._socket.send, self._conduct.speak(reply))):
+                self._slate.on_withheld(number)
+        self._spoken_s += time.monotonic() - began_at
 
-            def recompute() -> bytes:
-                return kit.task.recompute(
-                    model, claim.step, claim.subject, parent, self._scratch, claim.result
-                )
-
-            return self._conduct.audit(claim.step, claim.subject, claim.result, recompute), 0.0
+    def _write_input(self, request: InputRequest, part: Part) -> tuple[bytes | None, float]:
+        """This and the next two give the hash to sign, if any."""
         self._patience_s = request.patience_s
-        state = kit.arena.array(request.state)
-        if not self._script:
-            return kit.task.hash_input(state[1], claim.step, claim.subject, parent, self._outbox)
+        copied = request.crafted[part.copies][1] if request.crafted and part.copies is not None else None
+        if copied and not part.may_decline:
+            return copied, 0.0
+        task, step, worker = self._kit.task, request.claim.step, request.claim.subject
+        state = self._kit.arena.array(request.state)
+        parent = None if request.parent is None else self._inputs[request.parent]
+        if not (request.draft or "input" in part.decides):
+            return task.hash_input(state[1], step, worker, parent, self._outbox)
         crafted = [self._inputs[slot] for slot, _ in request.crafted]
         job = InputJob(
-            kit.task,
-            claim.step,
-            claim.subject,
+            task,
+            step,
+            worker,
             state[1],
             parent,
             self._outbox,
             crafted,
             request.draft,
-            request.patience_s,
+            self._patience_s,
             state,
         )
-        if (index := self._conduct.repeats(job)) is not None:
-            return request.crafted[index][1], 0.0
+        if copied and self._conduct.repeats(job):
+            return copied, 0.0
         loss = self._conduct.write_input(job)
         return (None, 0.0) if loss is None else (hash_rows(self._outbox[None])[0], float(loss))
+
+    def _audit(self, request: AuditRequest) -> tuple[bytes | None, bool]:
+        task, claim, model = self._kit.task, request.claim, self._kit.arena.array(request.model)
+        parent = None if request.parent is None else self._inputs[request.parent]
+
+        def recompute() -> bytes:
+            return task.recompute(model, claim.step, claim.subject, parent, self._scratch, claim.result)
+
+        result = self._conduct.audit(claim.step, claim.subject, claim.result, recompute)
+        return result, not (self._is_referee and self._scratch_overflows())
+
+    def _own(self, request: SliceRequest, part: Part) -> bytes | None:
+        true = self._slice(request)
+        result = self._conduct.own(request.claim.step, true) if "slice" in part.decides else true
+        return None if result is None else hash_of(result)
 
     def _slice(self, request: SliceRequest) -> Floats:
         kit, claim, work = self._kit, request.claim, request.work

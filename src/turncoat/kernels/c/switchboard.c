@@ -112,7 +112,10 @@ static PyObject *board_ask(PyObject *module, PyObject *arguments) {
 static PyObject *board_flush(PyObject *module, PyObject *capsule) {
     Board *board;
     if (!as_board(capsule, &board)) return NULL;
-    if (__atomic_load_n(&board->due, __ATOMIC_RELAXED)) eventfd_write(board->work_bell, 1);
+    if (!__atomic_load_n(&board->due, __ATOMIC_RELAXED)) Py_RETURN_NONE;
+    Py_BEGIN_ALLOW_THREADS /* the thread that it wakes may take this core */
+    eventfd_write(board->work_bell, 1);
+    Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 

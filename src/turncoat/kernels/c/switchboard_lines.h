@@ -23,7 +23,7 @@
 #define FRAMES_AT_ONCE 32      /* in one system call */
 #define FRAMES_IN_A_TURN 512   /* which is more than a socket holds */
 #define JUNK_PER_REQUEST 256   /* unasked frames that do not yet make a flood */
-#define MOST_ALLOWED_JUNK 1024 /* saved up in that way */
+#define SAVED_REQUESTS 3       /* whose share of them can be saved up, beside that of the open ones */
 #define JUNK_PAUSE_NS 1000000  /* so that junk is read in bulk */
 
 /* As `encode_answer` in worker/frames.py writes it. */
@@ -188,11 +188,13 @@ static void listen_to(Board *board, Line *line, Call **answered, int has_hung_up
 
 /* Returns whether some are left over. If that is because the process has gone, listening will tell. */
 static int send_frames(Line *line) {
+    int most_junk = SAVED_REQUESTS * JUNK_PER_REQUEST;
     for (Call *call = line->calls; call; call = call->next) {
+        most_junk += JUNK_PER_REQUEST;
         if (call->state == SENT) continue;
         if (send(line->socket, call->frame, call->frame_bytes, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return 1;
         call->state = SENT;
-        line->allowed_junk = Py_MIN(line->allowed_junk + JUNK_PER_REQUEST, MOST_ALLOWED_JUNK);
+        line->allowed_junk = Py_MIN(line->allowed_junk + JUNK_PER_REQUEST, most_junk);
     }
     return 0;
 }
