@@ -6,6 +6,7 @@ A call blocks until the others' frames are in, or until the ticket's work is aba
 
 import threading
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -104,7 +105,8 @@ class Group:
         self.held = [layout.slices_of(member.first_stripe, member.end_stripe) for member in begin.members]
         self.cuts = [slice(slices.start, slices.stop) for slices in self.held]
         self.plans: list[Array] = []  # every answer of `agree` and `collect`, for the owners
-        self.balance = Balance(layout.slices, self.cuts[self.rank], self.size)
+        self._new_balance = partial(Balance, layout.slices, self.cuts[self.rank], self.size)
+        self.balance = self._new_balance()
         self._calls = 0
 
     def next_call(self, count: int = 1) -> int:
@@ -145,6 +147,7 @@ class Group:
     def begin_settling(self, step: int) -> Callable[[], None]:
         """Close the balance. Return the function that waits for the others', and raises if any is wrong."""
         finish = self.begin_all_to_all([self.balance.closed(self.plans)] * self.size)
+        self.plans, self.balance = [], self._new_balance()
         return lambda: insist_on_balance(finish(), step, self._machines)
 
     def join(self, part: Array, whole: Array, like: Floats | None = None) -> None:
@@ -196,7 +199,7 @@ class Group:
         partials = measure()
         if partials[0].nbytes <= SMALL_PARTIAL_BYTES:
             everyone = self.all_gather(np.stack(partials))
-            plan = np.asarray(choose(add_in_order(partial for each in everyone for partial in each)))
+            plan = np.asarray(choose(add_in_order(part for each in everyone for part in each)))
         else:
             plan = self._agree_in_turn(partials, choose)
         self.plans.append(plan)

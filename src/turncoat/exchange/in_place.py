@@ -1,6 +1,6 @@
 """What a lone host has in place of the stripes exchange: it reads the pieces where they lie."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from turncoat.defenses import LocalPieces
 from turncoat.exchange.checked import CheckedLocal
@@ -22,6 +22,3 @@ class InPlace:
         pieces = CheckedLocal.of_inputs(self._layout, self._arena.slots, slots, workers)
         pieces.link = group
         return pieces
-
-    def expect(self, inputs: Sequence[Bytes]) -> None:
-        """There is nothing to prepare."""

@@ -98,9 +98,6 @@ class Stripes:
         values, rows = self.matrix.swapaxes(0, 1), self._row_of[workers]
         return CheckedLocal(layout, group.held[group.rank], values, self._scales, rows, workers, group)
 
-    def expect(self, inputs: Sequence[Bytes]) -> None:
-        """Nothing travels before its workers have signed it."""
-
     def _sources(self, inputs: Mapping[int, Bytes]) -> dict[int, int]:
         """For each worker, the first with the same sample if its whole input is the same, or else itself."""
         stride = self._layout.input_bytes // SAMPLED_BYTES | 1

@@ -46,9 +46,6 @@ class Sums:
         self.notebook.complete(slots)
         return SpreadPieces(self, group, np.array(workers, np.int64), slots)
 
-    def expect(self, inputs: Sequence[Bytes]) -> None:
-        self.notebook.complete(self._keep(inputs))
-
     def rows(self, slots: Ids) -> Rows:
         layout, inputs = self.layout, self.arena.slots
         return Rows(layout.pieces(inputs).swapaxes(0, 1), slots, layout.scales(inputs).T, slots)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -9,7 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
-from turncoat.defenses import Pieces
+from turncoat.defenses import Pieces, plugin_files_of
 from turncoat.defenses.local import local
 from turncoat.exchange.choice import are_stripes_quicker, may_use_sums
 from turncoat.exchange.group import Group
@@ -37,14 +38,13 @@ class Exchange(Protocol):
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> Pieces:
         """Contribute this host's inputs, and return its slices of everyone's."""
 
-    def expect(self, inputs: Sequence[Bytes]) -> None:
-        """Use a wait to prepare for inputs that are likely to be sealed. It may overlap the seal's calls."""
-
 
 @dataclass
-class Progress:
-    """Where a combine reports. Each is called on the combine's thread."""
+class Sealed:
+    """A seal, and where its combine reports. Each function is called on the combine's thread."""
 
+    entries: Sequence[Entry | Admitted]
+    sent: Sequence[Sent]  # those here
     on_combined: Callable[[range, dict[int, Handout]], None]  # the slices here, and what their owners need
     on_built: Callable[[Built], None]
     on_noted: Callable[[bytes], None]
@@ -117,20 +117,21 @@ class Combining:
         self._pages.forget(map(self._arena.slot, crafted))
         settle()
         on_crafted([examine(layout, data) for data in crafted], Seen(tuple(step.pieces.workers.tolist()), ()))
-        exchange.expect(crafted)
 
     def combine(
         self,
         group: Group,
         exchange: Exchange,
         version: Version,
-        entries: Sequence[Entry | Admitted],
-        sent: Sequence[Sent],
-        progress: Progress,
+        inputs: Mapping[int, Bytes],
+        seal: Future[Sealed],
     ) -> None:
-        """All that the next inputs wait for comes first. Checks and measurements run beside those."""
+        """All that the next inputs wait for comes first. Checks and measurements run beside those.
+
+        On a guess the `seal` is still to come, or raises `Abandoned`.
+        """
         began_at = time.monotonic()
-        pieces = exchange.gather(group, {each.worker: each.data for each in sent})
+        pieces = exchange.gather(group, inputs)
         drawn = redone_slices(self._spec, version.standing.basis)
         brought = pieces.begin_bringing(drawn) if isinstance(pieces, SpreadPieces) else dict
         step = self._step(version, pieces)
@@ -146,20 +147,31 @@ class Combining:
                 local(pieces),
                 exchange.matrix if isinstance(exchange, Stripes) else self._arena.slots,
             )
-            usual = hand_out(slices.start, matrix, here.block.slots, here.scales, sent)
-        statistics = next_statistics(self._layout, version.state, (each.data for each in sent), group)
+            usual = hand_out(slices.start, matrix, here.block.slots, here.scales, inputs)
+        statistics = next_statistics(self._layout, version.state, inputs.values(), group)
+        entries = seal.result().entries if self._rules.lab.learns else ()
         state = step.next_state(entries, combined, self._arena.take, statistics)
         whole, last = self._rules.start_of(state), self._rules.start_of(version.state)
         finish_join = group.begin_join(combined.aggregate, whole, like=last)
         took_s = time.monotonic() - began_at
-        redone = {index: hand_out(index, *arrays) for index, arrays in brought().items()}
-        progress.on_combined(slices, dict.fromkeys(slices, usual) | redone)
+        handouts = dict.fromkeys(slices, usual)
+        handouts |= {index: hand_out(index, *arrays) for index, arrays in brought().items()}
+        if was_sealed := seal.done():
+            seal.result().on_combined(slices, handouts)
         finish_join()
-        progress.on_built(step.build(state, combined, took_s))
+        built, sealed = step.build(state, combined, took_s), seal.result()
+        if not was_sealed:
+            sealed.on_combined(slices, handouts)
+        sealed.on_built(built)
 
-        note = step.note(sent, combined)
+        note = step.note(sealed.sent, combined)
         group.begin_settling(step.number)()
-        progress.on_noted(note)
+        sealed.on_noted(note)
+
+    def may_guess(self, exchange: Exchange) -> bool:
+        """A plug-in would notice a call that comes to nothing, and so would the stripes' matrix."""
+        has_plugin = self._spec.optimizer.file or plugin_files_of(self._spec.defense)
+        return not has_plugin and not isinstance(exchange, Stripes)
 
     def _takes_sums(self, version: Version, group: Group) -> bool:
         """From what all members know alike. Within one computer, sums spare the copies of all pieces."""

@@ -1,13 +1,16 @@
 """Starts a ticket's preview or combine, and brings their results back to the loop's thread."""
 
 import asyncio
-from collections.abc import Callable, Collection
+import math
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import Future
 from functools import partial
 
-from turncoat.exchange.group import Group, Mailbox
+from turncoat.exchange.group import Abandoned, Group, Mailbox
 from turncoat.exchange.mesh import Mesh
 from turncoat.host.audit_requests import AuditRequests
-from turncoat.host.combining import Combining, Progress
+from turncoat.host.combining import Combining, Exchange, Sealed
+from turncoat.host.guess import Guess
 from turncoat.host.intake import Intake
 from turncoat.host.jobs import Jobs
 from turncoat.host.owner_work import Handout
@@ -15,7 +18,7 @@ from turncoat.host.phases import Phases
 from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined
 from turncoat.protocol.host_seal import HostSeal
-from turncoat.protocol.messages import Begin, Preview, Seal, Ticket
+from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
 from turncoat.protocol.ports import Built, Version
 from turncoat.worker.hooks import Phase, Seen
 
@@ -44,10 +47,15 @@ class Teamwork:
         self._phases, self._at = phases, at
         self.mailbox = Mailbox()
         self._draft_timer: asyncio.TimerHandle | None = None
+        self._guess: Guess | None = None  # between a preview and its seal
+        self._guessed_right_in: Attempt | None = None  # at the last seal
 
     def abandon(self) -> None:
-        self._jobs.abandon()
-        self.mailbox.open(None)
+        """A seal abandons first, and may then take up the guess."""
+        if self._guess:
+            asyncio.get_running_loop().call_soon(self._drop, self._guess)
+        else:
+            self._stop_work()
         self._audit_requests.abandon()
         self._stop_waiting_for_drafts()
 
@@ -65,6 +73,7 @@ class Teamwork:
             self._phases.end(step, "craft")
             intake.release(crafted, seen)
             then(undrafted)
+            self._make_guess(begin, version, preview, crafted, group, exchange)
 
         def show() -> None:
             self._stop_waiting_for_drafts()
@@ -90,8 +99,16 @@ class Teamwork:
         self._phases.end(step, "send")
         self._phases.end(step, "extension")
         self._at(step, "seal")
-        group = self._group(begin, seal.ticket)
-        exchange = self._combining.exchange_for(begin.attempt, version, group)
+        guess, self._guessed_right_in = self._guess, None
+        if guess and guess.is_right(version.standing.basis, seal):
+            self._guessed_right_in = begin.attempt
+        if guess and self._guessed_right_in and guess.sealed:
+            self._guess, sealed, work = None, guess.sealed, None
+            self._audit_requests.on_ticket(seal.ticket)
+        else:
+            group, sealed = self._group(begin, seal.ticket), Future()
+            exchange = self._combining.exchange_for(begin.attempt, version, group)
+            work = partial(self._combining.combine, group, exchange, version)
         here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
         sent = [self._services.inputs.at(worker, step) for worker in here]
 
@@ -114,15 +131,55 @@ class Teamwork:
                 tell()
 
         report = self._jobs.reporter
-        progress = Progress(report(on_combined), report(on_built), report(on_noted))
-        asyncio.get_running_loop().call_soon(
-            self._at, step, "audit"
-        )  # once the peers are named, not yet woken
-        self._jobs.start(
-            partial(self._combining.combine, group, exchange, version, seal.entries, sent, progress)
+        # Once the peers are named, and not yet woken.
+        asyncio.get_running_loop().call_soon(self._at, step, "audit")
+        sealed.set_result(Sealed(seal.entries, sent, report(on_combined), report(on_built), report(on_noted)))
+        if work:
+            self._jobs.start(partial(work, {each.worker: each.data for each in sent}, sealed))
+
+    def _make_guess(
+        self,
+        begin: Begin,
+        version: Version,
+        preview: Preview,
+        crafted: Sequence[Examined],
+        group: Group,
+        exchange: Exchange,
+    ) -> None:
+        """Work begins on it only if the last guess was right, since a wrong one takes the cores."""
+        services, step = self._services, preview.step
+        members, expelled = (
+            {m.machine for m in begin.members},
+            version.standing.expelled(services.manifest.spec),
         )
+        copies = {
+            worker: crafted[index]
+            for worker, index in services.lab.copies(step).items()
+            if begin.placement[worker] in members and worker not in expelled
+        }
+        self._guess = guess = Guess(begin.attempt, version.standing.basis, preview.workers, copies)
+        is_sound = not any(math.isnan(each.norm) for each in crafted)
+        if is_sound and self._guessed_right_in == begin.attempt and self._combining.may_guess(exchange):
+            here = {w for w, machine in enumerate(begin.placement) if machine == self._machine}
+            shown = [services.inputs.at(w, step) for w in preview.workers if w in here and w not in copies]
+            inputs = {each.worker: each.data for each in shown}
+            inputs |= {worker: each.data for worker, each in copies.items() if worker in here}
+            sealed = guess.begin(shown)
+            self._jobs.start(partial(self._combining.combine, group, exchange, version, inputs, sealed))
+
+    def _drop(self, guess: Guess | None) -> None:
+        if guess and guess is self._guess:
+            self._guess = None
+            self._stop_work()
+            if guess.sealed:
+                guess.sealed.set_exception(Abandoned())
+
+    def _stop_work(self) -> None:
+        self._jobs.abandon()
+        self.mailbox.open(None)
 
     def _group(self, begin: Begin, ticket: Ticket) -> Group:
+        self._drop(self._guess)
         self.mailbox.open(ticket)
         self._audit_requests.on_ticket(ticket)
         return Group(self._mesh, self.mailbox, self._services.manifest.layout, self._machine, begin, ticket)

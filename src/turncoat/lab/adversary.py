@@ -5,7 +5,7 @@ measures the seal, reusing the honest mean if crafting saw the same inputs. It n
 """
 
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache
 from pathlib import Path
@@ -83,6 +83,7 @@ class Adversary(Lab):
         self._learners = [
             c for c in self.roster.coalitions if not (is_older and c.guard) and c.attack.learns()
         ]
+        self.learns = bool(self._learners)
         self.needs_stripes = any(a.needs_pieces() or a.sees == "coalition" for _, a in self._crafters) or any(
             may_read_pieces(type(coalition.attack).learn) for coalition in self._learners
         )
@@ -118,6 +119,10 @@ class Adversary(Lab):
 
     def drafts(self, step: int) -> Collection[int]:
         return self.roster.plan(step).drafts
+
+    def copies(self, step: int) -> Mapping[int, int]:
+        copying = (each for each in self.roster.plan(step).craftings if each.attack.only_copies())
+        return {worker: each.vectors.start for each in copying for worker in each.senders}
 
     def craft(self, step: int, pieces: Pieces, start: Floats, before: Before = AT_FIRST) -> list[Floats]:
         """Attacks that try the defense come last, and know the vectors crafted before theirs."""

@@ -5,7 +5,7 @@ host. The state machines see neither: they learn how many inputs are held back, 
 that they cannot read.
 """
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal
 
@@ -152,6 +152,7 @@ class Lab:
     """
 
     needs_stripes = False  # whether it asks more of `Pieces` than the sums exchange can answer
+    learns = False  # whether `learn` does anything
 
     def script(self, worker: int) -> bytes:
         """What a worker's process is told about its conduct. It must not hold the run's seed."""
@@ -180,6 +181,10 @@ class Lab:
     def drafts(self, step: int) -> Collection[int]:
         """Held workers who first write a draft, which `craft` sees in place of their input."""
         return ()
+
+    def copies(self, step: int) -> Mapping[int, int]:
+        """Which crafted vector each held worker will probably send unchanged, for those who will."""
+        return {}
 
     def craft(self, step: int, pieces: Pieces, start: Floats, before: Before = AT_FIRST) -> list[Floats]:
         """Vectors for the held workers, as (S, width) parts, from the inputs that have arrived.
