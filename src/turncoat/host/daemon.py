@@ -72,6 +72,7 @@ class Daemon:
         """A host that has just been restarted still has to get that step, and to start its workers."""
         node = self._node
         if (node.agent.host.step >= step and node.host_workers.started) or self._loop.time() > deadline:
+            node.phase_sharing.end(waits=False)
             self._end()
         self._loop.call_later(self._node.timing.tick_s, self._end_at, step, deadline)
 
@@ -169,6 +170,7 @@ class Daemon:
 
     def _exit(self, code: int) -> NoReturn:
         self._node.phases.flush()
+        self._node.phase_sharing.end(waits=code in (ENDED, STOPPED))
         sys.stderr.flush()
         os._exit(code)  # the threads hold nothing that must be saved, and the children die with us
 

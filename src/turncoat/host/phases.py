@@ -7,7 +7,8 @@ from pathlib import Path
 import msgspec
 
 from turncoat.exchange.timeline import Timeline
-from turncoat.protocol.messages import Vitals
+from turncoat.ledger.phase_totals import Totals
+from turncoat.protocol.messages import Arrived, Vitals
 
 FILE_NAME = "phases.jsonl"
 # Each phase ends at the mark of its name. Audit and commit overlap the next step's send.
@@ -24,6 +25,8 @@ class Phases:
         self._lines: list[bytes] = []
         self._vitals: list[dict[str, float]] = []  # reported since the last line
         self.leader_s = 0.0  # processor time in the leader since the last step
+        self.totals = Totals()  # without this host's first step, in which its workers warm up
+        self._is_warm = False
 
     def open(self, step: int) -> None:
         self._marks.setdefault(step, {"open": time.monotonic()})
@@ -33,6 +36,11 @@ class Phases:
         self._marks.get(step, {}).setdefault(phase, time.monotonic())
         if phase in _LOCAL:
             self._timeline.note(f"ends {phase}")
+
+    def on_arrived(self, arrived: Arrived) -> None:
+        """Hosts wait for each other in every phase, so only their own inputs tell which is the slowest."""
+        if arrived.entries and not arrived.previewed:
+            self._marks.get(arrived.step, {})["last input"] = time.monotonic()
 
     def on_vitals(self, vitals: Vitals) -> None:
         measured = msgspec.structs.asdict(vitals)
@@ -52,7 +60,11 @@ class Phases:
             for phase in PHASES:
                 end = max(last, marks.get(phase, last))
                 taken[phase], last = round(1000 * (end - last), 1), end
-            line = {"step": step, "ms": taken, "bytes": bytes_sent - self._bytes_sent}
+            inputs_ms = round(1000 * (marks.get("last input", marks["open"]) - marks["open"]), 1)
+            if self._is_warm:
+                self.totals += Totals(1, step, taken, inputs_ms)
+            self._is_warm = True
+            line = {"step": step, "ms": taken, "inputs_ms": inputs_ms, "bytes": bytes_sent - self._bytes_sent}
             rest, self._vitals = {"leader_ms": round(1000 * self.leader_s, 1), "vitals": self._vitals}, []
             self._lines.append(msgspec.json.encode(line | rest) + b"\n")
         self._bytes_sent, self.leader_s = bytes_sent, 0.0

@@ -32,6 +32,7 @@ from turncoat.host.left_parents import LeftParents
 from turncoat.host.lone_copy import LoneCopy
 from turncoat.host.lost_marks import LostMarks
 from turncoat.host.parent_copies import CopyFolder, Holders
+from turncoat.host.phase_sharing import PhaseSharing
 from turncoat.host.phases import Phases
 from turncoat.host.recovery import Recovery
 from turncoat.host.referees import Referees
@@ -55,6 +56,7 @@ from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.messages import (
+    Arrived,
     Begin,
     Message,
     Ping,
@@ -180,6 +182,7 @@ class RealPorts:
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases
         self._teamwork = Teamwork(services, self._machine, *parts, self._at)
         self._ledger = Ledger(cluster, manifest.run, self._machine)
+        self.phase_sharing = PhaseSharing(self.phases, self._ledger.phase_totals, self._machine)
         here = cluster.machines[self._machine].address
         distant = [keeper for keeper in cluster.keepers if cluster.machines[keeper].address != here]
         self._ledger_calls = LedgerCalls(
@@ -306,6 +309,8 @@ class RealPorts:
     def send(self, machine: int, message: Message) -> None:
         if isinstance(message, Vitals):
             self.phases.on_vitals(message)
+        elif isinstance(message, Arrived):
+            self.phases.on_arrived(message)
         if machine == self._machine:
             self._inbox.post(self._on_message, machine, message)
         elif isinstance(message, Probe):  # a large one would hold up the pings behind it

@@ -107,7 +107,9 @@ class Launcher:
         troubles = partial(self._troubles, manifest.run)
         with (
             closing(ledger),
-            Follower(self._out, ledger, troubles, partial(diagnose, self.cluster)) as follower,
+            Follower(
+                self._out, ledger, troubles, partial(diagnose, self.cluster), totals=ledger.phase_totals
+            ) as follower,
         ):
             try:
                 status = self._await_end(manifest, genesis, ledger, follower, watch)

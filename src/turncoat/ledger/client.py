@@ -48,6 +48,7 @@ from turncoat.ledger.messages import (
     Request,
 )
 from turncoat.ledger.packed_aggregate import pack_aggregate
+from turncoat.ledger.phase_totals import StoredTotals
 from turncoat.ledger.run_clock import RunClock
 from turncoat.protocol.lead import Lead, Status
 from turncoat.spec.schema import StorageSpec
@@ -76,6 +77,7 @@ class Ledger:
         self._recent: dict[int, Commit] | None = None  # kept up with each read, once a history wants it
         self._clock: RunClock | None = None  # since this caller last took over
         self._beats = itertools.count()
+        self.phase_totals = StoredTotals(self._etcd, self._keys)
         self._stored_leads_s: dict[int, float] = {}  # of that clock
 
     def create(self, genesis_hash: bytes, storage: StorageSpec, is_scored: bool = False) -> None:

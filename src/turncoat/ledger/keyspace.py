@@ -78,6 +78,7 @@ class RunKeys:
         self.hosts = f"{self.all}hosts/"
         self.elections = f"{self.all}elections/"
         self.resumes = f"{self.all}resumes/"
+        self.phases = f"{self.all}phases/"
 
     def commit(self, step: int) -> str:
         return f"{self.commits}{step:08}"

@@ -54,7 +54,14 @@ class FaultLog:
 def watch(cluster: Cluster, machine: int, folder: Path, turn: int) -> None:
     manifest, _ = read_manifest(folder / BUNDLE)
     ledger, faults = Ledger(cluster, manifest.run, machine), FaultLog(cluster, machine, manifest, folder)
-    with Follower(folder, ledger, diagnose=partial(diagnose, cluster), is_job=True, turn=turn) as follower:
+    with Follower(
+        folder,
+        ledger,
+        diagnose=partial(diagnose, cluster),
+        is_job=True,
+        turn=turn,
+        totals=ledger.phase_totals,
+    ) as follower:
         while (lead := follower.lead) is None or not lead.status.ended:
             time.sleep(POLL_S)
             if follower.scorer.rot:

@@ -40,6 +40,7 @@ from turncoat.results.causes import cause_of
 from turncoat.results.events import read_events
 from turncoat.results.files import Caught, Metrics, Scores, Summary, read_metrics
 from turncoat.results.stalls import read_stalls
+from turncoat.results.step_times import step_times
 from turncoat.results.summary import summarize
 from turncoat.system.files import write_atomically
 
@@ -120,12 +121,13 @@ def _run_section(contents: Contents, index: int) -> dict[str, Any]:
     run = contents.runs[index]
     events = read_events(run.folder)
     metrics = [] if run.summary else read_metrics(run.folder)
-    faults = [event for event in events if event.kind not in ("state", "conviction")]
+    faults = [event for event in events if event.kind not in ("state", "conviction", "slow", "timing")]
     return {
         "run": run,
         "tiles": dict(_tiles(run, run.summary) if run.summary else _tiles_so_far(run, metrics)),
         "convictions": _convictions(run, metrics),
         "pictures": _pictures(contents.run_figures(index)),
+        "times": step_times(events),
         "stalls": read_stalls(run.folder),
         "events": faults[-MAX_LISTED_EVENTS:],
         "event_count": len(faults),

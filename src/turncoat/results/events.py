@@ -16,14 +16,24 @@ from turncoat.system.files import append_line, salvage_lines
 FILE_NAME = "events.jsonl"
 
 
+class Timing(Struct, frozen=True):
+    """Means over the steps so far."""
+
+    phase_ms: tuple[tuple[str, float], ...]
+    inputs_ms: tuple[tuple[int, float], ...]  # until a machine's last input, from the slowest machine on
+    median_inputs_ms: float
+    machines: int
+
+
 class Event(Struct, frozen=True, kw_only=True):
     time: float = field(default_factory=time.time)
-    kind: Literal["state", "fault", "exit", "leader", "conviction"]
+    kind: Literal["state", "fault", "exit", "leader", "conviction", "slow", "timing"]
     step: int | None = None  # the last committed; for a fault or a conviction, the step in which it came
     state: State | None = None  # lasts until the next event of the kind "state"
     machine: int | None = None
     text: str = ""
     proof: bytes | UnsetType = UNSET  # a `Conviction` of a stalled step
+    timing: Timing | UnsetType = UNSET
 
 
 def log_event(folder: Path, event: Event) -> None:

@@ -17,6 +17,7 @@ from typing import Self
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
 from turncoat.ledger.keyspace import Election
+from turncoat.ledger.phase_totals import EVERY_S, StoredTotals
 from turncoat.protocol.lead import Lead, State, Status
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.protocol.stalls import AWAITS_SCORER
@@ -26,6 +27,7 @@ from turncoat.results.events import Event, conviction_event, log_event, read_eve
 from turncoat.results.files import BUNDLE, Summary, write_status
 from turncoat.results.score import RETRY_S, Scorer
 from turncoat.results.stalls import UNSEEN_STEPS
+from turncoat.results.step_times import SlowLog, TimingLog
 
 POLL_S = 0.05
 LISTEN_S = 0.1  # between reads of the ledger, each of which costs etcd a round among its members
@@ -105,6 +107,7 @@ class Follower:
         diagnose: Callable[[], str] = str,
         is_job: bool = False,
         turn: int = 1,
+        totals: StoredTotals | None = None,
     ) -> None:
         """`diagnose` is asked, and may take a second, when the ledger does not answer.
 
@@ -130,6 +133,8 @@ class Follower:
         self._has_started = unstalled[-1:] == [("starting", self._turn)]
         self._logged_epoch = max(epochs, default=0)
         self._logged_convictions = {(event.step, event.text) for event in events if event.proof}
+        self._slow_log = SlowLog(folder, events)
+        self._timing_log = TimingLog(folder, events, totals) if totals else None
         self._scoring_error = ""
         self._noted, self._noted_at = -1, 0.0
         self.scorer = Scorer(folder, is_job=is_job)
@@ -138,7 +143,7 @@ class Follower:
         self.stopping = False  # set once the hosts are told to stop, after which their silence is no stall
         self._threads = [
             threading.Thread(target=loop, name=loop.__name__, daemon=True)
-            for loop in (self._listen, self._score, self._report)
+            for loop in (self._listen, self._score, self._report, self._time)
         ]
         for thread in self._threads:
             thread.start()
@@ -177,6 +182,8 @@ class Follower:
                     raise Unavailable(str(error)) from error
                 if self.scorer.latest.step < self.step and Status(state).ended:
                     state, reason = "stopped", f"its last steps could not be read ({error})"
+            if self._timing_log and not self._heard.error:
+                self._timing_log.finish(self.step)
             summary = self.scorer.finish(state, reason)
             self._closed.set()
         with self._writing:
@@ -197,6 +204,7 @@ class Follower:
                 lead = self._ledger.read()
                 self._log_leaders(lead)
                 self._log_convictions(lead)
+                self._slow_log.on_lead(lead)
                 was_blind = time.monotonic() - self._heard.read_at > SILENCE_S
                 if self._is_job and (was_blind or self.lead is None):
                     self._log_unseen_recovery(lead)
@@ -213,6 +221,14 @@ class Follower:
                     self._heard = replace(self._heard, error=self._diagnose() or str(error))
                 continue
             self._heard = self._heard.after(lead, time.monotonic())
+
+    def _time(self) -> None:
+        while self._timing_log and not self._closed.wait(EVERY_S):
+            with suppress(Unavailable):
+                totals = self._timing_log.stored.read_all()
+                with self._writing:
+                    if not self._closed.is_set():
+                        self._timing_log.on_totals(totals)
 
     def _log_leaders(self, lead: Lead) -> None:
         """All that the log lacks and the ledger remembers, also from when nobody followed the run."""

@@ -26,6 +26,7 @@ from turncoat.results.causes import cause_of
 from turncoat.results.events import Event, convictions_in, read_events
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Convicted, Evaluation, Metrics, Summary, read_summary
 from turncoat.results.stalls import Stall, read_stalls
+from turncoat.results.step_times import StepTimes, step_times
 from turncoat.results.summary import failed_to_repeat, finite
 
 MAX_STALLS = 100  # the latest
@@ -85,6 +86,7 @@ class RunView(Struct):
     convicted: list[Convicted]  # those after `step` are of a step that has stalled, and not committed
     void: bool  # the run has failed in a way that makes those convictions prove nothing
     stalls: list[Stall]
+    times: StepTimes
     result: Result | None  # once the job has ended
 
 
@@ -237,6 +239,7 @@ class Watch:
             convicted=self._convicted() + uncommitted,
             void=bool(summary and (summary.void_convictions or (uncommitted and failed_to_repeat(summary)))),
             stalls=[replace(stall, causes=list(map(cause_of, stall.causes))) for stall in stalls],
+            times=step_times(events),
             result=_result(run, summary) if summary else None,
         )
 

@@ -2,7 +2,7 @@
 
 import { NOT_STARTED, UNAUTHORIZED, describe, request } from "./api.js";
 import { chart } from "./chart.js";
-import { badge, count, duration, el, link, moment, note, number, part, percent, table } from "./dom.js";
+import { badge, bar, count, duration, el, link, moment, note, number, part, percent, table } from "./dom.js";
 import { hasEnded, progress, timeLeft } from "./queue.js";
 
 const REASONS = {
@@ -176,6 +176,18 @@ function drawStalls({ stalls, isStalled }) {
   ];
 }
 
+function drawTimes({ phases, notes, slow }) {
+  if (!phases.length && !slow.length) return [];
+  const total = phases.reduce((sum, [, ms]) => sum + ms, 0);
+  const row = ([phase, ms]) => [phase, `${number(ms)} ms`, bar(ms, total)];
+  return [
+    el("h2", {}, "Where a step's time goes"),
+    phases.length ? table(["Phase", "Takes", ""], phases.map(row)) : null,
+    ...notes.map(note),
+    ...slow.map((line) => el("p", {}, line)),
+  ];
+}
+
 function drawConvictions(path, { convicted, isVoid }) {
   const row = ({ worker, step, reason, isCommitted }) => [
     String(worker),
@@ -196,6 +208,7 @@ export function runPage(id) {
   const result = part("result", drawResult);
   const workers = workerGrid(path);
   const charts = part("charts", (all) => all.map(chart));
+  const times = part("times", drawTimes);
   const stalls = part("stalls", drawStalls);
   const convictions = part("convictions", (data) => drawConvictions(path, data));
   const settings = part("settings", (all) => [
@@ -214,6 +227,7 @@ export function runPage(id) {
       result.show({ result: view.result, convicted });
       workers.show(view, job);
       charts.show(view.charts);
+      times.show(view.times);
       stalls.show({ stalls: view.stalls, isStalled: job.state === "stalled" });
       const marked = view.convicted.map((each) => ({ ...each, isCommitted: each.step <= view.step }));
       convictions.show({ convicted: marked, isVoid: view.void });
@@ -227,5 +241,5 @@ export function runPage(id) {
   }
 
   const lists = el("div", { class: "pair" }, stalls.node, convictions.node);
-  return { nodes: [head.node, result.node, workers.node, charts.node, lists, settings.node], refresh, title: () => job?.name };
+  return { nodes: [head.node, result.node, workers.node, charts.node, times.node, lists, settings.node], refresh, title: () => job?.name };
 }
