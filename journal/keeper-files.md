@@ -19,7 +19,7 @@ Median ms of 12, on ext4 without a journal, on a virtual disk, with other work o
 
 We write over thinned files and start the write-back of every file before waiting for any. I expected `O_DIRECT`
 to win, and expected to need a thread that prewrites blocks for a run's first 128 steps. Neither held, so neither
-is in the code. Since four syncs cost 13 ms, I also did not build the append-only log that would have saved two of
+was built then ([`O_DIRECT` is now](commit-cost.md#at-20-steps-a-second)). Since four syncs cost 13 ms, I also did not build the append-only log that would have saved two of
 them: restoring one record in the middle of a log is much harder than writing one file. The price is two small
 files a step.
 

@@ -69,6 +69,17 @@ def test_a_payload_is_reported_as_it_arrives(channels, pool):
     assert [reports.get() for _ in range(reports.qsize())][-1] == (size, size)
 
 
+def test_only_the_sender_can_leave_a_payload_bare(channels):
+    sender, receiver = channels()
+    sender.send(b"header", b"payload", bare=True)
+    assert list(map(bytes, receiver.receive())) == [b"header", b"payload"]
+    data = bytearray(framed(sender, b"header", b"payload"))
+    data[11] |= 0x80
+    deliver(sender, data)
+    with pytest.raises(WireError, match="changed"):
+        receiver.receive()
+
+
 def test_frames_of_every_size_arrive_whole_and_in_order(channels, pool):
     caller, callee = channels()
     random = np.random.default_rng(0)

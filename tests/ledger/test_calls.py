@@ -40,7 +40,7 @@ class Timed(Keepers):
                 on_progress(self.size * tick // ticks, self.size)
             return msgspec.msgpack.encode(Reply(found=bool(ticks))), b""
 
-        return SimpleNamespace(send=lambda *_: None, receive=receive, close=lambda: None), True
+        return SimpleNamespace(send=lambda *_, bare: None, receive=receive, close=lambda: None), True
 
     def time_s(self, files):
         began = self.now

@@ -22,6 +22,7 @@ from turncoat.ledger.store_reader import StoreReader
 from turncoat.ledger.wire import Channel
 from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
+from turncoat.spec.schema import StorageSpec
 
 pytestmark = pytest.mark.cluster
 
@@ -197,6 +198,21 @@ def test_whoever_lacks_the_keys_gets_no_answer(shared):
         with pytest.raises(OSError):
             connection.request("GET", "/version")
             connection.getresponse()
+
+
+def test_a_snapshot_that_was_put_ahead_counts_only_if_it_is_the_records(shared, run):
+    writer = Writer(shared.cluster, run, StorageSpec(snapshot_every=1))
+    files, _ = writer.files(1)
+    for keeper in range(3):
+        writer.ledger.put_aggregate(keeper, 1, files.aggregate)
+    writer.ledger.put_snapshot(0, 1, [files.snapshot])
+    writer.ledger.put_snapshot(1, 1, [b"of a wrong guess, or changed on its way"])
+    acks = {0: writer.ledger.put_step(0, files._replace(snapshot=b"refused if it were sent"), is_ahead=True)}
+    acks |= {keeper: writer.ledger.put_step(keeper, files, is_ahead=True) for keeper in (1, 2)}
+    readers = [StoreReader(shared.disk(keeper) / "store" / run) for keeper in range(3)]
+    assert all(each.read(item) == data for each in readers for item, data in files.by_item().items())
+    assert writer.ledger.commit(writer.epoch, 1, writer.chain[0], hash_of(files.record), acks)
+    eventually(lambda: set(readers[1].items(1, 1)) == set(files.by_item()))
 
 
 def test_an_aggregate_that_was_put_ahead_counts_only_if_it_is_the_records(shared, run):

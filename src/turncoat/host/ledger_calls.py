@@ -4,6 +4,7 @@ import contextlib
 import math
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from msgspec.structs import replace
@@ -129,7 +130,10 @@ class LedgerCalls:
         )
 
     def offer(self, version: Version) -> None:
-        """Send a candidate's aggregate to the keepers that took the step before from this host."""
+        """Send a candidate's aggregate to the keepers that took the step before from this host.
+
+        So too any snapshot, on the guess that the step convicts nobody.
+        """
         step, self._step_bytes = version.standing.step, logged_bytes(version.state)
         if version.record_hash or version.standing.basis == self._offered:
             return
@@ -139,7 +143,11 @@ class LedgerCalls:
             slices = self._spec.workers
             shape = (slices, version.state.shape[1] // slices) if keeper in self._distant else None
             try:
-                self._ledger.put_aggregate(keeper, step, logged(version.state), shape)
+                put = partial(self._ledger.put_aggregate, keeper, step, logged(version.state), shape)
+                if stores_snapshot(self._spec, step):
+                    self._put_snapshot_beside(put, keeper, version)
+                else:
+                    put()
                 self._ahead[keeper] = step
             except Unavailable as error:
                 self._turned_down[keeper] = step, str(error)
@@ -197,6 +205,17 @@ class LedgerCalls:
             if 0 < len(lacking) < len(digests):
                 yield len(lacking)
             digests = lacking
+
+    def _put_snapshot_beside(self, put: Callable[[], None], keeper: int, version: Version) -> None:
+        """One is hashed while the other is written."""
+        with ThreadPoolExecutor(1) as beside:
+            other = beside.submit(put)
+            if keeper in self._distant:  # they would only share the link, and each other's patience
+                other.result()
+            self._ledger.put_snapshot(
+                keeper, version.standing.step, snapshot_parts(version.standing, version.state)
+            )
+            other.result()
 
     def _put_step(self, propose: Propose, keeper: int, version: Version) -> int:
         has_snapshot = stores_snapshot(self._spec, step := version.standing.step)

@@ -80,7 +80,7 @@ class CopyFolder:
         if self._disk:
             self._disk.stat()  # one that is being swapped must not be made anew
         make_folder(self._folder)
-        write_atomically(self._folder / copy.name, memoryview(data), durable=durable)
+        write_atomically(self._folder / copy.name, memoryview(data), durable=durable, cached=not durable)
 
     def read(self, copy: Copy) -> bytes | None:
         """A copy whose bytes are wrong is removed, so that nobody plans with it again."""

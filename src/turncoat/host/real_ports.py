@@ -195,7 +195,9 @@ class RealPorts:
         self.copies = CopyFolder(config.folder, config.disks_beside)
         holders = partial(Holders, cluster, self._directory, scale)
         rolling = LoneCopy if config.disks_beside else RollingCopy
-        self._rolling = rolling(spec, self._machine, self.inputs, self.copies, holders(), self._inbox)
+        self._rolling = rolling(
+            spec, self._machine, self.inputs, self.copies, holders(), self._inbox, not distant
+        )
         self._copy_server = CopyServer(
             self.inputs, self.copies, self._inbox, config.replay, self._directory, self._fail, scale
         )

@@ -24,7 +24,7 @@ from turncoat.spec.schema import Spec
 
 MAX_CRAFTED = 4  # vectors of one step; with more, they cost more to keep than to craft again
 CRAFTED_COPIES = 2
-COPY_STEPS = 12  # of a period
+COPY_STEPS, LOCAL_COPY_STEPS = 12, 45  # of a period
 LEAST_SHARING, LEAST_AGGREGATE_BYTES = (
     5,
     1 << 20,
@@ -36,8 +36,17 @@ MAX_CREDIT_STEPS = 2  # what a slow holder may make up for in one go
 
 class RollingCopy:
     def __init__(
-        self, spec: Spec, machine: int, inputs: Inputs, folder: CopyFolder, holders: Holders, inbox: Inbox
+        self,
+        spec: Spec,
+        machine: int,
+        inputs: Inputs,
+        folder: CopyFolder,
+        holders: Holders,
+        inbox: Inbox,
+        is_local: bool = False,
     ) -> None:
+        """If the run `is_local`, to one computer, a burst of copies would hold up the commits on its disk."""
+        self._copy_steps = LOCAL_COPY_STEPS if is_local else COPY_STEPS
         self._spec, self._machine, self._inputs = spec, machine, inputs
         self._folder, self._holders, self._inbox = folder, holders, inbox
         self._copied: dict[int, int] = {}  # for each worker here, the step of its newest synced copy
@@ -95,7 +104,7 @@ class RollingCopy:
 
     def _share(self) -> float:
         """Of the workers, whose parents this step copies."""
-        return 1 / COPY_STEPS
+        return 1 / self._copy_steps
 
     def _fresh_from(self, step: int) -> int:
         """A worker with a copy of that step or later needs none now."""

@@ -11,7 +11,16 @@ import msgspec
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Missing, Unavailable
 from turncoat.ledger.items import Item
-from turncoat.ledger.messages import PURPOSE, GetItem, GetReport, GetSmallItems, Reply, Report, Request
+from turncoat.ledger.messages import (
+    PURPOSE,
+    GetItem,
+    GetReport,
+    GetSmallItems,
+    Reply,
+    Report,
+    Request,
+    is_named_by_hash,
+)
 from turncoat.ledger.permit import scope_of
 from turncoat.ledger.server import split
 from turncoat.ledger.speeds import Speeds, TooSlow
@@ -49,7 +58,7 @@ class Keepers:
             channel: Channel | None = None
             try:
                 channel, is_fresh = self._channel(keeper, patience_s)
-                channel.send(header, *parts)
+                channel.send(header, *parts, bare=is_named_by_hash(request))
                 answer, payload = channel.receive(on_progress=on_progress)
                 break
             except TooSlow:

@@ -8,7 +8,7 @@ Each transaction here is safe to repeat, and recognises its own earlier success.
 import itertools
 import secrets
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import closing
 from typing import Any
 
@@ -43,6 +43,7 @@ from turncoat.ledger.messages import (
     GetSnapshots,
     PutAggregate,
     PutInputs,
+    PutSnapshot,
     PutStep,
     Reply,
     Request,
@@ -223,6 +224,10 @@ class Ledger:
         packing, parts = pack_aggregate(data, shape) if shape else (None, [data])
         self._put(keeper, PutAggregate(self._run, step, packing), parts, data.nbytes)
 
+    def put_snapshot(self, keeper: int, step: int, parts: Iterable[Any]) -> None:
+        """Likewise."""
+        self._put(keeper, PutSnapshot(self._run, step), list(map(as_bytes, parts)))
+
     def reopen(self) -> None:
         """Let a finished run go on. Keepers remember that it ended, until they are started again."""
         keys = self._keys
@@ -233,9 +238,13 @@ class Ledger:
     def put_step(self, keeper: int, files: StepFiles, is_ahead: bool = False) -> int:
         """Return the keeper's incarnation once it has synced the step and its whole checkpoint.
 
-        If an aggregate of the step `is_ahead`, this one is sent only if the keeper finds that it is another.
+        If a candidate `is_ahead`, the aggregate and snapshot are sent only if the keeper has other ones.
         """
-        sent = files._replace(aggregate=b"") if is_ahead else files
+        sent = (
+            files._replace(aggregate=b"", snapshot=None if files.snapshot is None else b"")
+            if is_ahead
+            else files
+        )
         in_parts = [file if isinstance(file, tuple) else (file,) for file in sent if file is not None]
         sizes = [sum(as_bytes(part).nbytes for part in file) for file in in_parts]
         parts = [as_bytes(part) for file in in_parts for part in file]

@@ -176,7 +176,7 @@ class Keeper:
             case messages.GetSnapshots():
                 return self._on_get_snapshots(request.run), b""
             case messages.GetItem(run, item):
-                data = self._replicas.store_reader(run).read(item)
+                data = self._replicas.read(run, item)
                 if data is None and self._replicas.is_thinned(run, item):
                     return Reply(thinned=True), b""
                 if data is None:
@@ -218,7 +218,9 @@ class Keeper:
                     if lacking := replica.put_step(files):
                         return Reply(lacking=[lacking])
                 case messages.PutAggregate(run, step, packing):
-                    self._replicas.open(run).put_aggregate(step, unpack_aggregate(packing, payload))
+                    self._replicas.open(run).put_ahead(step, "aggregate", unpack_aggregate(packing, payload))
+                case messages.PutSnapshot(run, step):
+                    self._replicas.open(run).put_ahead(step, "snapshot", payload)
                 case messages.PutInputs(run, step, digests, sizes):
                     inputs = dict(zip(digests, split(payload, sizes), strict=True))
                     self._replicas.open(run).put_inputs(step, inputs)

@@ -10,7 +10,7 @@ from turncoat.ledger.scrubbing import Place
 from turncoat.ledger.wal import Disk
 from turncoat.protocol.statements import Hash
 
-PURPOSE = "keeper 5"  # the number is the version of these messages
+PURPOSE = "keeper 6"  # the number is the version of these messages
 MAX_COMMITS = 65_536  # in one answer
 SMALL_BYTES = 1 << 20  # a larger file takes longer than asking for it
 MAX_SMALL_ITEMS_BYTES = 4 << 20  # in one answer, so that it holds up a step no longer than an aggregate
@@ -24,7 +24,7 @@ class _Request(Struct, frozen=True, tag=True):
 class PutStep(_Request, frozen=True):
     """The payload is the record, the lab's file, the aggregate and any snapshot.
 
-    An empty aggregate stands for one that was put ahead. A keeper that lacks it says so.
+    An empty aggregate or snapshot stands for one that was put ahead. A keeper that lacks it says so.
     """
 
     run: str
@@ -37,6 +37,18 @@ class PutAggregate(_Request, frozen=True):
     run: str
     step: int
     packing: Packing | None = None
+
+
+class PutSnapshot(_Request, frozen=True):
+    """Likewise."""
+
+    run: str
+    step: int
+
+
+def is_named_by_hash(request: object) -> bool:
+    """Whether its payload is stored unread under its own hash, so that a changed one is merely lacking."""
+    return isinstance(request, PutSnapshot) or (isinstance(request, PutAggregate) and not request.packing)
 
 
 class PutInputs(_Request, frozen=True):
@@ -119,7 +131,9 @@ class Disown(_Request, frozen=True):
     damage: str
 
 
-Put = PutStep | PutAggregate | PutInputs | GetLacking  # for a keeper whose acknowledgements count
+Put = (
+    PutStep | PutAggregate | PutSnapshot | PutInputs | GetLacking
+)  # for a keeper whose acknowledgements count
 Get = GetCommits | GetItem | GetSmallItems | GetSnapshots | GetReport | GetLogged | GetDate
 Request = Put | Get | Scrub | Halt | Start | Disown
 Role = Literal["waiting", "learner", "voter"]

@@ -11,6 +11,7 @@ one from another keeper only when no host has sent it any of that step for a whi
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -22,7 +23,7 @@ from turncoat.ledger import etcd
 from turncoat.ledger.calls import Keepers
 from turncoat.ledger.errors import Damaged, NoSuchRun, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.items import Commit, Item, Outline, StepFiles, outline_of
+from turncoat.ledger.items import Commit, Item, Kind, Outline, StepFiles, outline_of
 from turncoat.ledger.keyspace import MAX_UNLOGGED, Head, RunKeys, Setup, unpack, unpack_head
 from turncoat.ledger.link_priority import Deference
 from turncoat.ledger.messages import MAX_COMMITS, GetCommits
@@ -37,6 +38,7 @@ log = logging.getLogger(__name__)
 CATCH_UP_WAIT_S = 0.5  # for another thread's catching up, before a step is refused
 IN_FLIGHT_S = 0.5  # how long a committed step may still be on its way from the leader
 QUIET_S = 2.0  # without an input from a host, before those of its step are fetched
+FOLLOWED_S = 10.0  # after an aggregate is read, in which new files stay in the page cache for that reader
 AWAIT_S = 0.5
 POLL_S = 0.02
 FEW_FILES = 4  # a keeper that lacks no more has missed a step or two, and lets no host go first
@@ -54,13 +56,14 @@ class Replica:
         self.store = Store(folder, setup.genesis, setup.storage)
         self.ended = False  # as of the last time it asked etcd
         self.used_at = time.monotonic()
+        self.aggregate_read_at = -math.inf
         self._scored: int | None = None  # None if no scorer has claimed the run's steps
         self._keys, self._etcd, self._peers = RunKeys(run), client, peers
         self._pace = deference.pace
         self._sound = {setup.genesis: 0}  # record hashes, and their steps
         self._secured = 0  # a committed step whose record is sound
         self._put_at = 0.0
-        self._ahead: Item | None = None  # the last aggregate that this process synced before its record
+        self._ahead: dict[Kind, Item] = {}  # the last of each that this process synced before its record
         self._inputs_at: dict[int, float] = {}  # when a host last sent inputs, for recent steps
         self._ledger_lock = threading.RLock()  # for the store's log, floor and label
         self._checkpoint_lock = threading.Lock()  # for securing a checkpoint, and for thinning
@@ -91,24 +94,24 @@ class Replica:
     def drop(self) -> None:
         self._is_dropped = True
 
-    def put_aggregate(self, step: int, data: memoryview) -> None:
-        item = Item(step, "aggregate", hash_of(data))
+    def put_ahead(self, step: int, kind: Kind, data: memoryview) -> None:
+        item = Item(step, kind, hash_of(data))
         if step > self.store.logged and not self.ended:
             self._write({item: data})
-            self._ahead = item
+            self._ahead[kind] = item
 
     def put_step(self, files: StepFiles) -> bytes | None:
-        """Returns None once the step is sound, or the hash of an aggregate that was left out in vain."""
+        """Returns None once the step is sound, or the hash of a file that was left out in vain."""
         self._put_at = time.monotonic()
         outline, contents = outline_of(files.record), files.by_item()
-        record, aggregate = next(iter(contents)), outline.item("aggregate")
+        record, _, *large = contents
         if outline.step > self._secured and not self.ended:
             self._fetch_inputs(outline.step, outline.input_items)
             with self._writing():
-                if not len(contents[aggregate]):
-                    if aggregate != self._ahead or not self.store.path(aggregate).exists():
-                        return aggregate.hash
-                    del contents[aggregate]
+                for item in (item for item in large if not len(contents[item])):
+                    if item != self._ahead.get(item.kind) or not self.store.path(item).exists():
+                        return item.hash
+                    del contents[item]
                 self._put(outline.step, contents)
         if outline.step > self.store.logged + MAX_UNLOGGED:
             self.learn()
@@ -312,7 +315,7 @@ class Replica:
     def _write(self, contents: Mapping[Item, Any]) -> None:
         self._require_kept()
         with self._writing():
-            self.store.write(contents)
+            self.store.write(contents, cached=time.monotonic() - self.aggregate_read_at < FOLLOWED_S)
         for step in {item.step for item in contents}:
             is_late = step <= self.store.whole or step < self.store.floor  # its step was tidied meanwhile
             if is_late and (outline := self.store.outline(step)):

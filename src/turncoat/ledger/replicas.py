@@ -113,6 +113,11 @@ class Replicas:
         RunKeys(run)  # refuses an id that is not a plain name
         return StoreReader(store_folder(self._folder, run))
 
+    def read(self, run: str, item: Item) -> bytes | None:
+        if item.kind == "aggregate" and (replica := self._open.get(run)):
+            replica.aggregate_read_at = time.monotonic()
+        return self.store_reader(run).read(item)
+
     def is_thinned(self, run: str, item: Item) -> bool:
         if replica := self._open.get(run):
             return replica.store.is_thinned(item)

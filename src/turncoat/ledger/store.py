@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from turncoat.ledger.backlog import first_needed
 from turncoat.ledger.cache import RecentFiles
 from turncoat.ledger.errors import ROT, Damaged
-from turncoat.ledger.items import Commit, Item, Outline, StepFiles, outline_of
+from turncoat.ledger.items import Commit, Item, Kind, Outline, StepFiles, outline_of
 from turncoat.ledger.store_reader import (
     ENTRY_BYTES,
     LABEL_NAME,
@@ -44,7 +44,7 @@ from turncoat.system import files
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.system.room import require_disk
 
-MAX_SPARES = 64
+MAX_SPARES: dict[Kind, int] = {"aggregate": 64, "snapshot": 2}
 SAVE_LABEL_EVERY = 256  # steps; bounds what is checked again after a crash
 
 
@@ -57,7 +57,7 @@ class Store(StoreReader):
         """Open a copy, or start one. A torn tail is cut off, and a damaged label written anew."""
         super().__init__(folder)
         self._scratch = folder / SCRATCH_NAME
-        self._spares: deque[Path] = deque()  # thinned aggregates, to be written over
+        self._spares = {kind: deque[Path]() for kind in MAX_SPARES}  # thinned files, to be written over
         self._synced: set[Path] = set()  # folders whose names are known to be durable
         self._recent = RecentFiles(storage.aggregates_mb * 10**6)
         try:
@@ -96,7 +96,7 @@ class Store(StoreReader):
         self.settle(outline)
         self.thin(self.logged, scored)
 
-    def write(self, contents: Mapping[Item, Any]) -> None:
+    def write(self, contents: Mapping[Item, Any], cached: bool = True) -> None:
         """Return once the files are durable. Their hashes are the caller's to check."""
         self.reopen()
         sizes = {item: files.as_bytes(data).nbytes for item, data in contents.items()}
@@ -108,8 +108,8 @@ class Store(StoreReader):
                 sync(folder.parent)
                 self._synced.add(folder)
         scratch = {paths[item]: self._scratch_for(item, data) for item, data in contents.items()}
-        files.write_files({paths[item]: data for item, data in contents.items()}, scratch)
-        for item, size in sizes.items():
+        files.write_files({paths[item]: data for item, data in contents.items()}, scratch, cached)
+        for item, size in sizes.items() if cached else ():
             self._recent.add(paths[item], size)
 
     def log(self, commits: Sequence[Commit]) -> None:
@@ -178,22 +178,26 @@ class Store(StoreReader):
         self.reopen()
         make_folder(self._scratch)
         before, self.floor = self.floor, floor
-        spares: dict[Path, Path] = {}
+        spares: dict[Path, Item] = {}
+        counts = {kind: len(each) for kind, each in self._spares.items()}
         for item in filter(self.is_thinned, self.items(before, floor - 1)):
             with contextlib.suppress(FileNotFoundError):
-                if item.kind == "aggregate" and len(self._spares) + len(spares) < MAX_SPARES:
-                    spares[self.path(item).rename(files.scratch_path(self._scratch))] = self.path(item).parent
+                if counts[item.kind] < MAX_SPARES[item.kind]:
+                    spares[self.path(item).rename(files.scratch_path(self._scratch))] = item
+                    counts[item.kind] += 1
                 else:
                     self.path(item).unlink()
-        for folder in set(spares.values()):
+        for folder in {self.path(item).parent for item in spares.values()}:
             sync(folder)  # or a power loss could bring the old name back over new bytes
-        self._spares.extend(spares)
+        for path, item in spares.items():
+            self._spares[item.kind].append(path)
 
     def rest(self) -> None:
         """Free the disk that only a run under way has a use for, and bring the label up to date."""
-        with contextlib.suppress(IndexError):
-            while True:
-                self._spares.popleft().unlink(missing_ok=True)
+        for spares in self._spares.values():
+            with contextlib.suppress(IndexError):
+                while True:
+                    spares.popleft().unlink(missing_ok=True)
         if self.whole != self.label.whole:
             self._save_label()
 
@@ -262,16 +266,17 @@ class Store(StoreReader):
         self.label = label
 
     def _scratch_for(self, item: Item, data: Any) -> Path:
-        if item.kind == "aggregate":
+        if item.kind in self._spares:
             with contextlib.suppress(IndexError, FileNotFoundError):
-                spare = self._spares.popleft()
-                if spare.stat().st_size == files.as_bytes(data).nbytes:
-                    return spare
-                spare.unlink()
+                spare = self._spares[item.kind].popleft()
+                if spare.stat().st_size != (size := files.as_bytes(data).nbytes):
+                    os.truncate(spare, size)
+                return spare
         return files.scratch_path(self._scratch)
 
     def _remove_scratch(self) -> None:
-        self._spares.clear()
+        for spares in self._spares.values():
+            spares.clear()
         shutil.rmtree(self._scratch, ignore_errors=True)
         for path in self.folder.glob(f"*{PARTIAL_SUFFIX}"):
             path.unlink()

@@ -3,10 +3,13 @@
 Both ends send a fresh nonce and prove that they know the secret and want the same purpose. Every
 frame then carries a keyed BLAKE3 tag over its number and bytes, so none can be forged, changed,
 replayed or dropped unnoticed. Frames are not encrypted. Calls block and release the GIL.
+
+A sender may leave a payload *bare*, without its tag, if the receiver will believe only the payload's hash.
 """
 
 import contextlib
 import hmac
+import mmap
 import os
 import socket
 import struct
@@ -17,7 +20,7 @@ import numpy as np
 from blake3 import blake3
 
 from turncoat.spec.seeds import derive
-from turncoat.system.files import as_bytes
+from turncoat.system.files import LEAST_DIRECT_BYTES, as_bytes
 
 MAX_HEADER_BYTES = 1 << 28
 MAX_PAYLOAD_BYTES = 1 << 32
@@ -26,6 +29,7 @@ READ_AHEAD_BYTES = 1 << 17
 MAX_BUFFERS = 512  # in one write; the system's limit is 1024
 HANDSHAKE_S = 2.0
 _SIZES = struct.Struct("<IQ")
+_BARE = 1 << 63  # in the size of the payload
 _TAG_BYTES = 32
 
 Progress = Callable[[int, int], None]  # a payload's bytes so far, and all of them
@@ -36,7 +40,11 @@ class WireError(OSError):
 
 
 def _new_buffer(header: bytes, size: int) -> Any:
-    return np.empty(size, np.uint8)
+    """A large one begins at a page's border, so that a disk can take it without a copy."""
+    if size < LEAST_DIRECT_BYTES:
+        return np.empty(size, np.uint8)
+    room = np.empty(size + mmap.PAGESIZE, np.uint8)
+    return room[-room.ctypes.data % mmap.PAGESIZE :][:size]
 
 
 class Channel:
@@ -95,17 +103,17 @@ class Channel:
         sock.settimeout(timeout_s)
         return scope
 
-    def send(self, header: bytes, *parts: Any) -> None:
+    def send(self, header: bytes, *parts: Any, bare: bool = False) -> None:
         """Send a header, and contiguous buffers that arrive joined as one payload."""
-        for views in self.frame(header, parts):
+        for views in self.frame(header, parts, bare):
             self._write(views)
 
-    def frame(self, header: bytes, parts: Sequence[Any]) -> Iterator[list[memoryview]]:
+    def frame(self, header: bytes, parts: Sequence[Any], bare: bool = False) -> Iterator[list[memoryview]]:
         """The next frame's bytes, which must all be written, in batches that are still in cache."""
         views = [view for view in map(as_bytes, parts) if view]
         size = sum(map(len, views))
         _check_sizes(len(header), size)
-        start = _SIZES.pack(len(header), size) + header
+        start = _SIZES.pack(len(header), size + bare * _BARE) + header
         tag = self._tag(self._send_key, self._sent, start)
         self._sent += 1
         batch, batch_bytes = [memoryview(start + tag.digest())], 0
@@ -115,10 +123,11 @@ class Channel:
             if batch_bytes >= CHUNK_BYTES or len(batch) >= MAX_BUFFERS:
                 yield batch
                 batch, batch_bytes = [], 0
-            tag.update(chunk)
+            if not bare:
+                tag.update(chunk)
             batch.append(chunk)
             batch_bytes += len(chunk)
-        yield [*batch, memoryview(tag.digest())] if size else batch
+        yield [*batch, memoryview(tag.digest())] if size and not bare else batch
 
     def _write(self, views: list[memoryview]) -> None:
         while views:
@@ -134,6 +143,7 @@ class Channel:
         """Return a header and its payload, read into `allocate(authentic header, size)`."""
         sizes = self._read(_SIZES.size)
         header_size, size = _SIZES.unpack(sizes)
+        bare, size = divmod(size, _BARE)
         _check_sizes(header_size, size)
         rest = self._read(header_size + _TAG_BYTES)
         header = rest[:header_size]
@@ -150,8 +160,10 @@ class Channel:
                 received += self._read_some(view[received:end])
                 if on_progress:
                     on_progress(received, size)
-            tag.update(view[offset:end])
-        _check_tag(tag, self._read(_TAG_BYTES))
+            if not bare:
+                tag.update(view[offset:end])
+        if not bare:
+            _check_tag(tag, self._read(_TAG_BYTES))
         return header, payload
 
     def detach(self) -> tuple[int, bytes]:

@@ -224,6 +224,9 @@ class Agent:
     def _read_gap_s(self, now: float) -> float:
         """The least time between reads of etcd, which come no closer than `Timing.poll_s` anyway."""
         lead, begin, contacts = self.lead, self.host.begin, self._contacts
+        is_under_way = now - self._committed_at < CALM_S and self.host.step < self._setting.spec.steps
+        if self.leader and not self._peers and is_under_way:  # it has nobody's lag to judge
+            return CALM_POLL_S
         if lead is None or self.leader or (begin and not self.ready):
             return 0.0
         is_led = lead.epoch == self._epoch and lead.leader in contacts.leaders

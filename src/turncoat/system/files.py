@@ -4,7 +4,10 @@ A file is written beside its final name and renamed. fsync(2) covers a file's by
 name, so a durable write also syncs the folder.
 """
 
+import ctypes
+import errno
 import fcntl
+import mmap
 import os
 import secrets
 import shutil
@@ -23,8 +26,12 @@ PARTIAL_SUFFIX = ".partial"  # of a file that a crash may leave behind
 LOCK_FILE = ".lock"
 FOLDER_FLAGS = os.O_RDONLY | os.O_DIRECTORY
 MAX_OPEN_FILES = 64
+LEAST_DIRECT_BYTES, MOST_COPIED_BYTES = 1 << 20, 4 << 20
 LOCK_TRIES = 20
 LOCK_PAUSE_S = 0.025
+
+
+_own = threading.local()
 
 
 def as_bytes(buffer: Any) -> memoryview:
@@ -73,7 +80,7 @@ def remove_folder(folder: Path) -> None:
 
 
 def write_atomically(
-    path: Path, data: bytes | memoryview, *, durable: bool = True, mode: int = 0o666
+    path: Path, data: bytes | memoryview, *, durable: bool = True, mode: int = 0o666, cached: bool = True
 ) -> None:
     """Replace `path`, so that a reader sees the old bytes or the new.
 
@@ -82,7 +89,10 @@ def write_atomically(
     partial = path.with_name(f".{path.name}.{threading.get_native_id()}{PARTIAL_SUFFIX}")
     try:
         with os.fdopen(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
-            file.write(data)
+            if cached:
+                file.write(data)
+            else:
+                write_past_cache(file.fileno(), as_bytes(data))
             if durable:
                 file.flush()
                 os.fsync(file.fileno())
@@ -104,7 +114,38 @@ def write_all(descriptor: int, data: memoryview, offset: int = 0) -> None:
         data, offset = data[count:], offset + count
 
 
-def write_files(contents: Mapping[Path, Any], scratch: Mapping[Path, Path]) -> None:
+def write_past_cache(descriptor: int, data: memoryview) -> None:
+    """For a file that is synced at once and seldom read: its pages would cost more than the disk does.
+
+    O_DIRECT of open(2) takes only whole pages, and not on every file system. The rest is written plainly.
+    """
+    whole = len(data) - len(data) % mmap.PAGESIZE if len(data) >= LEAST_DIRECT_BYTES else 0
+    written = 0
+    if whole:
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            while written < whole:
+                written += os.pwrite(descriptor, _on_a_page(data[written:whole]), written)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    write_all(descriptor, data[written:], written)
+
+
+def _on_a_page(data: memoryview) -> memoryview:
+    """These bytes if they begin at a page's border, or else this thread's copy of their first part."""
+    import numpy as np  # too slow for the commands that only read a file
+
+    if (address := np.frombuffer(data, np.uint8).ctypes.data) % mmap.PAGESIZE == 0:
+        return data
+    if not hasattr(_own, "pages"):
+        _own.pages = np.frombuffer(mmap.mmap(-1, MOST_COPIED_BYTES, mmap.MAP_PRIVATE), np.uint8)
+    ctypes.memmove(_own.pages.ctypes.data, address, size := min(len(data), MOST_COPIED_BYTES))
+    return memoryview(_own.pages)[:size]
+
+
+def write_files(contents: Mapping[Path, Any], scratch: Mapping[Path, Path], cached: bool = True) -> None:
     """Write each file by way of its scratch file, which may exist already if it has the right size.
 
     All are started before any is awaited, so that the file system can sync them together.
@@ -118,7 +159,7 @@ def write_files(contents: Mapping[Path, Any], scratch: Mapping[Path, Path]) -> N
                     descriptor = os.open(scratch[path], os.O_WRONLY | os.O_CREAT, 0o666)
                     stack.callback(os.close, descriptor)
                     descriptors.append(descriptor)
-                    write_all(descriptor, as_bytes(contents[path]))
+                    (write_all if cached else write_past_cache)(descriptor, as_bytes(contents[path]))
                     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # starts the write-back
                 for descriptor in descriptors:
                     os.fdatasync(descriptor)
