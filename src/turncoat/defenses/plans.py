@@ -41,7 +41,7 @@ class _Agreed:
 def redo_slice(
     defense: Defense, pieces: LocalPieces, start: Floats, step: int, plans: Iterable[Array]
 ) -> Floats:
-    """The (width,) aggregate of pieces of one slice, which take the plans as their link."""
+    """The flat aggregate of pieces of one slice or a few, which take the plans as their link."""
     pieces.link = _Agreed(plans)
-    aggregate: Floats = combine(defense, pieces, start, Context(step)).aggregate[0]
+    aggregate: Floats = combine(defense, pieces, start, Context(step)).aggregate.reshape(-1)
     return aggregate

@@ -1,8 +1,9 @@
 """A run's states and inputs on one computer, for `simulate` and for replays.
 
 Every input lies in one shared array. A worker has two slots that take turns as its parent and as its
-next input, and a third for a draft. The pool's processes write inputs for any worker, and this
-process runs each `Step` on them in threads. Use it only in a clean process, which never loads the model.
+next input, and a third for a draft. Attackers who only repeat a crafted vector share a spare slot instead.
+The pool's processes write inputs for any worker, and this process runs each `Step` on them in threads.
+Use it only in a clean process, which never loads the model.
 """
 
 import functools
@@ -35,6 +36,7 @@ from turncoat.training.arithmetic import VERSION, unlike
 from turncoat.training.state import advance_state, initial_state, state_rows
 from turncoat.training.task import Task
 from turncoat.worker.hooks import Conduct, InputJob
+from turncoat.worker.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, shared_zeros
 from turncoat.worker.old_floats import floats_of_workers
 
 DRAFT_BANK = 2
@@ -53,6 +55,7 @@ class Order(Struct, frozen=True, array_like=True):
     crafted: int = 0  # how many crafted vectors the worker gets
     draft: bool = False
     rows: int = 0  # of that state
+    crafting: int = 0  # tells those vectors from earlier ones
 
 
 class Place(Struct, frozen=True, array_like=True):
@@ -67,6 +70,7 @@ class Made(Struct, frozen=True, array_like=True):
     digest: bytes
     norm: float  # NaN for a malformed input
     loss: float
+    repeats: int | None = None  # the crafted vector that it is. Nothing was written: see `Engine.take`
 
     @property
     def well_formed(self) -> bool:
@@ -107,7 +111,15 @@ class Engine:
         self._states: Floats = shared(
             (2, self._rows + most_extra_rows(layout.padded), layout.padded), np.float32
         )
-        self._slots: Bytes = shared((INPUT_BANKS * spec.workers, layout.input_bytes), np.uint8, disk)
+        self._places = list(range(INPUT_BANKS * spec.workers))  # where each worker's slots' bytes now lie
+        shape = INPUT_BANKS * (spec.workers + len(spec.attack)), layout.input_bytes
+        self._memory = shared_zeros(math.prod(shape)) if disk is None else shared(shape, np.uint8, disk).data
+        self._is_small = shared((-(-self._memory.nbytes // HUGE_PAGE_BYTES),), np.bool_)  # by huge page
+        self._is_small[:] = disk is None
+        self._slots: Bytes = np.frombuffer(self._memory, np.uint8, math.prod(shape)).reshape(shape)
+        self._crafting = 0
+        self._spares: dict[int, int] = {}  # of this crafting's vectors
+        self._examine_crafted = functools.lru_cache(lambda _, index: examine(layout, self._crafted[index]))
         self._crafted: Bytes = shared((spec.workers + len(spec.attack), layout.input_bytes), np.uint8)
         self._scratch: Bytes = np.zeros(layout.input_bytes, np.uint8)
         self._models = list(_read_only(self._states[:, 1]))
@@ -146,12 +158,16 @@ class Engine:
         return state
 
     def input(self, worker: int) -> Bytes:
-        """The worker's slot for the next step."""
-        slot: Bytes = self._slots[self._next_slot(worker)]
+        """The worker's input for the next step."""
+        slot: Bytes = self._slots[self._places[self._next_slot(worker)]]
+        return slot
+
+    def room_for_input(self, worker: int) -> Bytes:
+        slot: Bytes = self._slots[self._reclaim(self._next_slot(worker))]
         return slot
 
     def parent(self, worker: int) -> Bytes:
-        slot: Bytes = self._slots[self._parent_slot(worker)]
+        slot: Bytes = self._slots[self._places[self._parent_slot(worker)]]
         return slot
 
     def has_parent(self, worker: int) -> bool:
@@ -162,14 +178,14 @@ class Engine:
         self.state[:] = state
 
     def set_parent(self, worker: int, data: Any) -> None:
-        self.parent(worker)[:] = np.frombuffer(data, np.uint8)
+        self._slots[self._reclaim(self._parent_slot(worker))] = np.frombuffer(data, np.uint8)
         self._has_parent[worker] = True
 
     def order(self, worker: int, *, reset: bool = False, crafted: int = 0, draft: bool = False) -> Order:
         """Have a worker write its input, or its draft, as its conduct says."""
-        out = self._draft_slot(worker) if draft else self._next_slot(worker)
+        out = self._reclaim(self._draft_slot(worker) if draft else self._next_slot(worker))
         parent = self._given(worker, reset)
-        return Order(worker, self.step + 1, self._current, parent, out, crafted, draft, self._rows)
+        return Order(worker, self.step + 1, self._current, parent, out, crafted, draft, self._rows, self._crafting)
 
     def recheck(self, worker: int, *, reset: bool = False) -> Order:
         """Have a referee compute the input that a worker should send."""
@@ -182,7 +198,20 @@ class Engine:
 
     def run(self, orders: Sequence[Order]) -> list[Made | None]:
         """None is a worker's silence."""
-        return self.pool.map(self.compute, orders)
+        results = self.pool.map(self.compute, orders)
+        for order, made in zip(orders, results, strict=True):
+            self.take(order, made)
+        return results
+
+    def take(self, order: Order, made: Made | None) -> None:
+        """Call it with each result of `compute` whose bytes are needed, before the next crafting."""
+        if made is None or made.repeats is None or order.out is None:
+            return
+        if (place := self._spares.get(made.repeats)) is None:
+            free = set(range(len(self._places), len(self._slots))) - {*self._places, *self._spares.values()}
+            place = self._spares.setdefault(made.repeats, min(free)) if free else order.out
+            self._slots[place] = self._crafted[made.repeats]
+        self._places[order.out] = place
 
     def next_step(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Step:
         """On these workers' inputs."""
@@ -191,7 +220,7 @@ class Engine:
 
     def place_of(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Place:
         slots = [self._draft_slot(w) if w in drafts else self._next_slot(w) for w in workers]
-        return Place(self._current, slots, workers)
+        return Place(self._current, [self._places[slot] for slot in slots], workers)
 
     def read(self, place: Place) -> tuple[LocalPieces, Floats]:
         """The inputs, and the last aggregate slice by slice."""
@@ -200,6 +229,7 @@ class Engine:
 
     def craft(self, seen: Sequence[int], drafts: Collection[int]) -> int:
         """Show the lab these inputs, and return how many vectors it crafted."""
+        self._crafting, self._spares = self._crafting + 1, {}
         return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
 
     def combine(self, workers: Sequence[int]) -> Combined:
@@ -241,7 +271,11 @@ class Engine:
 
     def _given(self, worker: int, reset: bool) -> int | None:
         used = self._has_parent[worker] and self.spec.has_parents and not reset
-        return self._parent_slot(worker) if used else None
+        return self._places[self._parent_slot(worker)] if used else None
+
+    def _reclaim(self, slot: int) -> int:
+        self._places[slot] = slot
+        return slot
 
     def _parent_slot(self, worker: int) -> int:
         return self._parent_bank[worker] * self.spec.workers + worker
@@ -259,12 +293,23 @@ class Engine:
         model, crafted = self._models[order.state], self._readable_crafted[: order.crafted]
         conduct = Conduct() if order.out is None else self.conducts[order.worker]
         state = _read_only(self._states[order.state, : order.rows])
-        loss = conduct.write_input(
-            InputJob(
-                self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state
-            )
+        job = InputJob(
+            self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state
         )
+        if (index := conduct.repeats(job)) is not None:
+            return Made(*self._examine_crafted(order.crafting, index)[1:], 0.0, index)
+        if order.out is not None:
+            self._enlarge_pages(order.out)
+        loss = conduct.write_input(job)
         return None if loss is None else Made(*examine(self.layout, out)[1:], float(loss))
+
+    def _enlarge_pages(self, slot: int) -> None:
+        """Any process may write any slot, and each would take a fault for every small page."""
+        size = self.layout.input_bytes
+        for page in range(slot * size // HUGE_PAGE_BYTES, -(-(slot + 1) * size // HUGE_PAGE_BYTES)):
+            if self._is_small[page]:
+                self._is_small[page] = False
+                ask_for_huge_pages(self._memory[page * HUGE_PAGE_BYTES :][:HUGE_PAGE_BYTES])
 
 
 def _read_only(array: NDArray[Any]) -> NDArray[Any]:

@@ -161,7 +161,7 @@ class _Inputs:
         ]
 
     def _load(self, entry: Entry, data: bytes) -> None:
-        slot = self._engine.input(entry.worker)
+        slot = self._engine.room_for_input(entry.worker)
         if len(data) == len(slot):
             slot[:] = np.frombuffer(data, np.uint8)
         self._made[entry.worker] = Made(*examine(self._engine.layout, slot)[1:], 0.0)

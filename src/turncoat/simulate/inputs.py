@@ -70,6 +70,7 @@ class Inputs:
         """Silence counts as an answer that cannot be used."""
         for order, ((made, signed), _) in zip(orders, finish(), strict=True):
             worker = order.worker
+            self._engine.take(order, made)
             if order.draft:
                 self._drafted.update([worker] if made and made.well_formed else [])
                 continue

@@ -1,11 +1,13 @@
 """The slices' owners, in the engine's pool. Each runs the defense on the pieces of its slice, and signs."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import groupby
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from turncoat.defenses import plugin_files_of
 from turncoat.defenses.pieces import Array
 from turncoat.defenses.plans import redo_slice
 from turncoat.protocol.statements import Signed, Statement, hash_of
@@ -23,6 +25,7 @@ class _Batch(Struct, array_like=True):
 class Owners:
     def __init__(self, engine: Engine, say: Callable[[Statement], Signed | None]) -> None:
         self._engine, self._say = engine, say
+        self._joins = not plugin_files_of(engine.spec.defense)  # a plug-in must show that one slice will do
 
     def begin(
         self, workers: Sequence[int], plans: Sequence[Array], claims: Sequence[Statement]
@@ -42,9 +45,16 @@ class Owners:
         engine, answers = self._engine, []
         pieces, start = engine.read(batch.place)
         plans = [np.frombuffer(data, dtype).reshape(shape) for dtype, shape, data in batch.plans]
-        for claim in batch.claims:
-            at = claim.subject
-            honest = redo_slice(engine.defense, pieces.part(at), start[at : at + 1], claim.step, plans)
-            result = engine.conducts[claim.signer].own(claim.step, honest)
-            answers.append(None if result is None else self._say(replace(claim, result=hash_of(result))))
+        for claims in _runs(batch.claims) if self._joins else ([claim] for claim in batch.claims):
+            at, count, step = claims[0].subject, len(claims), claims[0].step
+            honest = redo_slice(engine.defense, pieces.part(at, count), start[at : at + count], step, plans)
+            for claim, truth in zip(claims, honest.reshape(count, -1), strict=True):
+                result = engine.conducts[claim.signer].own(step, truth)
+                answers.append(None if result is None else self._say(replace(claim, result=hash_of(result))))
         return answers
+
+
+def _runs(claims: Sequence[Statement]) -> Iterator[list[Statement]]:
+    """Of claims about consecutive slices."""
+    for _, run in groupby(enumerate(claims), lambda each: each[1].subject - each[0]):
+        yield [claim for _, claim in run]

@@ -13,6 +13,7 @@ from turncoat.spec.layout import aligned
 
 HUGE_PAGE_BYTES = 2 << 20
 PROT_NONE, MAP_FIXED, MADV_POPULATE_READ, MADV_COLLAPSE = 0, 0x10, 22, 25  # of mmap(2) and madvise(2)
+MAP_NORESERVE = 0x4000
 F_SEAL_FUTURE_WRITE = 0x10  # of fcntl(2)
 MAP_FAILED = ctypes.c_void_p(-1).value
 
@@ -44,6 +45,17 @@ def map_shared(descriptor: int, *, writable: bool, size: int | None = None, offs
     )
     memory = memoryview((ctypes.c_ubyte * size).from_address(address)).cast("B")
     return memory if writable else memory.toreadonly()
+
+
+def shared_zeros(size: int) -> memoryview:
+    """Whole huge pages' worth, from a border on, which later forks share. They are freed with the view."""
+    size = aligned(size, HUGE_PAGE_BYTES)
+    room = mmap.mmap(-1, size + HUGE_PAGE_BYTES, mmap.MAP_SHARED | MAP_NORESERVE)
+    address = ctypes.addressof(ctypes.c_ubyte.from_buffer(room))
+    skipped, protection = -address % HUGE_PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE
+    with os.fdopen(shared_file("turncoat-zeros", size), "rb") as file:
+        _map(address + skipped, size, protection, mmap.MAP_SHARED | MAP_FIXED, file.fileno(), 0)
+    return memoryview(room)[skipped : skipped + size]
 
 
 def ask_for_huge_pages(memory: memoryview) -> None:
