@@ -197,14 +197,16 @@ def test_buffers_of_the_wrong_size_or_kind_are_refused():
 )
 def test_hashing_while_encoding_gives_the_same_input_and_its_blake3(each_isa, encoding, shift, slices, size):
     layout, values = Layout(slices, size, encoding), normal(1, size)
-    values[size // 2] = np.inf
+    values[size // 2] = np.inf if shift else 0
     parent, parts = encoded(layout, normal(2, size)), Parts([values])
     wanted, room = np.empty_like(parent), np.empty(layout.input_bytes + 256, np.uint8)
     encode_parts(layout, parts, wanted, SEED, parent, 0.9)
     out, beyond = np.split(room[-room.ctypes.data % 64 + shift :], [layout.input_bytes])
-    for keeps in (False, True):
+    for need in ("digest", "input", "norm")[: 3 if encoding == "int8" else 2]:
         room[:] = 0xAB
-        assert encode_and_hash(layout, parts, out, SEED, parent, 0.9, keeps) == blake3(wanted).digest()
-        written = layout.input_bytes if keeps else layout.scales_bytes
+        digest, norm = encode_and_hash(layout, parts, out, SEED, parent, 0.9, need)
+        assert digest == blake3(wanted).digest()
+        assert need != "norm" or np.array_equal(norm, examine(layout, wanted).norm, equal_nan=True)
+        written = layout.scales_bytes if need == "digest" else layout.input_bytes
         assert np.array_equal(out[:written], wanted[:written])
         assert (beyond == 0xAB).all()

@@ -76,9 +76,9 @@ def from_honest_only(
     rule = defense.rule
     if defense.stages or not isinstance(rule, CenteredClip):
         return from_honest_mean(defense, pieces, honest, start, combined)
-    assert combined.radius is not None
-    selected = pieces.select(honest)
-    alone = rule.clip(selected, start, defense.scope, combined.radius).aggregate
+    assert combined.radius is not None and combined.distances is not None
+    selected, known = pieces.select(honest), combined.distances[:, honest]
+    alone = rule.clip(selected, start, defense.scope, combined.radius, known=known).aggregate
     facts, step = _facts(defense, pieces, honest, start, combined, selected.mean())
     bound = rule.bound_on_honest_only(facts.bad / facts.inputs, combined.radius)
     rounding = _rounding(defense, pieces, facts, step, combined)

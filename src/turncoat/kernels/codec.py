@@ -6,8 +6,9 @@ with a scale of 1. A piece that is not finite becomes zeros with a NaN scale. A 
 only on its values, the seed and the number of its slice.
 """
 
+import math
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +20,8 @@ ffi, lib = native("codec")
 
 MAX_FACTOR_ROWS: int = lib.MAX_FACTOR_ROWS
 KEY_BYTES = 8
+
+Need = Literal["digest", "input", "norm"]  # each with those before it. Even a digest comes with the scales
 
 
 class Factors(NamedTuple):
@@ -96,13 +99,17 @@ def encode_parts(
 
 
 def encode_and_hash(
-    layout: Layout, parts: Parts, out: Bytes, seed: bytes, parent: Bytes | None, momentum: float, keeps: bool
-) -> bytes:
-    """As `encode_parts`, and return the BLAKE3 of the input. Unless it `keeps`, `out` need get no pieces."""
+    layout: Layout, parts: Parts, out: Bytes, seed: bytes, parent: Bytes | None, momentum: float, need: Need
+) -> tuple[bytes, float]:
+    """As `encode_parts`, and return the digest and the norm, or 0 for it, that `examine` would find."""
     job, digest = _input_job(layout, parts, out, seed, parent, momentum, None), ffi.new("uint8_t[32]")
-    job.digest, job.is_dropped = digest, not keeps
+    job.digest, job.is_dropped, squares = digest, need == "digest", ffi.new("double *")
+    if need == "norm":
+        if job.is_float32:
+            raise ValueError("only 8-bit inputs are measured as they are encoded")
+        job.squares = squares
     _run(job, parts)
-    return bytes(ffi.buffer(digest))
+    return bytes(ffi.buffer(digest)), math.sqrt(squares[0])
 
 
 def _input_job(

@@ -8,6 +8,7 @@ annotations. The process dies with its caller.
 
 import contextlib
 import faulthandler
+import gc
 import importlib
 import io
 import os
@@ -40,6 +41,7 @@ T = TypeVar("T")
 
 STOP_GRACE_S = 20.0
 MAX_LAST_WORDS_BYTES = 16_000
+COLLECTION_THRESHOLDS = 700, 10, 100  # full ones would take a sixth of the time to import PyTorch
 
 _caller: Connection | None = None  # these two are set in a clean process
 _last_words: int | None = None
@@ -241,6 +243,7 @@ def serve(channel: int, last_words: int, page: int) -> None:
     faulthandler.enable(last_words)
     faulthandler.register(signal.SIGALRM, last_words, chain=True)
     pin()
+    gc.set_threshold(*COLLECTION_THRESHOLDS)
     os.set_inheritable(channel, False)
     _caller = Connection(channel)
     os.register_at_fork(after_in_child=_caller.close)

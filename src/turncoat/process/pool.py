@@ -8,6 +8,7 @@ their parent, so a crash leaves nothing behind. Make a pool before starting any 
 Between the caller and them stands their *founder*, which loads what only they may hold: the model.
 """
 
+import gc
 import math
 import mmap
 import multiprocessing
@@ -206,6 +207,7 @@ class Pool:
         answer, living = _Answer([], None), {}
         try:
             load()
+            gc.freeze()  # or the forks' collections would copy every page of objects that they share
             for process in range(len(ends) - 1):
                 self._pids[process] = pid = self._fork(process, partial(self._serve, ends, process))
                 living[pid] = process
@@ -223,6 +225,8 @@ class Pool:
         connection = ends.pop(process)
         for other in ends:
             other.close()
+        with suppress(OSError):  # or it would take the caller's core before the others have their batch
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         while True:
             batch = msgspec.msgpack.decode(connection.recv_bytes(), type=_Batch)
             function, decoder = self._functions[batch.function], self._job_decoders[batch.function]

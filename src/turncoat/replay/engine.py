@@ -185,7 +185,9 @@ class Engine:
         """Have a worker write its input, or its draft, as its conduct says."""
         out = self._reclaim(self._draft_slot(worker) if draft else self._next_slot(worker))
         parent = self._given(worker, reset)
-        return Order(worker, self.step + 1, self._current, parent, out, crafted, draft, self._rows, self._crafting)
+        return Order(
+            worker, self.step + 1, self._current, parent, out, crafted, draft, self._rows, self._crafting
+        )
 
     def recheck(self, worker: int, *, reset: bool = False) -> Order:
         """Have a referee compute the input that a worker should send."""
@@ -215,17 +217,19 @@ class Engine:
 
     def next_step(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Step:
         """On these workers' inputs."""
-        pieces, _ = self.read(self.place_of(workers, drafts))
+        pieces, _ = self.read(self.place_of(workers, drafts), range(self.layout.slices))
         return Step(self._rules, self.step + 1, self.state, self.convicted, pieces)
 
     def place_of(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Place:
         slots = [self._draft_slot(w) if w in drafts else self._next_slot(w) for w in workers]
         return Place(self._current, [self._places[slot] for slot in slots], workers)
 
-    def read(self, place: Place) -> tuple[LocalPieces, Floats]:
-        """The inputs, and the last aggregate slice by slice."""
-        start = _read_only(self._rules.start_of(self._states[place.state]))
-        return LocalPieces.of_inputs(self.layout, self._readable, place.slots, place.workers), start
+    def read(self, place: Place, slices: range) -> tuple[LocalPieces, Floats]:
+        """These slices of the inputs, and of the last aggregate."""
+        layout, inputs, cut = self.layout, self._readable, slice(slices.start, slices.stop)
+        values, scales = layout.pieces(inputs).swapaxes(0, 1)[cut], layout.scales(inputs).T[cut]
+        start = _read_only(self._rules.start_of(self._states[place.state])[cut])
+        return LocalPieces(layout, slices, values, scales, place.slots, place.workers), start
 
     def craft(self, seen: Sequence[int], drafts: Collection[int]) -> int:
         """Show the lab these inputs, and return how many vectors it crafted."""
@@ -288,28 +292,31 @@ class Engine:
 
     def compute(self, order: Order) -> Made | None:
         """Runs in the pool."""
-        out = self._scratch if order.out is None else self._slots[order.out]
         parent = None if order.parent is None else self._readable[order.parent]
         model, crafted = self._models[order.state], self._readable_crafted[: order.crafted]
-        conduct = Conduct() if order.out is None else self.conducts[order.worker]
-        state = _read_only(self._states[order.state, : order.rows])
+        part = (conduct := self.conducts[order.worker]).part(order.step)
+        if order.out is None or not (order.draft or "input" in part.decides):
+            out = self._scratch if order.out is None else self._in_huge_pages(order.out)
+            return Made(*self.task.hash_input(model, order.step, order.worker, parent, out, "norm"))
+        state, out = _read_only(self._states[order.state, : order.rows]), self._slots[order.out]
         job = InputJob(
             self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state
         )
-        if (index := conduct.repeats(job)) is not None:
-            return Made(*self._examine_crafted(order.crafting, index)[1:], 0.0, index)
-        if order.out is not None:
-            self._enlarge_pages(order.out)
+        if crafted and part.copies is not None and (not part.may_decline or conduct.repeats(job)):
+            return Made(*self._examine_crafted(order.crafting, part.copies)[1:], 0.0, part.copies)
+        self._in_huge_pages(order.out)
         loss = conduct.write_input(job)
         return None if loss is None else Made(*examine(self.layout, out)[1:], float(loss))
 
-    def _enlarge_pages(self, slot: int) -> None:
+    def _in_huge_pages(self, slot: int) -> Bytes:
         """Any process may write any slot, and each would take a fault for every small page."""
         size = self.layout.input_bytes
         for page in range(slot * size // HUGE_PAGE_BYTES, -(-(slot + 1) * size // HUGE_PAGE_BYTES)):
             if self._is_small[page]:
                 self._is_small[page] = False
                 ask_for_huge_pages(self._memory[page * HUGE_PAGE_BYTES :][:HUGE_PAGE_BYTES])
+        room: Bytes = self._slots[slot]
+        return room
 
 
 def _read_only(array: NDArray[Any]) -> NDArray[Any]:

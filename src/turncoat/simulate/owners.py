@@ -43,11 +43,11 @@ class Owners:
     def answer(self, batch: _Batch) -> list[Signed | None]:
         """Runs in the pool."""
         engine, answers = self._engine, []
-        pieces, start = engine.read(batch.place)
         plans = [np.frombuffer(data, dtype).reshape(shape) for dtype, shape, data in batch.plans]
         for claims in _runs(batch.claims) if self._joins else ([claim] for claim in batch.claims):
             at, count, step = claims[0].subject, len(claims), claims[0].step
-            honest = redo_slice(engine.defense, pieces.part(at, count), start[at : at + count], step, plans)
+            pieces, start = engine.read(batch.place, range(at, at + count))
+            honest = redo_slice(engine.defense, pieces, start, step, plans)
             for claim, truth in zip(claims, honest.reshape(count, -1), strict=True):
                 result = engine.conducts[claim.signer].own(step, truth)
                 answers.append(None if result is None else self._say(replace(claim, result=hash_of(result))))

@@ -23,8 +23,8 @@ from numpy.typing import NDArray
 from safetensors.torch import load
 from torch import Tensor
 
-from turncoat.kernels.codec import MAX_FACTOR_ROWS, Parts, encode_and_hash, encode_parts
-from turncoat.kernels.examine import hash_rows
+from turncoat.kernels.codec import MAX_FACTOR_ROWS, Need, Parts, encode_and_hash, encode_parts
+from turncoat.kernels.examine import examine, hash_rows
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.plugins import plugin_errors
@@ -128,19 +128,24 @@ class Task:
         return loss
 
     def hash_input(
-        self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, keeps: bool = True
-    ) -> tuple[bytes, float]:
-        """As `compute_input`, with the input's digest. Unless it `keeps`, `out` need get no pieces."""
-        if self._stack is None or not self._is_one_pass:
+        self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, need: Need = "input"
+    ) -> tuple[bytes, float, float]:
+        """As `compute_input`, and return the digest, the norm and the loss, as far as they are needed."""
+        if (
+            self._stack is None
+            or not self._is_one_pass
+            or (need, self.layout.encoding) == ("norm", "float32")
+        ):
             loss = self.compute_input(model, step, worker, parent, out)
-            return hash_rows(out[None])[0], loss
-        digests, mixing = [], self._mixing(step, worker, parent)
+            digest, norm = examine(self.layout, out)[1:] if need == "norm" else (hash_rows(out[None])[0], 0.0)
+            return digest, norm, loss
+        found, mixing = [], self._mixing(step, worker, parent)
 
         def encode(parts: Parts, _: range) -> None:
-            digests.append(encode_and_hash(self.layout, parts, out, *mixing, keeps))
+            found.append(encode_and_hash(self.layout, parts, out, *mixing, need))
 
         loss = self._differentiate(model, step, worker, 0, None, encode, out)
-        return digests[0], loss
+        return *found[0], loss
 
     def recompute(
         self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, committed: bytes
@@ -149,7 +154,7 @@ class Task:
 
         def digest() -> bytes:
             with self._once(self._local_steps):
-                return self.hash_input(model, step, worker, parent, out, False)[0]
+                return self.hash_input(model, step, worker, parent, out, "digest")[0]
 
         if (found := digest()) != committed and self._repeats and digest() != found:
             raise PluginError(WAVERS)

@@ -182,7 +182,8 @@ class Worker:
         state = self._kit.arena.array(request.state)
         parent = None if request.parent is None else self._inputs[request.parent]
         if not (request.draft or "input" in part.decides):
-            return task.hash_input(state[1], step, worker, parent, self._outbox)
+            digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)
+            return digest, true_loss
         crafted = [self._inputs[slot] for slot, _ in request.crafted]
         job = InputJob(
             task,

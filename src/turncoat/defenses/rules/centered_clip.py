@@ -40,14 +40,17 @@ class CenteredClip(Rule, frozen=True):
         scope: Scope,
         radius: Doubles | None = None,
         rounding: Rounding = EXACT,
+        known: Doubles | None = None,
     ) -> Combined:
-        """Run the rule, with `radius` in place of its own if that is given."""
+        """Run the rule, with any given `radius` in place of its own, and `known` distances from `start`."""
         point, from_start = start, None
         reach = np.zeros((1, 1))  # each input's weight in `point`
         for iteration in range(self.iterations):
-            decision = pieces.decide_on_distances(
-                scope, partial(np.asarray, point), partial(self._weigh, radius)
-            )
+            weigh = partial(self._weigh, radius)
+            if iteration or known is None:
+                decision = pieces.decide_on_distances(scope, partial(np.asarray, point), weigh)
+            else:
+                decision = weigh(known)
             (weights, distances), radius = np.hsplit(decision[:, :-1], 2), decision[:, -1]
             from_start = distances if from_start is None else from_start
             keep = 1 - total(weights)

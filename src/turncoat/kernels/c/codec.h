@@ -26,6 +26,7 @@ typedef struct {
     Encoded out;
     uint8_t *digest; /* null, or where to put the BLAKE3 of `out`, which is then one whole input */
     int is_dropped;  /* with a digest: the pieces need not reach `out` */
+    double *squares; /* null, or a sum to which each 8-bit piece adds its squared length */
 } Encoding;
 
 /* Whatever the parts leave uncovered is zero. Returns -1 if memory ran out. */

@@ -4,6 +4,7 @@
 
 #ifndef ROUNDED_AT_ONCE
 #define ROUNDED_AT_ONCE (4 * LANES)
+#define SQUARED_AT_ONCE 65536 /* values, whose squares fit 32 bits */
 #define PREFETCH_BYTES 2048
 #define PREFETCH_ONCE(address) __builtin_prefetch((const char *)(address) + PREFETCH_BYTES, 0, 0)
 #endif
@@ -95,6 +96,16 @@ INLINE void PER_ISA(round_tile)(const float *tile, int8_t *out, size_t width, fl
     }
 }
 
+INLINE int64_t PER_ISA(squares_of)(const int8_t *values, size_t width) {
+    int64_t squares = 0;
+    for (size_t at = 0; at < width; at += SQUARED_AT_ONCE) {
+        int32_t sum = 0;
+        for (size_t i = 0, count = MIN(SQUARED_AT_ONCE, width - at); i < count; i++) sum += values[at + i] * values[at + i];
+        squares += sum;
+    }
+    return squares;
+}
+
 INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Part *parts, size_t count, float *tile,
                                  Window *window) {
     const Part padding = {.size = SIZE_MAX}, *end = parts + count;
@@ -133,6 +144,7 @@ INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Par
                 PER_ISA(put)((float *)out + at, v_load(tile + at, LANES), !window);
         else
             PER_ISA(round_tile)(tile, out, width, scale, job->key, job->first_slice + slice, !window);
+        if (job->squares) *job->squares += (double)scale * scale * PER_ISA(squares_of)(out, width);
         if (window) add_piece(window, job, piece_bytes);
     }
     v_end_streams();
