@@ -133,3 +133,24 @@ def test_thinned_steps_of_other_experiments_come_back(tmp_path, tables):
     run, summary = simulated(tmp_path, steps=19, audit=audit, storage=THINNED, **tables)
     sound, said = verdict(run, [7, 14, 19])
     assert summary.state == "finished" and sound and said.count("match bit for bit") == 3, said
+
+
+def parents_as_attackers_leave(run: Path) -> list[tuple[bytes, bytes]]:
+    """What each attacker sent last, and its parent. Attacker k sends in steps 1 to k + 1."""
+    with Engine(read_manifest(run / "bundle")[0], run / "bundle", CORES) as engine:
+        honest, sent = list(range(5, 16)), []
+        for first in range(5):
+            engine.run([engine.order(worker) for worker in honest])
+            crafted = engine.craft(honest, ())
+            made = engine.run([engine.order(worker, crafted=crafted) for worker in range(first, 5)])
+            assert made[0].repeats == 0
+            sent.append(made[0].digest)
+            engine.admit(range(first, 16))
+        return [(digest, hash_of(engine.parent(worker))) for worker, digest in enumerate(sent)]
+
+
+def test_a_shared_input_stays_the_parent_of_an_attacker_who_is_away(tmp_path):
+    run, _ = simulated(tmp_path, workers=16, steps=1, attack=[{"name": "alie", "ids": list(range(5))}])
+    sent, parents = zip(*run_apart(parents_as_attackers_leave, run), strict=True)
+    assert sent == parents
+    assert len(set(sent)) == 5

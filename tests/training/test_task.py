@@ -11,6 +11,7 @@ import pytest
 import torch
 
 from tests.training.bundles import EXAMPLES, ZOO, make_spec, make_task, new_input, train
+from turncoat.kernels.examine import examine
 from turncoat.spec import PluginError, SpecError
 from turncoat.training.debian import unpack_package
 from turncoat.training.prepare import check_task, prepare_task
@@ -244,3 +245,16 @@ def test_a_fetched_package_is_on_the_disk_before_it_has_its_name(tmp_path, monke
     monkeypatch.setattr("turncoat.training.debian._call", call)
     monkeypatch.setattr("os.fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
     assert (unpack_package("tool") / "bin/tool").stat().st_ino in synced
+
+
+@pytest.mark.parametrize("encoding", ["int8", "float32"])
+@pytest.mark.parametrize("model", [{"hidden": [67, 33]}, {"file": ZOO, "kind": "tanh"}])
+def test_a_hashed_input_is_the_computed_one(tmp_path, model, encoding):
+    task = make_task(tmp_path, model=model, exchange={"encoding": encoding})
+    parent = new_input(task, task.initial_model, 1, 0)
+    wanted, out = np.empty_like(parent), np.empty_like(parent)
+    loss = task.compute_input(task.initial_model, 2, 0, parent, wanted)
+    _, digest, norm = examine(task.layout, wanted)
+    assert task.hash_input(task.initial_model, 2, 0, parent, out, "digest")[0] == digest
+    assert task.hash_input(task.initial_model, 2, 0, parent, out, "norm") == (digest, norm, loss)
+    assert np.array_equal(out, wanted)
