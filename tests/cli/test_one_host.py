@@ -11,13 +11,22 @@ from tests.cli.test_parents import ATTACKS, host_logs, replayed_steps
 from tests.support import eventually
 from turncoat.host.parent_copies import FOLDER, Copy
 from turncoat.launch import local
-from turncoat.protocol.record import COPY_PERIOD
+from turncoat.ledger.history import FolderHistory
+from turncoat.protocol.record import COPY_PERIOD, decode_record
 from turncoat.spec import spec_from_dict
 
 HOST = 3
 EXACT = "--set=exchange.late=wait", "--set=audit.expel=false", "--set=workers=12"
 ENDLESS = "--set=steps=1000000"
 THINNED = "[storage]\naggregates_mb = 0\nsnapshot_every = 10\n"
+SHARES_FORKS = """
+import sys
+
+if "fork_server_main" in " ".join(sys.orig_argv):
+    from turncoat.worker import fork_server
+
+    fork_server.MANY_WORKERS = 0
+"""
 
 
 @pytest.fixture
@@ -71,6 +80,40 @@ def test_a_run_has_one_host_and_three_keepers_and_is_extended_only_so(experiment
     assert "lost parents" not in host_logs(experiment) and not list(experiment.out.glob(f"**/{FOLDER}/*"))
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*EXACT)
     assert experiment.survivors() == []
+
+
+@pytest.mark.cluster
+def test_workers_outlast_any_of_the_processes_that_share_their_forks(experiment):
+    def later_forkers():
+        """Each worker that the first has forked is drawn again."""
+        workers = experiment.listed(role="worker")
+        later = {w.parent() for w in workers if w.parent().cmdline() == w.parent().parent().cmdline()}
+        if not later:
+            workers[0].kill()
+            go_on(experiment)
+        return later
+
+    experiment.plant(SHARES_FORKS)
+    launcher = experiment.launch(*EXACT, ENDLESS)
+    go_on(experiment)
+    for forker in eventually(later_forkers):
+        forker.kill()
+    go_on(experiment)
+    assert_ends_with_the_bits_of_a_simulation(experiment, launcher)
+
+
+@pytest.mark.cluster
+def test_the_inputs_of_a_mark_are_stored_although_the_host_dies_owing_them(experiment):
+    def stored():
+        return {d for step in range(100, history.head()[0] + 1) for d in history.outline(step).stored_inputs}
+
+    history = FolderHistory(experiment.out)
+    experiment.add(THINNED + "inputs_every = 100\n" + ATTACKS)
+    experiment.launch(*EXACT, ENDLESS)
+    experiment.await_step(101)
+    experiment.listed(role="host")[0].kill()
+    eventually(lambda: history.head()[0] >= 100)
+    eventually(lambda: {entry.digest for entry in decode_record(history.record(100)).entries} <= stored())
 
 
 @pytest.mark.cluster

@@ -31,6 +31,7 @@ from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.arena import ArenaView
 from turncoat.worker.frames import Plan, receive_whole
 from turncoat.worker.hooks import Conduct
+from turncoat.worker.memory import gather_own_pages
 from turncoat.worker.old_floats import floats_of_workers
 from turncoat.worker.worker import Kit, Worker
 
@@ -39,6 +40,8 @@ if TYPE_CHECKING:
 
 READY = b"ready"
 MAX_REFUSAL_CHARS = 2000
+MANY_WORKERS = 256  # whose forks take seconds (journal/one-host.md)
+FORKERS = 4  # processes that share those forks
 REAP_S = 1.0  # not at once, so that a host that sees a socket close can read how its process died
 
 
@@ -79,14 +82,27 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.collect()
     gc.freeze()  # or the children's collections would copy every page of objects that they share
+    if plan.spec.workers >= MANY_WORKERS:
+        gather_own_pages()
     reached("the fork server has passed the probe")
     host.send(READY)
+    host.setblocking(False)
+    if plan.spec.workers >= MANY_WORKERS:
+        _become_several()
     fork_server = os.getpid()
     for descriptor in _births(host):
         if os.fork() == 0:
             host.close()
             _run_child(kit, fork_server, descriptor)
         os.close(descriptor)
+
+
+def _become_several() -> None:
+    """Returns in each. If a later one dies so do its children, and the others fork them again."""
+    first = os.getpid()
+    for _ in range(FORKERS - 1):
+        if os.fork() == 0:
+            return die_with_parent(first)
 
 
 def _births(host: socket.socket) -> Iterator[int]:
@@ -96,9 +112,10 @@ def _births(host: socket.socket) -> Iterator[int]:
     while True:
         reap_at = time.monotonic() + REAP_S
         while (left_s := reap_at - time.monotonic()) > 0 and waiting.poll(1000 * left_s):
-            if not (descriptors := socket.recv_fds(host, 1, 1)[1]):
-                return
-            yield descriptors[0]
+            with suppress(BlockingIOError):  # another has taken it
+                if not (descriptors := socket.recv_fds(host, 1, 1)[1]):
+                    return
+                yield descriptors[0]
         with suppress(ChildProcessError):
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass

@@ -8,6 +8,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+from pathlib import Path
 
 from turncoat.spec.layout import aligned
 
@@ -65,6 +66,19 @@ def ask_for_huge_pages(memory: memoryview) -> None:
         for offset in range(0, len(memory), HUGE_PAGE_BYTES):  # a range without any page is refused
             _libc.madvise(address + offset, mmap.PAGESIZE, MADV_POPULATE_READ)
         _libc.madvise(address, len(memory), MADV_COLLAPSE)
+
+
+def gather_own_pages() -> None:
+    """Ask for huge pages for this process's heap, since most of a fork's time goes to copying page tables.
+
+    A fork that writes to one copies only the small page that it changes.
+    """
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        span, access, _, _, _, *name = line.split()
+        if access == b"rw-p" and name in ([], [b"[heap]"]):
+            start, end = (int(each, 16) for each in span.split(b"-"))
+            if end - start >= HUGE_PAGE_BYTES:
+                _libc.madvise(start, end - start, MADV_COLLAPSE)
 
 
 def _map(address: int | None, size: int, protection: int, flags: int, descriptor: int, offset: int) -> int:
