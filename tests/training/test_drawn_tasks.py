@@ -26,9 +26,33 @@ class Model(nn.Sequential):
 def build(shape, classes):
     return Model(nn.Embedding(classes, 8), nn.Dropout(0.1), nn.Linear(8, classes))
 """
+OWN_ATTACK = """
+from turncoat.lab.attacks.poison import Poisoning
+class attack(Poisoning):
+    def poison(self, x, y, classes):
+        return x, -y
+"""
+
+
+def with_the_workers_features(folder):
+    (folder / "mirror.py").write_text(OWN_ATTACK)
+    (folder / "root.py").write_text(
+        "def loss(outputs, labels): return (outputs - labels).square().mean().sqrt()"
+    )
+    liar = {"file": "mirror.py", "ids": [LIAR], "from_step": LIES_AT}
+    return drawn(folder, "regression") | {
+        "workers": 10,
+        "model": {"name": "resnet", "depth": 8},
+        "loss": {"file": "root.py"},
+        "worker": {"local_steps": 2, "participation": 0.8, "clip": 1, "noise": 0.001},
+        "compute": {"dtype": "bfloat16"},
+        "attack": [liar, {"file": "mirror.py", "via": "data", "ids": [2]}],
+    }
 
 
 def drawn(folder, kind):
+    if kind == "everything":
+        return with_the_workers_features(folder)
     draws, values = random.Random(f"{SEED} {kind}"), np.random.default_rng(SEED)
     x, y = values.integers(256, size=(400, 3, 8, 8), dtype=np.uint8), values.integers(3, size=400)
     np.savez(folder / "d.npz", x=x, y=y + 0.5 * (kind == "regression"), group=values.integers(11, size=400))
@@ -62,7 +86,7 @@ def drawn(folder, kind):
     }
 
 
-@pytest.mark.parametrize("kind", ["classes", "regression", "tokens"])
+@pytest.mark.parametrize("kind", ["classes", "regression", "tokens", "everything"])
 def test_a_run_that_loses_a_host_a_job_a_simulation_and_a_branch_give_one_result(tmp_path, kind):
     with lasting_cluster(tmp_path, "--machines", 3) as cluster:
         cluster.spec.write_text(tomli_w.dumps(drawn(cluster.spec.parent, kind)))

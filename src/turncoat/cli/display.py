@@ -119,7 +119,8 @@ def summary_text(summary: Summary, out: Path) -> str:
         "folder": out,
     }
     lines = [f"{summary.name}: {summary.state} after {summary.steps} steps"]
-    lines += [f"  {name:<14} {value}" for name, value in rows.items() if value]
+    width = max(14, *map(len, rows))
+    lines += [f"  {name:<{width}} {value}" for name, value in rows.items() if value]
     return plain("\n".join([*lines, *summary.notes]))
 
 

@@ -42,8 +42,7 @@ def sweep(
 
     def show(ending: Ending) -> None:
         count = f"{next(numbers):{len(str(len(cells)))}}/{len(cells)}"
-        result = "" if ending.accuracy is None else f"{ending.accuracy:.1%}"
-        line = f"{count}  {duration(time.monotonic() - began)}  {ending.state:8} {result:>6}"
+        line = f"{count}  {duration(time.monotonic() - began)}  {ending.state:8} {ending.result:>6}"
         reason = textwrap.indent(ending.reason, "    ")
         print(plain(f"{line}  {ending.cell.spec.name}\n{reason}".rstrip()), file=sys.stderr)
 

@@ -32,7 +32,7 @@ from turncoat.bundle.rot import refuse_rotten
 from turncoat.process.clean_process import CleanProcess, Crashed
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
-from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress
+from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary
 from turncoat.simulate.command import final_summary, simulate
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.sweep import Cell
@@ -50,7 +50,7 @@ class Ending:
     folder: Path
     state: str
     reason: str = ""
-    accuracy: float | None = None
+    result: str = ""  # in the task's own measure
     is_refused: bool = False  # so that any run in its folder is another experiment's
 
     @property
@@ -87,7 +87,7 @@ def simulate_all(
             summary = simulate(cell.spec, base, folder, go_on, cores // at_once)
         except (SpecError, PluginError, FormatError, Crashed, FolderBusy, OSError) as error:
             return Ending(cell, folder, "failed", str(error), is_refused=isinstance(error, SpecError))
-        return Ending(cell, folder, summary.state, summary.reason, summary.accuracy)
+        return Ending(cell, folder, summary.state, summary.reason, _result(folder, summary))
 
     out.mkdir(parents=True, exist_ok=True)
     originals: dict[bytes, Path] = {}
@@ -143,6 +143,13 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
                 process.call(check_with_task_here, cell.spec, base, *tasks[task])
                 sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]
     return max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
+
+
+def _result(folder: Path, summary: Summary) -> str:
+    column = next((each for each in read_manifest(folder / BUNDLE)[0].columns if each.ranks), None)
+    if (value := summary.figures.get(column.name) if column else summary.accuracy) is None:
+        return ""
+    return f"{value:.4g}" if column and not column.is_share else f"{value:.1%}"
 
 
 def _check_out(out: Path) -> None:
