@@ -53,6 +53,9 @@ class Bench:
         spec = Spec(workers=8, steps=9, **tables)
         self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append)
 
+    def call_soon(self, call):
+        call()
+
     def time(self):
         return self.now
 

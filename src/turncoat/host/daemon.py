@@ -33,6 +33,7 @@ FAREWELL_S = 2.0  # for the last step to arrive, and then for each next worker t
 RETELL_S = 0.25
 CHORES_S = 0.1
 GARBAGE_S = 3.0
+SWITCH_S = 0.0002  # for which a thread that comes back from a kernel waits for the GIL, while the cores idle
 
 
 class Daemon:
@@ -192,5 +193,6 @@ def serve(config: Config) -> None:
     reached("the host has loaded its code")
     keep_freed_memory()
     raise_open_files_limit()
+    sys.setswitchinterval(SWITCH_S)
     set_threads(config.cores)
     uvloop.run(main())

@@ -15,6 +15,7 @@ from turncoat.host.services import Services
 from turncoat.host.workers import Live
 from turncoat.kernels.examine import Examined, shape_of
 from turncoat.kernels.notebook import Notebook
+from turncoat.kernels.parallel import thread_count
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.spec.layout import Bytes, Layout
@@ -24,7 +25,7 @@ from turncoat.worker.hooks import Seen, Sent
 from turncoat.worker.memory import map_shared, shared_file
 from turncoat.worker.slate import SLATE_BYTES, Slate
 
-ASKED_AT_ONCE = 32  # the cores are waiting, so requests go out while the next are made
+FIRST_ASKED = 4  # for each core, which keeps it busy while the other requests are made
 
 
 class Outboxes:
@@ -123,10 +124,12 @@ class Intake:
         self._send(map(told, held.values()))
 
     def _send(self, lives: Iterator[Live]) -> None:
-        while some := {live.worker: live for live in islice(lives, ASKED_AT_ONCE)}:
+        for count in FIRST_ASKED * thread_count(), None:
+            some = {live.worker: live for live in islice(lives, count)}
             self._live |= some
             self._services.host_workers.ask(some.values())
-            self._services.host_workers.flush()
+            if count and some:
+                self._services.host_workers.flush()
 
     def _withdraw(self, worker: int) -> None:
         self.released.pop(worker, None)

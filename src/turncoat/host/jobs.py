@@ -20,10 +20,10 @@ class Jobs:
         self._pool = Pool("job", THREADS)
         self._generation = 0
 
-    def reporter(self, handler: Callable[..., None]) -> Callable[..., None]:
+    def reporter(self, handler: Callable[..., None], waits: bool = True) -> Callable[..., None]:
         """A function for a job's thread that calls `handler` on the loop, unless abandoned by then.
 
-        It returns only after that, so that the rest of the job does not take the GIL from the handler.
+        If it `waits` for that, the rest of the job does not take the GIL from the handler.
         """
         generation = self._generation
 
@@ -35,7 +35,8 @@ class Jobs:
         def report(*args: Any) -> None:
             delivered = threading.Event()
             self._inbox.post(deliver, delivered, *args)
-            delivered.wait()
+            if waits:
+                delivered.wait()
 
         return report
 

@@ -138,7 +138,7 @@ class Referees:
                     job.started_at = self._loop.time()
                     job.clock = HangClock(hang_limit_s() * self._scale)
                     self._busy[index] = job
-        self._switchboard.flush()
+                    self._loop.call_soon(self._switchboard.flush)
 
     def _take_back(self, index: int) -> None:
         job = self._busy.pop(index)

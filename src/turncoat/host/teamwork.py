@@ -133,7 +133,8 @@ class Teamwork:
         report = self._jobs.reporter
         # Once the peers are named, and not yet woken.
         asyncio.get_running_loop().call_soon(self._at, step, "audit")
-        sealed.set_result(Sealed(seal.entries, sent, report(on_combined), report(on_built), report(on_noted)))
+        reports = report(on_combined, waits=False), report(on_built), report(on_noted)
+        sealed.set_result(Sealed(seal.entries, sent, *reports))
         if work:
             self._jobs.start(partial(work, {each.worker: each.data for each in sent}, sealed))
 

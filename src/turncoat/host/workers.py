@@ -140,7 +140,10 @@ class Workers:
     # Requests and answers
 
     def ask(self, lives: Iterable[Live]) -> None:
-        """Sent by `flush`, or on the loop's next turn."""
+        """Sent by `flush`, or once the loop has dealt with the messages that this turn posts.
+
+        Among awake workers it gets a small share of a core, and a leader here would start its clock late.
+        """
         ask = self._switchboard.ask
         for live in lives:
             request = live.request
@@ -152,8 +155,8 @@ class Workers:
             else:
                 ask(live, worker, number, encode(request), _KINDS[claim.kind], encode(claim), *live.intake)
         if not self._is_flush_due:
-            self._is_flush_due = True
-            asyncio.get_running_loop().call_soon(self.flush)
+            self._is_flush_due, loop = True, asyncio.get_running_loop()
+            loop.call_soon(loop.call_soon, self.flush)
 
     def flush(self) -> None:
         self._is_flush_due = False

@@ -72,9 +72,11 @@ class Host:
         """Whether the members of an attempt run enough workers for a seal."""
         machines = {member.machine for member in begin.members}
         expelled = self.version.standing.expelled(self._spec) if self.version else set()
-        present = [machine in machines for w, machine in enumerate(begin.placement) if w not in expelled]
-        waits_for_all = self._spec.exchange.late == "wait"
-        return all(present) if waits_for_all else sum(present) >= quorum(self._spec.workers)
+        away = set(begin.placement) - machines
+        absent = {w for w, machine in enumerate(begin.placement) if machine in away} if away else set()
+        if self._spec.exchange.late == "wait":
+            return absent <= expelled
+        return len(begin.placement) - len(absent | expelled) >= quorum(self._spec.workers)
 
     def on_tick(self) -> None:
         self._report()

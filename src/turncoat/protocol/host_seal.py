@@ -13,6 +13,7 @@ takes no candidate and reports nothing until that step is committed.
 
 import math
 from collections.abc import Callable, Iterable
+from functools import cache
 from itertools import chain
 from typing import NamedTuple
 
@@ -131,13 +132,13 @@ class HostSeal:
             return
         standing = self._version.standing.after(self._seal.entries, built.outcome)
         self.candidate, self._built = Version(standing, built.state), built
-        here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
-        self.inputs = self._storing.due(self._version.standing, standing, here)
         if self._spec.exchange.late == "drop":
             # Owners repeat what took this host `took_s`, which the last inputs have also waited behind.
             wait_s = max(self._seal.patience_s, Timing.deadline_factor * built.took_s)
             self._deadline = self._ports.now() + wait_s
         self._go_ahead()
+        here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
+        self.inputs = self._storing.due(self._version.standing, standing, here)
         for answer in self._early:
             self.on_owner(*answer)
         self._advance()
@@ -216,11 +217,14 @@ class HostSeal:
     def _start_audits(self) -> None:
         placement, standing = self._begin.placement, self._version.standing
         entries = {entry.worker: entry for entry in self._seal.entries}
-        parents = {w: standing.parent(self._spec, w, entry.reset) for w, entry in entries.items()}
-        held = {(placement[worker], parent) for worker, parent in parents.items()}  # workers may share one
+
+        def parent_of(worker: int) -> bytes:
+            return standing.parent(self._spec, worker, entries[worker].reset)
+
+        held = cache(lambda: {(placement[w], parent_of(w)) for w in entries})  # workers may share one
         for auditor, target in self._seal.peers:
-            parent = parents[target]
-            travels = parent != NOTHING and (placement[auditor], parent) not in held
+            parent, are_apart = parent_of(target), placement[auditor] != placement[target]
+            travels = are_apart and parent != NOTHING and (placement[auditor], parent) not in held()
             if travels and placement[target] == self._machine:
                 self._ports.lend_parent(self.ticket, placement[auditor], target, parent)
             if placement[auditor] == self._machine:

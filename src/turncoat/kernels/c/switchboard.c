@@ -43,7 +43,7 @@ static PyObject *board_start(PyObject *module, PyObject *arguments) {
     given.count = key_bytes / HASH_BYTES;
     Board *board = malloc(sizeof given + given.count * sizeof(Line));
     if (!board) return PyErr_NoMemory();
-    *board = given, board->due_end = &board->due, board->news_end = &board->news;
+    *board = given, board->asked_end = &board->asked, board->due_end = &board->due, board->news_end = &board->news;
     board->keys = copy_of(given.keys, key_bytes);
     for (int i = 0; i < board->count; i++) board->lines[i] = (Line){PTHREAD_MUTEX_INITIALIZER, .socket = -1, .timer = -1};
     if ((board->epoll = epoll_create1(EPOLL_CLOEXEC)) < 0 || (board->work_bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0 ||
@@ -103,7 +103,7 @@ static PyObject *board_ask(PyObject *module, PyObject *arguments) {
     *end = copy_of(&given, sizeof given);
     pthread_mutex_lock(&board->lock);
     if (given.claim) board->open[given.kind]++;
-    if (!line->is_due) line->is_due = 1, line->next_due = NULL, *board->due_end = line, board->due_end = &line->next_due;
+    if (!line->is_due) line->is_due = 1, line->next_due = NULL, *board->asked_end = line, board->asked_end = &line->next_due;
     pthread_mutex_unlock(&board->lock);
     pthread_mutex_unlock(&line->lock);
     Py_RETURN_NONE;
@@ -112,7 +112,11 @@ static PyObject *board_ask(PyObject *module, PyObject *arguments) {
 static PyObject *board_flush(PyObject *module, PyObject *capsule) {
     Board *board;
     if (!as_board(capsule, &board)) return NULL;
-    if (!__atomic_load_n(&board->due, __ATOMIC_RELAXED)) Py_RETURN_NONE;
+    if (!board->asked) Py_RETURN_NONE;
+    pthread_mutex_lock(&board->lock);
+    *board->due_end = board->asked, board->due_end = board->asked_end;
+    board->asked = NULL, board->asked_end = &board->asked;
+    pthread_mutex_unlock(&board->lock);
     Py_BEGIN_ALLOW_THREADS /* the thread that it wakes may take this core */
     eventfd_write(board->work_bell, 1);
     Py_END_ALLOW_THREADS

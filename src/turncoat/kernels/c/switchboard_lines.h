@@ -19,7 +19,7 @@
 #define MAX_CLAIM_BYTES 192
 #define MAX_ANSWER_BYTES 4096
 #define KINDS 3                /* of statement */
-#define GATHER_NS 2000000      /* the longest that an answer waits for others, before Python is told */
+#define GATHER_NS 4000000      /* the longest that an answer waits for others, before Python is told */
 #define FRAMES_AT_ONCE 32      /* in one system call */
 #define FRAMES_IN_A_TURN 512   /* which is more than a socket holds */
 #define JUNK_PER_REQUEST 256   /* unasked frames that do not yet make a flood */
@@ -59,7 +59,7 @@ typedef struct Line {
     int allowed_junk;
     int64_t muted_until;   /* 0 while frames are read as they come. After it, only if an answer is owed */
     struct Line *next_due; /* these two are under the board's lock */
-    int is_due;
+    int is_due;            /* or among the asked */
 } Line;
 
 typedef struct {
@@ -70,7 +70,8 @@ typedef struct {
     int (*examine)(Check *);
 
     pthread_mutex_t lock;
-    Line *due, **due_end; /* lines with something to send */
+    Line *asked, **asked_end; /* lines with something to send, until the next flush */
+    Line *due, **due_end;     /* and after it */
     Call *news, **news_end;
     int open[KINDS], ended[KINDS]; /* calls with a claim that are not yet among the news, and that are */
 
