@@ -30,7 +30,7 @@ def test_a_host_waits_for_a_worker_that_is_still_at_work(tmp_path, monkeypatch):
         host._exit = lambda code: logged.append(last_adopted(log))
         host._node = SimpleNamespace(
             agent=SimpleNamespace(host=SimpleNamespace(step=7)),
-            host_workers=SimpleNamespace(pids={0: worker.pid}, listeners=[0], tell_everyone=list),
+            host_workers=SimpleNamespace(pids={0: worker.pid}, listeners=[0], tell_everyone=dict),
             inputs=SimpleNamespace(discard_saved=list),
             copies=SimpleNamespace(discard=list),
             timing=Timing(),
