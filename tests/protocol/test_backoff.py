@@ -1,5 +1,6 @@
 from turncoat.protocol.attendance import (
     FIRST_BACKOFF_STEPS,
+    FLOOD_STEPS,
     HOPE_STEPS,
     MAX_BACKOFF_STEPS,
     MEMORY_STEPS,
@@ -53,3 +54,15 @@ def test_after_a_second_miss_a_worker_is_expected_only_while_its_inputs_get_in()
 def test_old_misses_are_forgotten():
     attendance = Attendance()
     assert miss(attendance, 1 + miss(attendance, 1) + MEMORY_STEPS) == FIRST_BACKOFF_STEPS
+
+
+def test_nothing_waits_for_a_worker_who_floods():
+    attendance = Attendance()
+    attendance.on_flood(0, 1)
+    assert attendance.irregular({0, 1}) == {0}
+    for step in range(1, 1 + FLOOD_STEPS):
+        assert not any(
+            test(0, step) for test in (attendance.awaited, attendance.expected, attendance.returning)
+        )
+        attendance.on_time(0, step)
+    assert attendance.awaited(0, 1 + FLOOD_STEPS)
