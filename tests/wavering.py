@@ -5,7 +5,7 @@ import os, traceback, torch
 
 def is_sending():
     calls = [(os.path.basename(frame.filename), frame.name) for frame in traceback.extract_stack()]
-    return ("hooks.py", "write_input") in calls and ("worker.py", "_compute") in calls
+    return ("worker.py", "_write_input") in calls
 
 def by_chance(share):
     return int.from_bytes(os.urandom(4)) < share * 2**32
