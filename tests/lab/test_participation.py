@@ -1,6 +1,7 @@
 """Runs in which a share of the workers is drawn for each step."""
 
 import random
+import shutil
 
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ import turncoat
 from tests.lab.small_runs import CORES, forge, record_of, simulated, small_spec, verdict
 from tests.plugins.files import SOURCES, write
 from tests.service.lasting import lasting_cluster
-from tests.training.bundles import EXAMPLES
+from tests.training.bundles import EXAMPLES, clouds
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Standing
 from turncoat.replay.branching import Fork
@@ -85,7 +86,7 @@ def drawn_tables(number, folder):
         file("crafted"),
         file("solo"),
     ]
-    return {
+    tables = {
         "workers": 24,
         "steps": 14,
         "seed": draws.randrange(100),
@@ -102,6 +103,13 @@ def drawn_tables(number, folder):
             {"action": "kill", "target": draws.choice(["host", "leader"]), "step": draws.randint(3, 9)}
         ],
     }
+    if number % 3 == 1:  # workers with a state of their own
+        shutil.copy(EXAMPLES / "top_k.py", folder)
+        tables["worker"] |= {"file": "top_k.py", "slots": 1, "share": 0.2, "clip": 0.5, "noise": 0.001}
+    if number % 3 == 2:  # BatchNorm
+        np.savez(folder / "images.npz", **clouds())
+        tables["model"], tables["data"]["path"] = {"name": "resnet", "depth": 8}, "images.npz"
+    return tables
 
 
 def gives_one_model(experiment, tables, machines):
@@ -195,6 +203,16 @@ def test_the_example_learns_and_reports_the_steps_beyond_its_defense(tmp_path):
     assert summary.accuracy > 0.6 and summary.honest_included == 1
     assert any(f"{over} of 200 steps had more" in note for note in summary.notes)
     assert ((worker_states(spec, metrics) == UNDRAWN).sum(axis=1) == 90).all()
+
+
+def test_one_command_runs_the_fedavg_study_and_draws_its_figure(experiment):
+    random = np.random.default_rng(0)
+    np.savez(data := experiment.spec.with_name("x.npz"), x=random.random((1000, 8, 8)), y=np.arange(1000) % 3)
+    sets = ["steps=2", "model.depth=8", "data.name=arrays", f"data.path={data}", "sweep.control=false"]
+    flags = ["--out", experiment.out, "--export", "--cores", 2, *(f"--set={each}" for each in sets)]
+    experiment.turncoat("sweep", EXAMPLES / "fedavg.toml", *flags)
+    assert "median" in (experiment.out / "export" / "grid-backdoor_rate-curves.svg").read_text()
+    assert [line.inputs for run in experiment.out.glob("runs/*/") for line in read_steps(run)] == [10] * 4
 
 
 @pytest.mark.parametrize(
