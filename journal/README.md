@@ -23,6 +23,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [group-sums](group-sums.md) | How can sums be short, within 0.1% and checked by algebra? |
 | [switchboard](switchboard.md) | What do a step's requests cost a host and its workers, and how is a flood kept from slowing it? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
+| [participation](participation.md) | How are a few workers drawn for a step, and what if they yield no quorum? |
+| [step-times](step-times.md) | How do the hosts' phases reach a page, a report and `fetch`? |
 | [slice-owners](slice-owners.md) | What can an owner check when pieces do not travel? |
 | **Training** | |
 | [worker-input](worker-input.md) | How can a worker's input cost less than a plain gradient? |
