@@ -52,3 +52,20 @@ def test_a_host_does_not_start_again_on_rotten_data(experiment):
     step = len(experiment.lines("steps"))
     path.write_bytes(sound)
     experiment.await_step(step + 3)
+
+
+@pytest.mark.cluster
+def test_tokens_that_rot_during_a_run_stall_it_and_convict_nobody(experiment):
+    experiment.spec.with_name("t.bin").write_bytes(20 * bytes(experiment.out))  # which no other run shares
+    experiment.spec.write_text(
+        'workers = 8\nsteps = 1\nmodel = {name = "transformer", width = 8, layers = 1}\n'
+        'data = {name = "tokens", path = "t.bin", dtype = "uint8", context = 8}'
+    )
+    experiment.launch(*ENDLESS, "--machines", 1)
+    experiment.await_step(1)
+    path, sound = flip_last_row(experiment)
+    eventually(lambda: "train_x.npy has changed" in experiment.status()["reason"])
+    step = len(experiment.lines("steps"))
+    path.write_bytes(sound)
+    eventually(lambda: len(experiment.lines("metrics")) > step + 3)
+    assert not any(line["convicted"] for line in experiment.lines("metrics"))

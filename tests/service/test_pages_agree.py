@@ -274,6 +274,20 @@ def test_only_a_finished_run_has_a_final_figure(page, cluster, tmp_path, state):
     assert ("at step 20" in page.locator(".tiles dt").first.inner_text()) == (state != "finished")
 
 
+def test_a_regression_shows_its_metrics_in_place_of_accuracy(page, cluster, tmp_path):
+    experiment = turncoat.Experiment.load(cluster.spec).set(
+        {"data.task": "regression", "optimizer.rate": 1e-4}
+    )
+    run = experiment.set(steps=3, metric=[{"name": "r2"}]).simulate(tmp_path / "run", 2)
+    assert run.summary.metrics["r2"] < 0
+    show_run(page, cluster, run.folder)
+    expect(page.locator("#result dt").first).to_have_text("Final test rmse")
+    line = page.locator("svg[aria-label='Test r2'] polyline").get_attribute("points")
+    assert all(0 < float(point.split(",")[1]) < 200 for point in line.split())
+    show_report(page, run.folder)
+    assert page.locator(".tiles dt").all_inner_texts()[:3] == ["Test rmse", "Test r2", "Test loss"]
+
+
 @pytest.mark.parametrize("roles", [("node", "keeper", "etcd"), ("etcd",)], ids=["machines", "etcd"])
 def test_the_banner_blames_the_keepers_that_are_away_and_no_other(page, tmp_path, roles):
     with lasting_cluster(tmp_path, "--machines", 3) as lab:
