@@ -22,7 +22,7 @@ from turncoat.exchange.checked import plain, twice
 from turncoat.exchange.group import Group
 from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, finish_sum
 from turncoat.kernels.notebook import Notebook
-from turncoat.kernels.sums import Adding, Ids, Integers, Rows, checksums, keys
+from turncoat.kernels.sums import SCALE_ROOM, Adding, Ids, Integers, Rows, checksums, keys
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.worker.arena import Arena
 
@@ -38,11 +38,12 @@ class Sums:
         """`start` is the whole last aggregate, and the notebook's point if it has one."""
         self.layout, self.start, self.arena, self.notebook = notebook.pages.layout, start, arena, notebook
         self.identity = object()
-        self._kept: dict[int, tuple[int, Bytes]] = {}  # by identity, with their slots, which none may take
+        self._kept: list[Mapping[int, Bytes]] = []  # so that none may take their slots
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> "SpreadPieces":
         workers = sorted(inputs)
-        slots = self._keep([inputs[worker] for worker in workers])
+        slots = self.arena.slots_of(map(inputs.__getitem__, workers))
+        self._kept.append(inputs)
         self.notebook.complete(slots)
         return SpreadPieces(self, group, np.array(workers, np.int64), slots)
 
@@ -68,12 +69,6 @@ class Sums:
             self.notebook = notebook = Notebook(notebook.pages, notebook.point, has_squares=True)
         notebook.complete(slots)
         return notebook
-
-    def _keep(self, inputs: Sequence[Bytes]) -> Ids:
-        for data in inputs:
-            if id(data) not in self._kept:
-                self._kept[id(data)] = self.arena.slot(data), data
-        return np.array([self._kept[id(data)][0] for data in inputs], np.int64)
 
 
 class SpreadPieces(Pieces):
@@ -252,26 +247,29 @@ class SpreadPieces(Pieces):
 
     def begin_bringing(self, indexes: Sequence[int]) -> Callable[[], Brought]:
         """Send these slices' pieces to their holders, and return the function that waits for those here."""
-        group, layout, inputs = self._group, self.layout, self._sums.arena.slots
+        group, rows, width = self._group, self._sums.rows(self._slots), self.layout.width + SCALE_ROOM
         mine: dict[int, tuple[int, Array]] = {}
         for call, index in enumerate(indexes, group.next_call(len(indexes))):
-            scales = layout.scales(inputs)[self._slots, index : index + 1].view(np.int8)
-            pieces = np.hstack((layout.pieces(inputs)[self._slots, index], scales))
             if index in self.slices:
-                mine[index] = call, pieces
+                mine[index] = call, (matrix := self._sums.arena.take((len(self), width), np.int8))
+                rows.copy_slice(index, self._by_rank(matrix)[group.rank])
             else:
+                rows.copy_slice(index, pieces := np.empty((rows.count, width), np.int8))
                 holder = next(rank for rank, held in enumerate(group.held) if index in held)
                 group.send(holder, call, [pieces], pieces.shape)
         return partial(self._receive_pieces, mine)
 
     def _receive_pieces(self, mine: Mapping[int, tuple[int, Array]]) -> Brought:
-        group, brought = self._group, {}
-        for index, (call, pieces) in mine.items():
-            by_rank = dict(zip(group.others, group.receive(group.others, call), strict=True))
-            joined = np.concatenate([by_rank.get(rank, pieces) for rank in range(group.size)])
-            values, scales = np.hsplit(joined, [self.layout.width])
-            rows = self._rows()
-            brought[index] = self._sums.arena.share(values[:, None]), rows, scales[rows].view(np.float32).T
+        group, rows, brought = self._group, self._rows(), {}
+        for index, (call, matrix) in mine.items():
+            parts = self._by_rank(matrix)
+            for rank, pieces in zip(group.others, group.receive(group.others, call), strict=True):
+                parts[rank][:] = pieces
+            brought[index] = (
+                matrix[:, None],
+                rows,
+                matrix.view(np.float32)[None, rows, self.layout.width // 4],
+            )
         return brought
 
     # Where the inputs are
@@ -286,6 +284,9 @@ class SpreadPieces(Pieces):
     def _by_worker(self, by_rank: Sequence[Array]) -> Array:
         """Join each host's rows, in the order of the workers."""
         return np.concatenate(by_rank)[self._rows()]
+
+    def _by_rank(self, joined: Array) -> list[Array]:
+        return np.split(joined, np.bincount(self._ranks, minlength=self._group.size).cumsum()[:-1])
 
     def _rows(self) -> Array:
         """Where each worker's row lies when those of all hosts are joined."""

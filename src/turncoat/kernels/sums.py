@@ -25,6 +25,7 @@ Integers = NDArray[np.int32]
 
 ffi, lib = native("sums")
 lend_threads(ffi, lib)
+SCALE_ROOM: int = lib.SCALE_ROOM
 
 
 class Rows:
@@ -49,6 +50,11 @@ class Rows:
                 *(scales.dtype == np.float64, self.slices, self.count, self.width),
             ),
         )
+
+    def copy_slice(self, index: int, out: Array) -> None:
+        """Fill (count, width + SCALE_ROOM) with each piece of a slice, and then its float32 scale."""
+        _output(out.view(np.int32), np.int32, self.count, (self.width + SCALE_ROOM) // 4)
+        lib.copy_slice(self.struct, range(self.slices)[index], ffi.from_buffer("int8_t[]", out))
 
     def distances(self, point: Floats | None, runs: Sequence[range] | None = None) -> Doubles:
         """(2, runs, count): `Block.distances` by two kernels, added over runs of slices if any are given."""

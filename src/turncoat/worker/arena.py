@@ -10,7 +10,7 @@ import os
 import threading
 import weakref
 from collections import defaultdict, deque
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -104,6 +104,9 @@ class Arena:
     def slot(self, data: Bytes) -> int:
         """The row of `slots` that holds this input."""
         return self.offset(data) // self._input_bytes
+
+    def slots_of(self, inputs: Iterable[Bytes]) -> NDArray[np.int64]:
+        return (np.fromiter(map(address_of, inputs), np.int64) - self._address) // self._input_bytes
 
     def _block(self, size: int, room: int, alignment: int, user: Hashable) -> Bytes:
         with self._lock:

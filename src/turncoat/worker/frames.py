@@ -51,7 +51,7 @@ class PiecesWork(Struct, tag=True, array_like=True):
     start: Ref
     workers: Ref
     scales: Ref
-    matrix: Ref  # the pieces as (row, slice, width), or whole inputs as (row, bytes)
+    matrix: Ref  # the pieces as (row, slice, width or more), or whole inputs as (row, bytes)
     rows: Ref  # of the matrix, for each of the workers
     plans: list[Ref]  # what the hosts agreed on over the whole vector
 

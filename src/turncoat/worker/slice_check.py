@@ -19,7 +19,7 @@ def combine_slice(
     rows, matrix = arena.array(work.rows), arena.array(work.matrix)
     by_row = np.empty((1, len(matrix)), np.float32)
     by_row[:, rows] = arena.array(work.scales)[cut]
-    values = (matrix if matrix.ndim == 3 else layout.pieces(matrix)).swapaxes(0, 1)[cut]
+    values = (matrix[..., : layout.width] if matrix.ndim == 3 else layout.pieces(matrix)).swapaxes(0, 1)[cut]
     layout = replace(layout, group=group_for(layout.slices, defense.flaws))
     pieces = LocalPieces(layout, range(index, index + 1), values, by_row, rows, arena.array(work.workers))
     return redo_slice(defense, pieces, arena.array(work.start)[cut], step, map(arena.array, work.plans))

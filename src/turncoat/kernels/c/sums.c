@@ -126,6 +126,25 @@ int measure_twice(const struct rows *rows, const float *point, const int64_t *bo
     return job.status;
 }
 
+struct copying {
+    const struct rows *rows;
+    int64_t slice;
+    int8_t *out;
+};
+
+static void copy_pieces(void *given, int64_t first, int64_t end) {
+    const struct copying *job = given;
+    for (int64_t row = first, width = job->rows->width; row < end; row++) {
+        float scale[SCALE_ROOM / sizeof(float)] = {scale_of(job->rows, job->slice, row)};
+        memcpy(job->out + row * (width + SCALE_ROOM), piece_of(job->rows, job->slice, row), width);
+        memcpy(job->out + row * (width + SCALE_ROOM) + width, scale, sizeof scale);
+    }
+}
+
+void copy_slice(const struct rows *rows, int64_t slice, int8_t *out) {
+    spread(copy_pieces, &(struct copying){rows, slice, out}, rows->count, grain(2 * rows->width));
+}
+
 void round_for_notes(const struct notebook *book) {
     spread(DISPATCH(round_for_notes), &(struct page_work){book}, book->slices, grain(8 * book->width));
 }

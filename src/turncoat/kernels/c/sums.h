@@ -4,6 +4,7 @@ extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64
 
 #define LARGEST_GROUP 8
 #define MOST_STRIPES 256
+#define SCALE_ROOM 64
 #define SPAN 1024 /* columns that share the keys */
 #define SUM_KEYS 2
 #define KEYS 5 /* the others are for squares */
@@ -67,6 +68,9 @@ void find_largest(struct adding *job);
 void add_up(struct adding *job);
 /* (2, runs, count): the squared distances over each run of slices, by two kernels. -1 if it cannot allocate. */
 int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out);
+
+/* Each piece of a slice to a row of `out`, which has SCALE_ROOM more bytes for its float scale. */
+void copy_slice(const struct rows *rows, int64_t slice, int8_t *out);
 
 void round_for_notes(const struct notebook *book);
 /* Rounds the point again, and marks the slices that differ. */
