@@ -112,6 +112,19 @@ def encode_and_hash(
     return bytes(ffi.buffer(digest)), math.sqrt(squares[0])
 
 
+def encode_varied(
+    layout: Layout, source: Bytes, noise: Floats, starts: NDArray[np.uint16], out: Bytes, seed: bytes
+) -> None:
+    """Encode an input again, with each piece multiplied by the `noise` from its one of the `starts` on."""
+    if starts.shape != (layout.slices,) or int(starts.max()) + layout.width > len(noise):
+        raise ValueError(f"expected {layout.slices} runs of {layout.width} values of noise")
+    parts = Parts([])
+    job = _input_job(layout, parts, out, seed, source, 1.0, None)
+    job.noise, job.noise_starts = ffi.from_buffer("float[]", noise), ffi.from_buffer("uint16_t[]", starts)
+    job.size = layout.size
+    _run(job, parts)
+
+
 def _input_job(
     layout: Layout,
     parts: Parts,

@@ -27,6 +27,9 @@ typedef struct {
     uint8_t *digest; /* null, or where to put the BLAKE3 of `out`, which is then one whole input */
     int is_dropped;  /* with a digest: the pieces need not reach `out` */
     double *squares; /* null, or a sum to which each 8-bit piece adds its squared length */
+    const float *noise;     /* null, or factors for the result: each slice takes those from its `noise_starts` on */
+    const uint16_t *noise_starts;
+    size_t size;            /* with noise: the values from here on are zero */
 } Encoding;
 
 /* Whatever the parts leave uncovered is zero. Returns -1 if memory ran out. */

@@ -96,6 +96,19 @@ INLINE void PER_ISA(round_tile)(const float *tile, int8_t *out, size_t width, fl
     }
 }
 
+INLINE Vector PER_ISA(vary_tile)(const Encoding *job, size_t slice, float *tile) {
+    const float *noise = job->noise + job->noise_starts[slice];
+    size_t width = job->width, filled = MIN(width, job->size - MIN(job->size, slice * width));
+    Vector peak = v_all(0);
+    memset(tile + filled, 0, (width - filled) * sizeof *tile);
+    for (size_t at = 0; at < width; at += LANES) {
+        Vector values = v_mul(v_load(tile + at, LANES), v_load(noise + at, LANES));
+        v_store(tile + at, values, LANES);
+        peak = v_peak(peak, values);
+    }
+    return peak;
+}
+
 INLINE int64_t PER_ISA(squares_of)(const int8_t *values, size_t width) {
     int64_t squares = 0;
     for (size_t at = 0; at < width; at += SQUARED_AT_ONCE) {
@@ -129,6 +142,7 @@ INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Par
             offset += length;
         }
 
+        if (job->noise) peaks = PER_ISA(vary_tile)(job, slice, tile);
         float peak = PER_ISA(largest_lane)(peaks), scale = peak / INT8_MAX;
         if (job->is_float32)
             scale = isfinite(peak) ? 1 : NAN;

@@ -12,8 +12,9 @@ from typing import Annotated, Any, ClassVar, Literal
 import numpy as np
 from msgspec import Meta, Struct
 
+from turncoat.kernels.codec import encode_varied
 from turncoat.lab.attacks.encoded import write_slices
-from turncoat.lab.attacks.noise import quick_normal
+from turncoat.lab.attacks.noise import fixed_sequence, quick_normal, run_starts
 from turncoat.lab.attacks.view import SealedView, View, may_read_pieces, read_only_state
 from turncoat.protocol.statements import Kind
 from turncoat.spec import PluginError
@@ -164,7 +165,12 @@ class CraftedAttack(Attack, kw_only=True):
         return type(self).write_input is CraftedAttack.write_input and not self.jitter
 
     def write_input(self, job: InputJob, turn: Turn) -> float | None:
-        if self.jitter:
+        is_stock = all(
+            getattr(type(self), name) is getattr(CraftedAttack, name) for name in ("vary_crafted", "jittered")
+        )
+        if self.jitter and is_stock and job.task.layout.encoding == "int8":
+            _write_jittered(job, turn, self.jitter)
+        elif self.jitter:
             write_slices(job, turn.seed, partial(self.vary_crafted, turn), job.crafted[0])
         else:
             np.copyto(job.out, job.crafted[0])
@@ -179,3 +185,14 @@ class CraftedAttack(Attack, kw_only=True):
         if self.jitter:
             values *= quick_normal(derive(turn.seed, "jitter", slices.start), values.shape, 1.0, self.jitter)
         return values
+
+
+def _write_jittered(job: InputJob, turn: Turn, jitter: float) -> None:
+    """The bits of `CraftedAttack.jittered`, in one pass."""
+    layout = job.task.layout
+    stripes = layout.stripes_in(range(layout.slices))
+    starts = np.concatenate([run_starts(derive(turn.seed, "jitter", s.start), len(s)) for s in stripes])
+    job.out[: layout.scales_bytes] = 0
+    encode_varied(
+        layout, job.crafted[0], fixed_sequence(layout.width, 1.0, jitter), starts, job.out, turn.seed
+    )

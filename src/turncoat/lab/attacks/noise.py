@@ -26,7 +26,16 @@ def normal(seed: bytes, shape: tuple[int, ...], mean: float = 0.0, deviation: fl
 def quick_normal(seed: bytes, shape: tuple[int, ...], mean: float, deviation: float) -> Floats:
     """Like `normal`, but each row is a run at a random place in one fixed sequence, and costs only a copy."""
     rows, width = shape
-    return _runs(width, mean, deviation)[_words(seed, (rows,))]
+    return _runs(width, mean, deviation)[run_starts(seed, rows)]
+
+
+def run_starts(seed: bytes, rows: int) -> NDArray[np.uint16]:
+    return _words(seed, (rows,))
+
+
+@lru_cache(maxsize=8)
+def fixed_sequence(width: int, mean: float, deviation: float) -> Floats:
+    return normal(b"runs", (WORDS + width,), mean, deviation)
 
 
 def uniform(seed: bytes, shape: tuple[int, ...]) -> Floats:
@@ -59,7 +68,7 @@ def _words(seed: bytes, shape: tuple[int, ...]) -> NDArray[np.uint16]:
 
 @lru_cache(maxsize=8)
 def _runs(width: int, mean: float, deviation: float) -> Floats:
-    return sliding_window_view(normal(b"runs", (WORDS + width,), mean, deviation), width)
+    return sliding_window_view(fixed_sequence(width, mean, deviation), width)
 
 
 @lru_cache(maxsize=8)
