@@ -57,8 +57,38 @@ the new data plane as far as it was built.
 
 That is 1.2 to 1.3 times, where the aim was 2. In a profile these kernels are 15% of a step's processor time, so even free ones would not reach it.
 
+## Counting instead of sorting
+
+Selection by counting had lost on paper: pieces have a scale for each row, so short keys are not exact, and ties seemed dear. They are cheap if
+only the two bins that hold the edges are sorted, and if zeros and equal inputs are listed once, with a weight. `order_bins.h` does that for
+96 or more 8-bit pieces. The bits are the sort's: the sum is either exact in doubles, or its error bound is shown to round alike, or the strip is sorted.
+
+Processor ms for 512 slices of real momenta from an uneven split, as the range of four or five runs on a busy machine (AVX2: two):
+
+| 128 of the 512 inputs | Median, 0.5.0 | Now | Trimmed mean, 0.5.0 | Now |
+| --- | --- | --- | --- | --- |
+| Honest too | 276 to 510 | 239 to 298 | 470 to 931 | 380 to 464 |
+| ALIE | 253 to 484 | 184 to 241 | 494 to 811 | 315 to 376 |
+| ALIE, AVX2 | 669 to 758 | 296 to 325 | 919 to 1,079 | 481 to 507 |
+| ALIE with a jitter of 0.05 (one run) | 497 | 285 | 809 | 498 |
+| 100 times as large | 286 to 400 | 240 to 308 | 492 to 692 | 465 to 523 |
+| ALIE, each rounded on its own (now: one run) | 288 to 396 | 431 | 491 to 686 | 592 |
+
+The guess was a fivefold gain. The counting is indeed a fifth of the time, but listing the edges' values is scalar, at about ten cycles each, and
+the rest is spread over five passes. The last row is the worst case, since a bin then holds dozens of attackers. It took 520 and 900 ms until a
+slice that lists over a twelfth of its values was handed to the sort, and it is still slower than 0.5.0.
+
+Pairs take 815 to 875 ms against a floor of 585. Turning the panels in registers gained less than the noise. A host measures them twice, as its check.
+
+The main job with each rule, as each release's `run` does it by default, on 4 busy cores with `late = "wait"`. One run each, as the median of
+five steps in ms. It includes every other change to the step, and the last column was not timed in turns with the one before:
+
+| | ALIE, 0.5.0 | Now | With `jitter = 0.1`, 0.5.0 | Now |
+| --- | --- | --- | --- | --- |
+| `median` | 1,109 | 471 | 1,078 | 684 |
+| `trimmed_mean` | 1,248 | 591 | 1,386 | 802 |
+| `krum` | 1,291 | 840 | 1,527 | 1,012 |
 ## Not built
 
-- Selection by counting, on 8- or 16-bit keys. Pieces have a scale for each row, so short keys are not exact, and the pass that settles ties
-  brought every version on paper to 20 to 30 operations for 16 values, with a time that depends on the data.
+- Checking the pairs' integer products by fingerprints, as the sums are checked, in place of the second pass. It would nearly halve Krum's time.
 - Byte products on AVX2. With signs handled they take four operations for 32 products, as the 16-bit ones do.

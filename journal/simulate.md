@@ -89,6 +89,31 @@ step's inputs, which took the main thread's time on the step's path from 57 ms t
 store's 20 ms were in a thread from the start. Combining by stripes in the pool would save up to 13 ms more, but
 needs a second path for `scope = "whole"`, and was not tried.
 
+## Doing less in the pool
+
+These change no bit, and replays and `verify` share all but the owners. Shares are of profiles on 4 busy cores.
+
+| Change | What it removes |
+| --- | --- |
+| Attackers who repeat a crafted vector share one slot | 128 copies and hashes of 2 MB, and a quarter of what the defense reads from memory |
+| The encoder gives the digest and the norm | A second reading of every honest input, 5% |
+| Slots lie in huge pages | A fault for each small page in each process of the pool, so it grows with the cores |
+| Owners of neighbouring slices run a built-in defense in one call, on their own slices' scales | For first.toml the wait for owners fell from 4.4 ms a step to 0.7 |
+| The pool is in the batch class, and full collections are rare | A woken process took its caller's core before the others had their batch. First.toml: 16.3 ms a step to 14.2 |
+| `verify` reuses the distances for the honest-only aggregate | One pass over the honest inputs |
+
+Seconds from start to end on those cores, in turns, with every other change to the step:
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| `simulate` of 50 steps of the headline, evaluated every 10 | 29.1 (472 ms a step) | 18.9 (267 ms) |
+| `verify` of all 50 | 28.1 | 18.9 |
+| `simulate` of first.toml | 6.7, 8.4, 9.5 | 8.0, 7.1, 7.2 |
+| `run` of first.toml | 26.9 (65 ms a step) | 15.7 (32 ms) |
+
+The aim was twice the speed, and it is missed. Start-up takes 2.5 to 3.7 s, of which importing PyTorch is 1.1 to 1.6. Over half of the headline's step is
+the inputs themselves. Measuring distances as an input is encoded would save about 7% more. First.toml is bound by the Python of one process, where the
+step, the store and the scorer share the interpreter's lock.
 ## Evaluation
 
 Evaluating every k-th step is too dear for one model and too sparse for another. So the scorer measures what an

@@ -62,6 +62,44 @@ Misses of the TLB were the next suspect, since a worker touches 3,000 small page
 With the model in huge pages (`MADV_COLLAPSE`) an input took 1.82 and 1.73 ms instead of 1.88 and 1.94, and
 with the inputs in huge pages too, 1.81 and 1.97. Collapsing 2 GB of inputs took 4.5 s. It was not adopted.
 
+## Hashing while encoding, and narrower numbers
+
+One Zen 5 core at 3.5 GHz does 7 multiply-adds and 13.5 integer additions of 512 bits in a nanosecond. So the floors are 0.23 ms for both
+passes, 0.15 for the encoder and 0.12 for BLAKE3. The times below are from 4 cores of a busy machine, with the variants in turns within one
+process. Other load moved all of them together by up to a half. No change that was kept alters a bit.
+
+| Change | Before, ms | After | |
+| --- | --- | --- | --- |
+| BLAKE3 on two states at once, in cache. From memory it gains a tenth at best | 0.25 to 0.37 | 0.16 to 0.26 | Kept |
+| ... written in C, where GCC spills the states | 0.22 | 0.26 | Hence the assembly |
+| The encoder hashes from a window, and the hash streams the bytes out. Both together | 0.58 to 0.81 | 0.54 to 0.77 | Kept |
+| The backward pass keeps 24 sums in registers, over 32 lines. One layer of 1,024² | 0.12 to 0.18 | 0.09 to 0.13 | Kept |
+| ... over 32 lines on AVX2 | 0.30 | 0.34 | It stays at 8 |
+| The forward pass in stretches of 256 columns. Both passes | 0.53 | 0.51 to 0.54, and 15% worse on AVX2 | Dropped |
+| No prefetching of weights, with the model in the cache and out of it | 0.51, 0.60 | 0.41, 0.95 | Dropped |
+| The hash fetches the parent ahead | 0.74 to 0.77 | 0.76 to 0.77 | Dropped |
+
+The wrong guess was that fusing would save a fifth. On 4 cores it saves little time, and on AVX2 none (1.47 and 1.48 ms). It does save 2 MB of
+memory traffic for an input and 4 MB for an audit, which stores nothing. As whole inputs with their digests, in 96 processes that wake together:
+
+| Case | 0.5.0, AVX-512 | Now | 0.5.0, AVX2 | Now |
+| --- | --- | --- | --- | --- |
+| 512 slices, twice | 2.07, 1.98 | 1.48, 1.69 | 2.66, 2.74 | 2.38, 2.20 |
+| 509 slices, hidden 1021, 1019, 131 | 2.17 | 1.85 | 3.20 | 2.61 |
+| 2,048 slices | 1.94 | 1.43 | 3.14 | 2.58 |
+
+Two faster designs fail on uneven scales, so neither was built beyond its prototype or tried in training.
+
+- **A 16-bit encoder** takes 0.62 ms with the hash, against 0.81. It rounds each term to the nearest 1/256 of a step or so, before any dither. With
+  momentum 0.9 and eight rows that agree, a steady gradient at 1/1,000 of its piece's peak came out as exactly 0, and one at 1/250 came out 21% too
+  large. The float32 encoder had both within 0.1%. That is the bias which the grid once had.
+- **16-bit products** take 0.17 ms against 0.58 (AVX2: 0.72 against 0.92), on weights that the host would pack for each state. Each row was scaled to
+  the largest length at which no 32-bit sum overflows. On Fashion-MNIST the gradient was then off by 0.5% (root mean square of 100 batches; at most 2.0%), where
+  encoding it costs 2.7%. With features spread over a factor of 1,000, and weights that make up for that, it was off by 6.9% against 2.9%. The weights'
+  rounding is the same for all workers, so no mean removes it.
+
+An attacker with `jitter` decoded, multiplied and encoded the crafted vector in NumPy. The encoder now multiplies in its tile: 0.40 ms against 1.87, with warm caches.
+
 ## Other sizes
 
 One process with warm caches, best of 25, on a busy machine:
