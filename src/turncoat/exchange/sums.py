@@ -38,6 +38,7 @@ class Sums:
         """`start` is the whole last aggregate, and the notebook's point if it has one."""
         self.layout, self.start, self.arena, self.notebook = notebook.pages.layout, start, arena, notebook
         self.identity = object()
+        self.before_next_pass: list[Callable[[], None]] = []
         self._kept: list[Mapping[int, Bytes]] = []  # so that none may take their slots
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> "SpreadPieces":
@@ -180,7 +181,10 @@ class SpreadPieces(Pieces):
         parts = sums[layout.slices - count :].reshape(group.size, count, sets, -1)
         call, leading = group.next_call(), self.slices.stop
         receive = group.expect_packed(call, list(parts[1:]))  # none is under way before the limits are known
-        units = adding.add_up(*self._limits(adding, rounding), sums[: layout.slices], leading)
+        limits = self._limits(adding, rounding)
+        while self._sums.before_next_pass:
+            self._sums.before_next_pass.pop()()
+        units = adding.add_up(*limits, sums[: layout.slices], leading)
         for rank in group.others:
             part = sums[(group.held[rank].start - leading) % layout.slices :][: len(group.held[rank])]
             group.send(rank, call, [sent := group.packed(part)], sent.shape)

@@ -22,6 +22,7 @@ class Guess:
         self._workers = sorted({*shown, *copies})
         self._digests = {worker: each.digest for worker, each in copies.items()}
         self.sealed: Future[Sealed] | None = None  # if a combine rests on it
+        self.is_abandoned = False  # its preview is
 
     def begin(self, here: Sequence[Sent]) -> Future[Sealed]:
         """With the shown inputs of this host. A worker has only one in an attempt."""

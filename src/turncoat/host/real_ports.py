@@ -82,6 +82,8 @@ from turncoat.worker.arena import Arena, free_outbox
 from turncoat.worker.frames import Plan, Start
 from turncoat.worker.hooks import Lab, Phase, PhaseHook, Roles, Sent
 
+AWAKE_PER_CORE = 2  # workers
+
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _Header = Part | Lent | Wanted | Handed | Probe
 _headers: msgspec.msgpack.Decoder[_Header] = msgspec.msgpack.Decoder(_Header)
@@ -142,6 +144,7 @@ class RealPorts:
         if config.home:  # only now, or the workers would inherit it
             confine_threads(config.home)
         switchboard = Switchboard(manifest.public_keys, config.cores)
+        switchboard.pace(AWAKE_PER_CORE * max(config.cores, 4))
         if spec.exchange.late == "drop":  # or else the step would wait for the answer behind the flood
             switchboard.slow_floods(Timing.flood_frame_s)
         self.host_workers = Workers(

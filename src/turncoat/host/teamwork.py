@@ -8,6 +8,7 @@ from functools import partial
 
 from turncoat.exchange.group import Abandoned, Group, Mailbox
 from turncoat.exchange.mesh import Mesh
+from turncoat.exchange.sums import Sums
 from turncoat.host.audit_requests import AuditRequests
 from turncoat.host.combining import Combining, Exchange, Sealed
 from turncoat.host.guess import Guess
@@ -53,6 +54,7 @@ class Teamwork:
     def abandon(self) -> None:
         """A seal abandons first, and may then take up the guess."""
         if self._guess:
+            self._guess.is_abandoned = True
             asyncio.get_running_loop().call_soon(self._drop, self._guess)
         else:
             self._stop_work()
@@ -71,9 +73,20 @@ class Teamwork:
 
         def on_crafted(undrafted: Collection[int], crafted: list[Examined], seen: Seen) -> None:
             self._phases.end(step, "craft")
-            intake.release(crafted, seen)
-            then(undrafted)
-            self._make_guess(begin, version, preview, crafted, group, exchange)
+
+            def release() -> None:
+                if self._guess is guess and not guess.is_abandoned:
+                    intake.release(crafted, seen)
+                    then(undrafted)
+
+            guess, work = self._make_guess(begin, version, preview, crafted, group, exchange)
+            # The held are asked once the guess is in its long pass, or the two would take turns at the GIL.
+            if work and isinstance(exchange, Sums):
+                exchange.before_next_pass.append(self._jobs.reporter(release, waits=False))
+            else:
+                release()
+            if work:
+                self._jobs.start(work)
 
         def show() -> None:
             self._stop_waiting_for_drafts()
@@ -146,8 +159,8 @@ class Teamwork:
         crafted: Sequence[Examined],
         group: Group,
         exchange: Exchange,
-    ) -> None:
-        """Work begins on it only if the last guess was right, since a wrong one takes the cores."""
+    ) -> tuple[Guess, Callable[[], None] | None]:
+        """There is work on it only if the last guess was right, since a wrong one takes the cores."""
         services, step = self._services, preview.step
         members, expelled = (
             {m.machine for m in begin.members},
@@ -166,7 +179,8 @@ class Teamwork:
             inputs = {each.worker: each.data for each in shown}
             inputs |= {worker: each.data for worker, each in copies.items() if worker in here}
             sealed = guess.begin(shown)
-            self._jobs.start(partial(self._combining.combine, group, exchange, version, inputs, sealed))
+            return guess, partial(self._combining.combine, group, exchange, version, inputs, sealed)
+        return guess, None
 
     def _drop(self, guess: Guess | None) -> None:
         if guess and guess is self._guess:

@@ -53,6 +53,9 @@ def flush(board: object, /) -> None:
 def slow_floods(board: object, frame_s: float, /) -> None:
     """From now on, a line that floods is not read for this long after each unasked frame."""
 
+def pace(board: object, most_awake: int, /) -> None:
+    """From now on, a line gets its requests only while fewer than so many have had theirs for under 6 ms."""
+
 def state(board: object, line: int, number: int, /) -> int: ...
 def withdraw(board: object, line: int, number: int, /) -> int:
     """Returns the request's state. One that was answered is still collected."""

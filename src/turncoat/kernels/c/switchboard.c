@@ -34,7 +34,7 @@ static void release(Call *call) {
 }
 
 static PyObject *board_start(PyObject *module, PyObject *arguments) {
-    Board given = {.lock = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP};
+    Board given = {.lock = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP, .period = 1, .most_awake = INT_MAX};
     Py_ssize_t key_bytes;
     int threads;
     if (!PyArg_ParseTuple(arguments, "y#iO&O&", &given.keys, &key_bytes, &threads, as_pointer, &given.open_signed, as_pointer,
@@ -49,6 +49,8 @@ static PyObject *board_start(PyObject *module, PyObject *arguments) {
     if ((board->epoll = epoll_create1(EPOLL_CLOEXEC)) < 0 || (board->work_bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0 ||
         (board->now_bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0 ||
         (board->soon_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) < 0 ||
+        (board->pace_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0 ||
+        watch(board, EPOLL_CTL_ADD, board->pace_bell, EPOLLIN | EPOLLET, NULL) ||
         watch(board, EPOLL_CTL_ADD, board->work_bell, EPOLLIN, NULL))
         return PyErr_SetFromErrno(PyExc_OSError);
     sigset_t all, before; /* signals are for the threads of Python */
@@ -131,6 +133,16 @@ static PyObject *board_slow_floods(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *board_pace(PyObject *module, PyObject *arguments) {
+    Board *board;
+    int most_awake;
+    if (!PyArg_ParseTuple(arguments, "O&i", as_board, &board, &most_awake)) return NULL;
+    pthread_mutex_lock(&board->lock);
+    board->most_awake = Py_MAX(1, most_awake);
+    pthread_mutex_unlock(&board->lock);
+    Py_RETURN_NONE;
+}
+
 static PyObject *find_call(PyObject *arguments, int withdraws) {
     Board *board;
     Line *line;
@@ -198,6 +210,7 @@ static PyMethodDef functions[] = {
     {"ask", board_ask, METH_VARARGS},
     {"flush", board_flush, METH_O},
     {"slow_floods", board_slow_floods, METH_VARARGS},
+    {"pace", board_pace, METH_VARARGS},
     {"state", board_state, METH_VARARGS},
     {"withdraw", board_withdraw, METH_VARARGS},
     {"collect", board_collect, METH_VARARGS},

@@ -1,6 +1,7 @@
 /* The threads of switchboard.c. They never take the GIL, and touch no Python object.
  *
  * All wait on one epoll. Whichever is woken for an answer also checks it, so an answer costs one wake-up.
+ * Only a few processes for each core are woken at a time: among hundreds, the host's own threads would starve.
  * A line's lock is taken before the board's, and neither is held during a check.
  */
 
@@ -20,6 +21,7 @@
 #define MAX_ANSWER_BYTES 4096
 #define KINDS 3                /* of statement */
 #define GATHER_NS 4000000      /* the longest that an answer waits for others, before Python is told */
+#define PACE_NS 6000000        /* after which a process that has not answered holds up no other */
 #define FRAMES_AT_ONCE 32      /* in one system call */
 #define FRAMES_IN_A_TURN 512   /* which is more than a socket holds */
 #define JUNK_PER_REQUEST 256   /* unasked frames that do not yet make a flood */
@@ -58,12 +60,13 @@ typedef struct Line {
     Call *calls;       /* unanswered, in the order of asking */
     int allowed_junk;
     int64_t muted_until;   /* 0 while frames are read as they come. After it, only if an answer is owed */
-    struct Line *next_due; /* these two are under the board's lock */
+    struct Line *next_due; /* the rest is under the board's lock */
     int is_due;            /* or among the asked */
+    uint64_t woken_in;     /* a period of the board's, or 0 if it has answered */
 } Line;
 
 typedef struct {
-    int epoll, work_bell, now_bell, soon_bell; /* the last two are for Python */
+    int epoll, work_bell, pace_bell, now_bell, soon_bell; /* the last two are for Python */
     _Atomic int64_t flood_frame_ns;
     const uint8_t *keys; /* one for each line */
     int (*open_signed)(uint8_t *, unsigned long long *, const uint8_t *, unsigned long long, const uint8_t *);
@@ -74,6 +77,9 @@ typedef struct {
     Line *due, **due_end;     /* and after it */
     Call *news, **news_end;
     int open[KINDS], ended[KINDS]; /* calls with a claim that are not yet among the news, and that are */
+    uint64_t period;
+    int64_t period_ends;
+    int awake, most_awake; /* of the lines that were woken in this period */
 
     int count;
     Line lines[];
@@ -236,19 +242,31 @@ static void serve_line(Board *board, Line *line, uint32_t events) {
         if (wanted != line->events) watch(board, EPOLL_CTL_MOD, line->socket, line->events = wanted, line);
         if (line->muted_until && line->calls) come_back_to(board, line);
     }
+    int is_done = !line->calls || line->socket < 0 || line->muted_until;
     pthread_mutex_unlock(&line->lock);
     for (Call *call; (call = answered);) {
         answered = call->next;
         if (call->claim) check_answer(board, call);
         announce(board, call);
     }
+    if (!is_done) return;
+    pthread_mutex_lock(&board->lock);
+    board->awake -= line->woken_in == board->period, line->woken_in = 0;
+    pthread_mutex_unlock(&board->lock);
 }
 
-/* The bell rings on until no line is due, so one thread after another joins in. */
+/* The bell rings on until no line may be woken, so one thread after another joins in. */
 static Line *next_due(Board *board) {
     pthread_mutex_lock(&board->lock);
-    Line *line = board->due;
-    if (line) line->is_due = 0, board->due = line->next_due;
+    if (board->due && now_ns() >= board->period_ends) {
+        board->period++, board->awake = 0;
+        set_timer(board->pace_bell, board->period_ends = now_ns() + PACE_NS);
+    }
+    Line *line = board->awake < board->most_awake ? board->due : NULL;
+    if (line) {
+        line->is_due = 0, board->due = line->next_due;
+        board->awake += line->woken_in != board->period, line->woken_in = board->period;
+    }
     if (!board->due) board->due_end = &board->due;
     if (!line) eventfd_read(board->work_bell, &(eventfd_t){0});
     pthread_mutex_unlock(&board->lock);
@@ -259,10 +277,8 @@ static void *serve(void *argument) {
     Board *board = argument;
     for (struct epoll_event event;;) {
         if (epoll_wait(board->epoll, &event, 1, -1) < 1) continue;
-        if (event.data.ptr)
-            serve_line(board, event.data.ptr, event.events);
-        else
-            for (Line *line; (line = next_due(board));) serve_line(board, line, 0);
+        if (event.data.ptr) serve_line(board, event.data.ptr, event.events);
+        for (Line *line; (line = next_due(board));) serve_line(board, line, 0);
     }
     return NULL;
 }
