@@ -18,7 +18,8 @@ from turncoat.bench.baseline import time_steps
 from turncoat.defenses import LocalPieces, combine
 from turncoat.exchange.choice import may_use_sums
 from turncoat.host.step import Rules
-from turncoat.kernels.examine import examine, hash_rows
+from turncoat.kernels.examine import examine
+from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_lab
 from turncoat.process.clean_process import run_apart
@@ -55,15 +56,17 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
     arena, workers = Arena(layout), range(spec.workers)
     states = [arena.share(initial_state(spec, bundle)) for _ in range(machines)]
     parents, outboxes = ([arena.take_input(None) for _ in range(distinct)] for _ in range(2))
+    rules, state = Rules(manifest, bundle, lab := make_lab(spec, bundle)), states[0]
+    defense, before = rules.defense, Before([], rules.context(step, state))
+    start, held = state[0].reshape(layout.slices, -1), set(lab.held(step))
+    takes_sums, point = may_use_sums(spec, defense, lab), start if defense.rule.uses_start else None
+    notebook = Notebook(Pages(layout, arena.slots), point, has_squares=bool(held)) if takes_sums else None
 
     def gradient(index: int) -> None:
-        task.compute_input(states[index % machines][1], step, index, parents[index], outboxes[index])
-
-    def commitment(index: int) -> None:
-        hash_rows(outboxes[index][None])
+        task.hash_input(states[index % machines][1], step, index, parents[index], outboxes[index])
 
     def check(index: int) -> None:
-        examine(layout, outboxes[index], parents[index])
+        examine(layout, outboxes[index], parents[index], notebook)
 
     def signatures(worker: int) -> None:
         for kind in ("input", "slice"):
@@ -71,18 +74,15 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
                 signer.sign(Statement(kind, 0, step, NOTHING, worker, NOTHING, NOTHING)), [signer.public]
             )
 
-    with Pool([gradient, commitment, check, signatures], cores) as pool:
-        jobs = {"gradients": gradient, "hashes": commitment, "checks": check}
+    with Pool([gradient, check, signatures], cores) as pool:
+        jobs = {"gradients": gradient, "checks": check}
         taken = {name: _median_ms(partial(pool.map, job, range(distinct))) for name, job in jobs.items()}
         taken["signatures"] = _median_ms(partial(pool.map, signatures, workers))
     audits = min(spec.audit.peers, spec.workers) + min(spec.audit.spot, spec.workers)
-    taken["audits"] = (taken["gradients"] + taken["hashes"]) * audits / distinct
+    taken["audits"] = taken["gradients"] * audits / distinct
     taken["wake-ups"] = 1000 * statistics.median(time_steps(spec.workers, lambda *_: None, 0))
 
     set_threads(cores)
-    rules, state = Rules(manifest, bundle, lab := make_lab(spec, bundle)), states[0]
-    defense, before = rules.defense, Before([], rules.context(step, state))
-    start, held = state[0].reshape(layout.slices, -1), set(lab.held(step))
 
     def pieces_of(senders: list[int]) -> LocalPieces:
         slots = [arena.slot(parents[min(rank, distinct - 1)]) for rank in range(len(senders))]
@@ -91,9 +91,7 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
     if shown := held and [worker for worker in workers if worker not in held]:
         taken["attack"] = _median_ms(lambda: lab.craft(step, pieces_of(shown), start, before))
     taken["defense"] = _median_ms(lambda: combine(defense, pieces_of(list(workers)), start, before.context))
-    if (
-        shown and defense.rule.uses_start and may_use_sums(spec, defense, lab)
-    ):  # measured in the attack's pass
+    if notebook and point is not None:  # measured with the checks
         from_start = _median_ms(lambda: pieces_of(list(workers)).distances(start))
         taken["defense"] = max(taken["defense"] - from_start, _median_ms(pieces_of(list(workers)).mean))
 

@@ -25,9 +25,11 @@ class Examined(NamedTuple):
     norm: float  # Euclidean, or NaN if a piece is malformed
 
 
-def examine(layout: Layout, source: Bytes, copy: Bytes | None = None) -> Examined:
+def examine(
+    layout: Layout, source: Bytes, copy: Bytes | None = None, notebook: Notebook | None = None
+) -> Examined:
     """With `copy`, everything is judged from that, so the source may change meanwhile."""
-    shape = _shape(layout)
+    shape = _shape(layout, notebook)
     check = ffi.new("Check *", (shape, *_inputs(layout, source, copy)))
     _expect_memory(lib.examine(check))
     return Examined(source if copy is None else copy, bytes(ffi.buffer(check.digest)), check.norm)
@@ -43,15 +45,14 @@ def hash_rows(rows: NDArray[Any]) -> list[bytes]:
 
 def shape_of(layout: Layout, notebook: Notebook | None = None) -> Any:
     """A buffer that tells a switchboard how to examine inputs. Copies must lie among the notebook's."""
-    shape = ffi.gc(_shape(layout), lambda _: notebook)  # which so lasts as long
-    if notebook:
-        shape.notebook = notebook.struct
-    return ffi.buffer(shape)
+    return ffi.buffer(ffi.gc(_shape(layout, notebook), lambda _: notebook))  # which so lasts as long
 
 
-def _shape(layout: Layout) -> Any:
-    piece_bytes = layout.width * layout.dtype.itemsize
-    return ffi.new("Shape *", (layout.slices, layout.scales_bytes, piece_bytes, layout.encoding == "float32"))
+def _shape(layout: Layout, notebook: Notebook | None) -> Any:
+    sizes = layout.slices, layout.scales_bytes, layout.width * layout.dtype.itemsize
+    return ffi.new(
+        "Shape *", (*sizes, layout.encoding == "float32", notebook.struct if notebook else ffi.NULL)
+    )
 
 
 def _inputs(layout: Layout, source: Bytes | None, copy: Bytes | None) -> tuple[Any, Any]:
