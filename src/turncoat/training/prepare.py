@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -272,12 +273,14 @@ def _encoding(spec: Spec, plugins: Path, examples: Examples) -> tuple[Encoding, 
 def _why_not_int8(spec: Spec, plugins: Path, examples: Examples) -> str:
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples, NO_SEED)
-    if spec.model.file:  # so that it is refused in the usual words
-        _vet(spec, plugins, examples, network)
     drawn = generator(NO_SEED).integers(len(examples.train_x), size=(TRIALS, spec.data.batch))
     batches = (_seen(examples, examples.train_x[rows], examples.train_y[rows]) for rows in drawn)
-    with seeded(NO_SEED), running():
-        return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
+    try:
+        with seeded(NO_SEED), running():
+            return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
+    except PluginError:
+        _vet(spec, plugins, examples, network)  # so that it is refused in the usual words
+        raise
 
 
 def hash_of_source(spec: Spec, base: Path) -> bytes:
@@ -350,8 +353,8 @@ def _needs_every_product(spec: Spec, network: Network, examples: Examples) -> bo
 
 def _repeated_probe(spec: Spec, folder: Path) -> bytes:
     task = Task(folder)
-    probe = task.probe()
-    if task.probe() != probe or (spec.has_own_gradient and _wavers(task)):
+    probe, deadline = task.probe(), time.monotonic() + REPEATS_S
+    if task.probe() != probe or (spec.has_own_gradient and _wavers(task, deadline)):
         raise PluginError(WAVERS)
     if spec.has_own_gradient:
         task.try_evaluation()
@@ -360,9 +363,7 @@ def _repeated_probe(spec: Spec, folder: Path) -> bytes:
     return probe
 
 
-def _wavers(task: Task) -> bool:
-    def gradient() -> bytes:
-        return task.gradient(task.initial_model, 1, 0)[0].tobytes()
-
-    first, deadline = gradient(), time.monotonic() + REPEATS_S
-    return any(gradient() != first for _ in range(MAX_REPEATS) if time.monotonic() < deadline)
+def _wavers(task: Task, deadline: float) -> bool:
+    turns = (turn for turn in range(1 + MAX_REPEATS) if time.monotonic() < deadline)
+    gradients = (task.gradient(task.initial_model, 1, 0)[0].tobytes() for _ in turns)
+    return any(one != other for one, other in pairwise(gradients))
