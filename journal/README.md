@@ -29,6 +29,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | **Training** | |
 | [worker-input](worker-input.md) | How can a worker's input cost less than a plain gradient? |
 | [any-model-input](any-model-input.md) | How does any PyTorch model get the fast path, and why was the baseline slow? |
+| [running-statistics](running-statistics.md) | Where do BatchNorm's statistics and a worker's own state lie, and how are they combined? |
+| [real-speed](real-speed.md) | What does a large model's input cost, and which passes can go? |
 | [task-mistakes](task-mistakes.md) | Who holds the data, and which odd labels, models and test sets gave wrong results? |
 | [going-on](going-on.md) | How is a run extended or branched, when its manifest cannot change? |
 | [repeatable-gradients](repeatable-gradients.md) | What makes an honest gradient the same everywhere? |

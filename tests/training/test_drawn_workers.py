@@ -94,3 +94,15 @@ def test_a_job_and_a_sweep_give_one_model_with_all_of_them(experiment, tmp_path_
     )
     [summary] = swept.glob("runs/*/summary.json")
     assert json.loads(summary.read_text())["model_hash"] == experiment.read("summary")["model_hash"]
+
+
+@pytest.mark.cluster
+def test_workers_who_take_part_only_at_times_get_their_slots_back_after_a_crash(experiment):
+    fault = [{"action": "kill", "target": "host", "machine": 1, "step": 4}]
+    write_spec(experiment, 0, FEATURES, fault=fault, worker={"participation": 0.5})
+    experiment.run("--machines", 3)
+    summary = experiment.read("summary")
+    assert any(event["kind"] == "fault" for event in experiment.lines("events"))
+    assert summary["model_hash"] == experiment.simulated_hash()
+    assert {found["worker"] for found in summary["convicted"]} == ({LIAR} if summary["strikes"] else set())
+    experiment.turncoat("verify", experiment.out, "--steps", f"1-{STEPS}", "--cores", 2)
