@@ -75,7 +75,7 @@ static void hash_spans(void *job, int64_t first, int64_t end) {
 int hash_rows(const uint8_t *data, size_t count, size_t bytes, uint8_t *digests) {
     Rows rows = {data, begin_hashing(bytes, NULL), bytes ? (bytes + SPAN_BYTES - 1) / SPAN_BYTES : 1, NULL};
     if (!(rows.values = malloc((count * rows.spans + 1) * sizeof(Value)))) return -1;
-    spread(hash_spans, &rows, count * rows.spans, 1 + SPAN_BYTES / (bytes + 1));
+    spread(hash_spans, &rows, count * rows.spans, 2 + SPAN_BYTES / (bytes + 1));
     for (size_t row = 0; row < count; row++) {
         merge_values(&rows.hashing, rows.values + row * rows.spans, rows.spans, 1);
         memcpy(digests + row * sizeof(Value), rows.values + row * rows.spans, sizeof(Value));

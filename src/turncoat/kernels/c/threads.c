@@ -85,7 +85,9 @@ void spread(void (*work)(void *, int64_t, int64_t), void *job, int64_t count, in
     pthread_mutex_lock(&lock);
     batch.next = waiting, waiting = &batch;
     pthread_mutex_unlock(&lock);
-    wake((runs < threads ? runs : threads) - 1);
+    /* Waking a thread costs the caller about half of a short run, and this many make the sum least. */
+    int64_t wanted = grain > 1 ? (int64_t)sqrt(2.0 * runs) : runs;
+    wake((wanted < threads ? wanted : threads) - 1);
     pthread_mutex_lock(&lock);
     while (batch.taken < count) take_run(&batch);
     while (batch.done < count) pthread_cond_wait(&ended, &lock);
