@@ -130,3 +130,31 @@ def test_every_host_finds_a_fault_in(fault, monkeypatch, tmp_path):
     _, complaints = outcomes(path, replace(defense_for(table, WORKERS, tmp_path), precision="grid"))
     [complaint] = set(complaints)
     assert "at step 7" in complaint
+
+
+def spoil_an_input(notebook, slots):
+    LAYOUT.pieces(notebook.pages.inputs)[slots[0], 2, 5] ^= 1
+
+
+def spoil_the_rounded_point(notebook, slots):
+    notebook.struct.rounded[2 * LAYOUT.width] += 1
+
+
+@pytest.mark.parametrize("spoil", [spoil_an_input, spoil_the_rounded_point])
+def test_every_host_finds_memory_that_changes_after_the_notes(spoil, monkeypatch, tmp_path):
+    sound, calls = Notebook.complete, iter(range(1000))
+
+    def complete(notebook, slots):
+        sound(notebook, slots)
+        if here.rank == 1 and next(calls) == 1:
+            spoil(notebook, slots)
+
+    monkeypatch.setattr(Notebook, "complete", complete)
+    [complaint] = set([*outcomes("sums", defense_for(CLIP, WORKERS, tmp_path))][1])
+    assert "slice 2 at step 7" in complaint
+
+
+def test_every_host_finds_one_that_adds_soundly_in_other_units(monkeypatch, tmp_path):
+    plant(monkeypatch, SpreadPieces, "_limits", [1])
+    [complaint] = set([*outcomes("sums", defense_for(CLIP, WORKERS, tmp_path))][1])
+    assert "slice 1 at step 7" in complaint

@@ -20,6 +20,7 @@ from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
+from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Built, Version
 from turncoat.worker.hooks import Phase, Seen
 
@@ -162,14 +163,13 @@ class Teamwork:
     ) -> tuple[Guess, Callable[[], None] | None]:
         """There is work on it only if the last guess was right, since a wrong one takes the cores."""
         services, step = self._services, preview.step
-        members, expelled = (
-            {m.machine for m in begin.members},
-            version.standing.expelled(services.manifest.spec),
-        )
+        members, spec = {member.machine for member in begin.members}, services.manifest.spec
+        expelled = version.standing.expelled(spec)
+        absent = expelled | undrawn(spec, step, expelled)
         copies = {
             worker: crafted[index]
             for worker, index in services.lab.copies(step).items()
-            if begin.placement[worker] in members and worker not in expelled
+            if begin.placement[worker] in members and worker not in absent
         }
         self._guess = guess = Guess(begin.attempt, version.standing.basis, preview.workers, copies)
         is_sound = not any(math.isnan(each.norm) for each in crafted)
