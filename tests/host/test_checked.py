@@ -137,7 +137,7 @@ def spoil_an_input(notebook, slots):
 
 
 def spoil_the_rounded_point(notebook, slots):
-    notebook.struct.rounded[2 * LAYOUT.width] += 1
+    notebook.struct.rounded[2 * LAYOUT.width] -= 1
 
 
 @pytest.mark.parametrize("spoil", [spoil_an_input, spoil_the_rounded_point])
