@@ -12,7 +12,7 @@ alike on any machines. The first section is about the code. The others are the d
 | Summing again with a finer unit | Combining again exactly, if the result is under 0.4 of the last | One comparison, and no account of errors |
 | A unit for each group's weights, and a second pass where 15 bits are too few | 20 bits of the slice's largest, always | The pass waits for memory, so the second product is nearly free |
 | A random dither for each group | Evenly spread ones | Random phases of one sawtooth add up to an error with few degrees of freedom. With four slices it came out 1.22 times its expectation, and passed 0.1% |
-| Rounding twice, to check it | What rounding left over is added up too, and the fingerprint is taken of both | Two more operations for each group |
+| Rounding twice, to check it | What rounding left over is added up too, and the fingerprint is taken of both | Cheaper. The rest is taken against a second copy of the random numbers: with one, a wrong number passed |
 | Keys as long as a slice | 1,024 columns, and a factor for each span, modulo 2⁶¹ − 1 | They stay in the first-level cache at any width |
 | Moments about the last mean, in 8 + 10 bits | About zero, in 17 + 16 | Not yet done: one computer gains nothing by it |
 

@@ -39,6 +39,26 @@ class Noted:
         return sums, units.T[..., None], is_wrong
 
 
+def by_definition(values, scales, weights, share):
+    """One slice's (2, width) sums, and their units."""
+    count, columns, sums, units = len(values), np.arange(values.shape[1]), [], []
+    for power, most in (1, 2**20 - 16), (2, 2**14 - 1):
+        weights = weights * scales
+        finest, coarsest = abs(weights).max() / most, share * abs(weights).max()
+        fitting = next(k for k in range(17) if (count * 128**power * most >> k) + count < 2**31)
+        shift = max([fitting, *(k for k in range(17) if finest * 2**k <= coarsest)])
+        step = max(finest, coarsest / 2**shift)
+        units.append(step * 2**shift)
+        seed = int(np.float64(units[0]).view(np.uint64))
+        for _ in range(3):
+            seed = (seed ^ seed >> 32) * 0x9E3779B97F4A7C15 % 2**64
+        terms = np.rint(weights * (1 / step)).astype(int)[:, None] * values.astype(int) ** power
+        exact = np.add.reduceat(terms, range(0, count, 8))
+        dithers = (seed >> 32) + 0x6A09E667 * np.arange(len(exact))[:, None] + 0x9E3779B9 * columns
+        sums.append((exact + (dithers % 2**32 >> 32 - shift) >> shift).sum(axis=0))
+    return sums, units
+
+
 @pytest.mark.parametrize("share", [0, 1e-3, 0.25])
 @pytest.mark.parametrize(("rows", "width"), SHAPES)
 def test_sums_are_near_the_true_ones_and_the_same_everywhere(rows, width, share):
@@ -53,6 +73,9 @@ def test_sums_are_near_the_true_ones_and_the_same_everywhere(rows, width, share)
         largest = np.abs(weights * noted.scales[:, slots] ** power).max(axis=1, initial=0)[:, None]
         of_weights = rows * 128**power * np.maximum(largest / 2**bits, unit / 2**16)
         assert (np.abs(unit * sums[:, power - 1] - true) <= -(-rows // 8) * unit + of_weights).all()
+    for at in range(SLICES if rows else 0):
+        defined = by_definition(noted.values[at, slots], noted.scales[at, slots], weights[at], share)
+        assert np.array_equal(sums[at], defined[0]) and units[at].ravel().tolist() == defined[1]
     with isa.forced("plain"):
         assert np.array_equal(noted.add(weights, 2, share, slots)[0], sums)
     alone, _, is_wrong = noted.add(weights, 1, share, slots)

@@ -26,7 +26,7 @@ typedef struct {
     const int8_t *pieces[LARGEST_GROUP];
     _Alignas(4) int16_t high[LARGEST_GROUP], low[LARGEST_GROUP], of_squares[LARGEST_GROUP];
     int pairs;
-    uint32_t dither;
+    uint32_t dithers[2]; /* the same twice: one rounds, and the other tells what that has left over */
 } Terms;
 
 INLINE const int8_t *piece_of(const struct rows *rows, int64_t slice, int64_t row) {
@@ -60,6 +60,14 @@ __attribute__((noinline)) static Grid grid_of(const struct adding *job, int set,
     return finest > 1e-300 ? (Grid){step * (1 << shift), 1 / step, shift} : (Grid){0};
 }
 
+/* The unit's bits are new in each step and slice, and the same on every machine. No two calls are merged. */
+INLINE uint32_t first_dither(double unit, int64_t group) {
+    uint64_t bits;
+    memcpy(&bits, &unit, sizeof bits);
+    __asm__ volatile("" : "+r"(bits), "+r"(group));
+    return hash_of(bits) + (uint32_t)group * GROUP_STRIDE;
+}
+
 /* The terms of the group that begins at `*row`, which is moved past it. Equal inputs make one term of a sum. */
 INLINE Terms terms_of(const struct adding *job, const Grid grids[2], int64_t slice, int64_t *row) {
     Terms terms = {.pairs = 0};
@@ -78,9 +86,8 @@ INLINE Terms terms_of(const struct adding *job, const Grid grids[2], int64_t sli
         terms.pieces[k] = terms.pieces[k] ? terms.pieces[k] : terms.pieces[0];
         terms.high[k] = weights[k] >> LOW_BITS, terms.low[k] = weights[k] & ((1 << LOW_BITS) - 1);
     }
-    uint64_t unit_bits; /* which are new in each step and slice, and the same on every machine */
-    memcpy(&unit_bits, &grids[0].unit, sizeof unit_bits);
-    terms.pairs = (count + 1) / 2, terms.dither = hash_of(unit_bits) + (uint32_t)group * GROUP_STRIDE;
+    terms.pairs = (count + 1) / 2;
+    UNROLLED(way, 2) terms.dithers[way] = first_dither(grids[0].unit, group);
     return terms;
 }
 

@@ -34,11 +34,13 @@ INLINE PER_ISA(words) PER_ISA(weighed)(PER_ISA(shorts) paired, const int16_t *we
 /* Adds a group's exact sums to a tile, in the order of `pair_rows`: rounded at random, and what that left over. */
 INLINE void PER_ISA(add_group)(const Terms *terms, const Terms *next, const Grid grids[2], int sets, int64_t column,
                                int count, int32_t rounded[2][TILE], int32_t rests[2][TILE]) {
-    PER_ISA(words) dither;
-    UNROLLED(lane, VECTOR_LANES) dither[lane] = 4 * lane * DITHER_STRIDE;
-    dither += terms->dither + (uint32_t)column * DITHER_STRIDE;
+    PER_ISA(words) dithers[2];
+    UNROLLED(way, 2) {
+        UNROLLED(lane, VECTOR_LANES) dithers[way][lane] = 4 * lane * DITHER_STRIDE;
+        dithers[way] += terms->dithers[way] + (uint32_t)column * DITHER_STRIDE;
+    }
     const int shifts[2] = {grids[0].shift, grids[1].shift}, pairs = terms->pairs;
-    for (int at = 0; at < count; at += 4 * VECTOR_LANES, dither += 4 * VECTOR_LANES * DITHER_STRIDE) {
+    for (int at = 0; at < count; at += 4 * VECTOR_LANES) {
         PER_ISA(words) high[4] = {{0}}, low[4] = {{0}}, squares[4] = {{0}};
         if (at % LINE_BYTES == 0) UNROLLED(k, LARGEST_GROUP) prefetch(next->pieces[k] + column + at, LINE_BYTES);
         EACH_LANE(pair, pairs) {
@@ -50,11 +52,15 @@ INLINE void PER_ISA(add_group)(const Terms *terms, const Terms *next, const Grid
                 if (sets > 1) squares[k] += PER_ISA(weighed)(paired[k] * paired[k], terms->of_squares + 2 * pair);
             }
         }
-        UNROLLED(set, sets) UNROLLED(k, 4) {
-            PER_ISA(words) exact = set ? squares[k] : (high[k] << LOW_BITS) + low[k];
-            PER_ISA(words) chance = (dither + k * DITHER_STRIDE) >> 1 >> (31 - shifts[set]), raised = exact + chance;
-            ((PER_ISA(integers) *)(rounded[set] + at))[k] += (PER_ISA(integers))raised >> shifts[set];
-            ((PER_ISA(words) *)(rests[set] + at))[k] += (raised & ((1u << shifts[set]) - 1)) - chance;
+        UNROLLED(k, 4) {
+            UNROLLED(set, sets) {
+                PER_ISA(words) exact = set ? squares[k] : (high[k] << LOW_BITS) + low[k], chances[2];
+                UNROLLED(way, 2) chances[way] = dithers[way] >> 1 >> (31 - shifts[set]);
+                PER_ISA(words) raised = exact + chances[0];
+                ((PER_ISA(integers) *)(rounded[set] + at))[k] += (PER_ISA(integers))raised >> shifts[set];
+                ((PER_ISA(words) *)(rests[set] + at))[k] += (raised & ((1u << shifts[set]) - 1)) - chances[1];
+            }
+            UNROLLED(way, 2) dithers[way] += (k < 3 ? 1 : 4 * VECTOR_LANES - 3) * DITHER_STRIDE;
         }
     }
 }

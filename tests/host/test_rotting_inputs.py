@@ -1,0 +1,28 @@
+"""Copy into tests/host/. A byte of an honest input changes in the only host after its intake, in step 6."""
+
+import pytest
+
+ROT = """
+import os, sys
+if "host_main" in " ".join(sys.orig_argv):
+    from turncoat.host.combining import Combining
+
+    def combine(self, group, exchange, version, inputs, seal, sound=Combining.combine):
+        if version.standing.step == 5:
+            slot = self._arena.slot(inputs[0])
+            self._layout.pieces(self._arena.slots)[slot, 5, 0] ^= 1
+        sound(self, group, exchange, version, inputs, seal)
+
+    Combining.combine = combine
+"""
+
+
+@pytest.mark.cluster
+def test_an_input_that_changes_after_its_intake_is_never_committed(experiment):
+    experiment.machines = None
+    experiment.plant(ROT)
+    sets = "exchange.late=wait", "audit.expel=false", "attack=[{name='alie', ids=[1]}]"
+    experiment.run(*(f"--set={each}" for each in sets), code=1)
+    summary = experiment.read("summary")
+    assert "for slice 5 at step 6" in summary["reason"], summary["reason"]
+    assert summary["steps"] == 5 and summary["honest_convicted"] == []
