@@ -29,9 +29,9 @@ Not timed alone: the lab's measurements and the hosts' second computations now r
 ## Wrong guesses
 
 - **The guess would hide the extension.** At first it hid almost nothing. Its first 5 ms of Python took turns at the GIL with the loop, which was asking and hearing the held, and so took 20.
-- **The intake stalls on its streaming stores.** Spreading them through the fingerprints' loop changed nothing, nor did fetching the point earlier.
+- **Any loop would hide the intake's streaming stores.** In the fingerprints' loop they gained nothing, nor did fetching the point earlier. In the hash's they gain 0.12 ms an input.
 
-The intake's core-ms for each input, with AVX-512 and AVX2:
+The intake's core-ms for each input before that, with AVX-512 and AVX2:
 
 | Copy, norm and hash | ... and the sums' keys | ... and the squares' | ... and the distance | ... by a second kernel too |
 | --- | --- | --- | --- | --- |

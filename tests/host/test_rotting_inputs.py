@@ -1,4 +1,4 @@
-"""Copy into tests/host/. A byte of an honest input changes in the only host after its intake, in step 6."""
+"""A byte of an honest input changes in the only host after its intake, in step 6."""
 
 import pytest
 

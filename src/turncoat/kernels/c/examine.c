@@ -30,7 +30,9 @@ typedef struct {
 
 static void hash_window(Window *window, const Check *check, size_t bytes) {
     const uint8_t *ahead = check->source + window->offset + TILE_BYTES + RUN_BYTES;
-    hash_chunks(&window->hashing, window->bytes, window->offset, bytes, ahead, window->values + window->offset / CHUNK_BYTES);
+    uint8_t *copy = check->copy ? check->copy + window->offset : NULL;
+    copy_and_hash_chunks(&window->hashing, window->bytes, window->offset, bytes, ahead, copy,
+                         window->values + window->offset / CHUNK_BYTES);
     window->offset += bytes, window->filled -= bytes;
     memcpy(window->bytes, window->bytes + bytes, window->filled);
 }

@@ -16,16 +16,14 @@ INLINE double PER_ISA(float32_squares)(const float *values, size_t count) {
     return sum;
 }
 
-/* Brings a run of the input into the window, and from there to the copy. */
+/* Brings a run of the input into the window. It goes to the copy as it is hashed. */
 INLINE const uint8_t *PER_ISA(take_run)(Window *window, const Check *check, size_t bytes) {
     if (window->filled >= TILE_BYTES) hash_window(window, check, TILE_BYTES);
     uint8_t *run = window->bytes + window->filled;
-    size_t at = window->offset + window->filled;
+    const uint8_t *source = check->source + window->offset + window->filled;
     for (size_t line = 0; line < bytes; line += VECTOR_BYTES) {
-        Vector values = v_load((const float *)(check->source + at + line), LANES);
-        v_store((float *)(run + line), values, LANES);
+        v_store((float *)(run + line), v_load((const float *)(source + line), LANES), LANES);
         __asm__ volatile("" ::: "memory"); /* or the compiler might read the source again */
-        if (check->copy) v_stream(check->copy + at + line, v_load((const float *)(run + line), LANES));
     }
     window->filled += bytes;
     return run;
