@@ -17,7 +17,7 @@ import sys, time, pathlib
 from turncoat.worker.adoptions import Adoption, AdoptionLog
 while time.process_time() < 1.5:
     pass
-AdoptionLog(pathlib.Path(sys.argv[1])).append([Adoption(7, b"", b"", True)])
+AdoptionLog(pathlib.Path(sys.argv[1])).join(Adoption(7, b"", b"", True))
 """
 
 

@@ -94,3 +94,16 @@ child = f"import gc, os; gc.collect(); os.fstat({number})"
 sys.exit(warm.spawn([sys.executable, "-P", "-c", child], pass_fds=[number]).wait())
 """
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_a_process_can_exit_while_its_starter_is_being_started():
+    program = """
+import threading
+from turncoat.system import warm
+
+has_begun = threading.Event()
+warm._start = lambda *_: (has_begun.set(), threading.Event().wait())
+warm.keep_warm("json", {})
+has_begun.wait()
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=30)

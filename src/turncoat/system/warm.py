@@ -27,7 +27,7 @@ import tempfile
 import threading
 import time
 import traceback
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -53,7 +53,6 @@ _ARGUMENTS = slice(
 )  # their first and last address, among the fields after the name in proc_pid_stat(5)
 
 _starter: socket.socket | None = None
-_for_good = contextlib.ExitStack()
 _unawaited: "list[subprocess.Popen[bytes]]" = []
 
 
@@ -109,12 +108,21 @@ class Process:
 def keep_warm(module: str, env: Mapping[str, str]) -> None:
     """From now on this process has a starter, which has imported this module."""
     global _starter
-    _starter = _for_good.enter_context(kept_starter(module, env))
+    _starter, _ = _supervised_starter(module, env)  # at exit its thread may be frozen with the lock
 
 
 @contextlib.contextmanager
 def kept_starter(modules: str, env: Mapping[str, str]) -> Iterator[socket.socket]:
-    """The socket of a starter, which is started again whenever it dies. It ends with the block."""
+    """A starter that ends with the block."""
+    ours, end = _supervised_starter(modules, env)
+    try:
+        yield ours
+    finally:
+        end()
+
+
+def _supervised_starter(modules: str, env: Mapping[str, str]) -> tuple[socket.socket, Callable[[], None]]:
+    """The socket of a starter, which is started again whenever it dies, and what ends it."""
     ours, requests = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     is_over, starting = threading.Event(), threading.Lock()
     latest: list[subprocess.Popen[bytes]] = []
@@ -129,15 +137,15 @@ def kept_starter(modules: str, env: Mapping[str, str]) -> Iterator[socket.socket
                 latest[0].wait()
             time.sleep(RESTART_S)
 
-    threading.Thread(target=supervise, name="starter", daemon=True).start()
-    try:
-        yield ours
-    finally:
+    def end() -> None:
         with starting, ours, requests:
             is_over.set()
             for process in latest:
                 process.kill()
                 process.wait()
+
+    threading.Thread(target=supervise, name="starter", daemon=True).start()
+    return ours, end
 
 
 def new_starter(modules: str, env: Mapping[str, str]) -> tuple[socket.socket, int]:
