@@ -26,6 +26,21 @@ cores, while the computer's other cores were busy. Errors are about 1 ms with on
 
 Not timed alone: the lab's measurements and the hosts' second computations now run after the build, beside the next inputs. A lone host reads pieces where they lie.
 
+## On 32 idle cores
+
+Steps a second, three turns for each pair, on Zen 3 unless the first pair's was Zen 4. Different pairs had different computers. [The figures](../docs/figures.md) have the result against 0.5.0.
+
+| Change | One host: before | After | Four hosts: before | After |
+| --- | --- | --- | --- | --- |
+| Group sums and fingerprints (6444535) | 2.35, 3.33, 3.15 | 3.46, 3.51, 3.68 | 3.21, 3.82, 3.71 | 4.45, 4.28, 4.42 |
+| Then the switchboard, hashing while encoding, the commit and the guess (fce473b), not in turns with the row above | | 5.16, 5.05, 5.18 | | 4.91, 5.20, 4.95 |
+| Two awake for each core, and the held asked later (6fbd888) | 5.00, 6.01, 5.50 | 4.87, 5.94, 5.65 | 4.63, 4.96, 4.95 | 5.05, 5.26, 5.15 |
+
+So the last pair gained nothing with one host there, whatever the trials above say. The floor's stages on Zen 3 were, in ms: inputs 48, intake 22, the attack 13, the defense 11, signatures 7, audits 6, wake-ups 6 and states 2.
+
+**The send phase has not become shorter.** It takes 105 ms against 0.5.0's 100, and about 125 with the median. It now holds the fingerprints and the owners, but cores are idle in it too, and why is not known.
+On 32 Zen 5 cores of the development machine, 0.5.0 made 5.7 to 6.1 steps a second, one host 7.4 to 8.6, and four hosts 8.6 to 8.9. Their send phases took 52, 68 and 59 ms. So one host is not better everywhere. Look there first.
+
 ## Wrong guesses
 
 - **The guess would hide the extension.** At first it hid almost nothing. Its first 5 ms of Python took turns at the GIL with the loop, which was asking and hearing the held, and so took 20.
