@@ -77,6 +77,18 @@ def test_frames_of_every_size_and_cut_arrive_whole_and_each_lane_keeps_its_order
     assert sender.mesh.bytes_sent == sum(len(header) + len(data or b"") for _, header, data in sent)
 
 
+def test_the_background_keeps_its_order_beside_bulk_for_every_peer(tmp_path):
+    sender, receiver, other = start(tmp_path, 3)
+    random = np.random.default_rng(0)
+    sent = [(0, b"trails", random.bytes(size)) for size in [70 * BLOCK, 0, 1, SMALL_BYTES + 1, 9]]
+    for _, header, data in sent:
+        sender.mesh.send_to_each([1, 2], b"round", [sent[0][2]])
+        sender.mesh.send_background(1, header, [data])
+    rounds = [(0, b"round", sent[0][2])] * len(sent)
+    assert sorted((receiver.frame() for _ in 2 * sent), key=lambda frame: frame[1]) == rounds + sent
+    assert [other.frame() for _ in sent] == rounds
+
+
 def test_an_array_is_held_until_it_is_written_and_no_longer(tmp_path):
     sender, receiver = start(tmp_path, 2)
     array = np.full(1 << 24, 7, np.uint8)

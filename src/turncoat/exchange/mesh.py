@@ -1,10 +1,11 @@
 """The connections between the hosts of a run.
 
-A frame is a control message, or bulk: a header with arrays. Each ordered pair has two one-way lanes, and only
-large bulk takes the second, so that nothing small queues behind it. This module makes the connections, and
-kernels/c/lanes.c moves their frames on a few threads, however many peers there are.
+A frame is a control message, or bulk: a header with arrays. Each ordered pair has three one-way lanes.
+Only large bulk takes the second, so that nothing small queues behind it. The third is for the background,
+which yields the machine's link to the other two. This module makes the connections, and kernels/c/lanes.c
+moves their frames on a few threads, however many peers there are.
 
-If a lane breaks, both to that peer drop what they hold and reconnect, and the sender is told. A host
+If a lane breaks, all to that peer drop what they hold and reconnect, and the sender is told. A host
 that calls says where it listens, so only the later of two hosts has to look the other up.
 """
 
@@ -13,18 +14,20 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from random import SystemRandom
 from typing import Any, NamedTuple, Protocol
 
 from turncoat.exchange.threads import start_thread
 from turncoat.kernels import _lanes
-from turncoat.kernels._lanes import INCOMING, LANES_PER_PEER, LARGE
+from turncoat.kernels._lanes import BACKGROUND, INCOMING, LANES_PER_PEER, LARGE, MAIN
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.wire import HANDSHAKE_S, Channel
 from turncoat.system.tcp import Segments
 
+KINDS = MAIN, LARGE, BACKGROUND
 MAX_LARGE_THREADS = 6
+BACKGROUND_UNSENT_BYTES = 1 << 17  # in the kernel, where they can no longer yield
 CONNECT_S = 0.5
 RECONNECT_S = 0.2
 FEW_MISSING = 8  # peers; with more, each is called less often
@@ -32,7 +35,7 @@ UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than
 SILENT_S = 30  # before the receiving end of a lane is given up
 MAX_STRANGERS = 512  # connections that have not yet proved that they hold the cluster's secret
 VISIT = b"visit"  # the first frame of a connection that is no lane
-_GREETING = struct.Struct("<HHH")  # that of a lane: the caller's machine, its port, and LARGE or 0
+_GREETING = struct.Struct("<HHH")  # that of a lane: the caller's machine, its port, and the lane's kind
 
 
 class Receiver(Protocol):
@@ -106,6 +109,16 @@ class Mesh:
         """Queue contiguous arrays, which must not change afterwards. Later frames may pass them."""
         self.bytes_sent += _lanes.send(self._lanes, self._first_lanes[machine], True, header, parts)
 
+    def send_to_each(self, machines: Iterable[int], header: bytes, parts: Sequence[Any] = ()) -> None:
+        """`send_bulk`, in this order. All are sent from the same memory."""
+        for machine in machines:
+            self.send_bulk(machine, header, parts)
+
+    def send_background(self, machine: int, header: bytes, parts: Sequence[Any] = ()) -> None:
+        """Bulk that no round waits for. It keeps its order, and gets a sixteenth of a link that is busy."""
+        lane = self._first_lanes[machine] + BACKGROUND
+        self.bytes_sent += _lanes.send(self._lanes, lane, True, header, parts)
+
     def take_segments(self) -> dict[int, tuple[int, int]]:
         """By peer, as in `Segments.take`."""
         with self._lock:
@@ -127,7 +140,7 @@ class Mesh:
             if connection in self._connections.get(peer, ()):
                 del self._connections[peer]
                 self._segments.pop(peer).close()
-                for kind in (0, LARGE):
+                for kind in KINDS:
                     _lanes.attach(self._lanes, self._first_lanes[peer] + kind, peer, -1, b"")
                 self._receiver.on_link(peer, False)
                 start_thread("link", self._link, peer)
@@ -143,7 +156,7 @@ class Mesh:
                 with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
                     channels = {
                         kind: stack.enter_context(contextlib.closing(self._call(peer, kind)))
-                        for kind in (0, LARGE)
+                        for kind in KINDS
                     }
                     with self._lock:
                         self._segments[peer] = Segments(channel.socket for channel in channels.values())
@@ -162,6 +175,8 @@ class Mesh:
             sock.settimeout(HANDSHAKE_S)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
             channel = Channel(sock, self._cluster.secret, _purpose(self._run, peer), caller=True)
+            unsent_bytes = BACKGROUND_UNSENT_BYTES if kind == BACKGROUND else 0  # 0 is the system's limit
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, unsent_bytes)
             channel.send(_GREETING.pack(self._machine, self.port, kind))
             channel.receive()  # so that the peer's channel reads nothing that is meant for its lane
             unless_greeted.pop_all()

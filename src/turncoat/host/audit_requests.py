@@ -72,10 +72,11 @@ class AuditRequests:
             self._services.inputs.find(worker, digest),
         )
         assert data is not None, "a parent stays until the step that builds on it is committed"
+        send = partial(self._mesh.send_background, machine, header)
         if self._packs:
-            self._packer.submit(lambda: self._mesh.send_bulk(machine, header, [pack(data.view(np.int8))]))
+            self._packer.submit(lambda: send([pack(data.view(np.int8))]))
         else:
-            self._mesh.send_bulk(machine, header, [data])
+            send([data])
 
     def room_for_lent(self, size: int) -> Bytes:
         """Safe on any thread."""

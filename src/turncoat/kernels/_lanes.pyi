@@ -1,10 +1,12 @@
 from collections.abc import Callable, Sequence
 from typing import Any
 
-# A lane's index is LANES_PER_PEER times its peer's, plus any of the other two.
+# A lane's index is LANES_PER_PEER times its peer's, plus its kind, plus INCOMING if it is.
 LANES_PER_PEER: int
 INCOMING: int
+MAIN: int
 LARGE: int
+BACKGROUND: int
 SMALL_BYTES: int
 
 def start(peers: int, large_threads: int, /) -> object:
@@ -17,7 +19,10 @@ def attach(lanes: object, lane: int, machine: int, socket: int, key: bytes, /) -
     """
 
 def send(lanes: object, lane: int, is_bulk: bool, header: bytes, parts: Sequence[Any], /) -> int:
-    """Queue a frame, on the large lane beside `lane` if it is large bulk, and return its size."""
+    """Queue a frame, on the large lane beside a main `lane` if it is large bulk, and return its size."""
+
+def await_link(written_bytes: int, /) -> None:
+    """For the background on other connections: count its last write, and wait until it may write again."""
 
 def deliver(lanes: object, receiver: object, on_broken: Callable[[int, int], None], /) -> None:
     """Wait for news, and tell `receiver`. `on_broken` gets an outgoing lane's machine and connection."""

@@ -5,6 +5,9 @@ frame then carries a keyed BLAKE3 tag over its number and bytes, so none can be 
 replayed or dropped unnoticed. Frames are not encrypted. Calls block and release the GIL.
 
 A sender may leave a payload *bare*, without its tag, if the receiver will believe only the payload's hash.
+
+No round of a step waits for a channel. So in a host, large payloads for another computer are background,
+which yields the link to the frames of exchange/mesh.py.
 """
 
 import contextlib
@@ -19,6 +22,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
+from turncoat.kernels._lanes import SMALL_BYTES, await_link
 from turncoat.spec.seeds import derive
 from turncoat.system.files import LEAST_DIRECT_BYTES, as_bytes
 
@@ -26,6 +30,7 @@ MAX_HEADER_BYTES = 1 << 28
 MAX_PAYLOAD_BYTES = 1 << 32
 CHUNK_BYTES = 1 << 22  # hashed and copied while it is in cache
 READ_AHEAD_BYTES = 1 << 17
+UNSENT_BYTES = 1 << 20  # in the kernel, where they can no longer yield. Fewer cost more turns at the GIL
 MAX_BUFFERS = 512  # in one write; the system's limit is 1024
 HANDSHAKE_S = 2.0
 _SIZES = struct.Struct("<IQ")
@@ -55,10 +60,13 @@ class Channel:
         self._sent = self._received = 0
         self._buffer = memoryview(bytearray(READ_AHEAD_BYTES))
         self._ahead = self._buffer[:0]  # read from the socket, and not yet used
-        timeout_s = sock.gettimeout()
+        self._is_distant, timeout_s = False, sock.gettimeout()
         try:
             if sock.family != socket.AF_UNIX:
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self._is_distant = sock.getsockname()[0] != sock.getpeername()[0]
+            if self._is_distant:
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             sock.settimeout(min(timeout_s or HANDSHAKE_S, HANDSHAKE_S))
             mine = os.urandom(32)
             sock.sendall(mine)
@@ -130,8 +138,11 @@ class Channel:
         yield [*batch, memoryview(tag.digest())] if size and not bare else batch
 
     def _write(self, views: list[memoryview]) -> None:
+        is_background, written = self._is_distant and sum(map(len, views)) > SMALL_BYTES, 0
         while views:
-            sent = self.socket.sendmsg(views)
+            if is_background:
+                await_link(written)
+            written = sent = self.socket.sendmsg(views)
             while views and sent >= len(views[0]):
                 sent -= len(views.pop(0))
             if sent:

@@ -17,9 +17,10 @@
 #include "isa.h"
 #include "lanes_frames.h"
 
-enum { LARGE = 1, INCOMING = 2, LANES_PER_PEER = 4 }; /* the low bits of a lane's index */
+enum { MAIN, LARGE, BACKGROUND, INCOMING, LANES_PER_PEER = 2 * INCOMING }; /* parts of a lane's index */
 #define MAIN_THREADS 2 /* one for each direction, so that nothing small waits for what is large */
 #define MAX_EVENTS 64
+#define LOOK_US 2000 /* between looks at the lanes whose bytes are unacknowledged or held */
 #define BELL UINT32_MAX
 
 typedef struct {
@@ -32,6 +33,7 @@ typedef struct {
     struct Lanes *lanes;
     Mailbox mailbox;
     int epoll;
+    int64_t look_at_us; /* or 0 */
 } Thread;
 
 typedef struct Lanes {
@@ -50,10 +52,13 @@ static Queue take_all(Mailbox *mailbox) {
     return items;
 }
 
+static Thread *thread_of(Lanes *lanes, int index) {
+    int turn = index / INCOMING;
+    return &lanes->threads[index % INCOMING == MAIN ? turn % MAIN_THREADS : MAIN_THREADS + turn % lanes->large_threads];
+}
+
 static void post(Lanes *lanes, Item *item) {
-    int turn = item->lane / 2;
-    int number = item->lane & LARGE ? MAIN_THREADS + turn % lanes->large_threads : turn % MAIN_THREADS;
-    Mailbox *mailbox = &lanes->threads[number].mailbox;
+    Mailbox *mailbox = &thread_of(lanes, item->lane)->mailbox;
     pthread_mutex_lock(&mailbox->lock);
     int is_first = !mailbox->items.first;
     push(&mailbox->items, item);
@@ -77,7 +82,7 @@ static void tell_python(Lanes *lanes, Queue *items) {
 /* Nothing is ever sent back on a lane, so to its sender anything readable is its end. */
 static void watch(Thread *thread, int index, int operation) {
     Lane *lane = &thread->lanes->each[index];
-    uint32_t events = lane->stage == PAUSED ? 0 : EPOLLIN | (has_unwritten(lane) ? EPOLLOUT : 0);
+    uint32_t events = lane->stage == PAUSED ? 0 : EPOLLIN | (has_unwritten(lane) && !lane->is_held ? EPOLLOUT : 0);
     struct epoll_event event = {events, {.u32 = index}};
     if (operation == EPOLL_CTL_MOD && events == lane->events) return;
     if (epoll_ctl(thread->epoll, operation, lane->socket, &event)) abort();
@@ -93,7 +98,9 @@ static void reset(Thread *thread, int index, Queue *for_python) {
     }
     for (Item *item; (item = pop(&lane->unsent)) || (item = pop(&lane->sending));) discard(item, for_python);
     if (lane->item) discard(lane->item, for_python);
-    *lane = (Lane){.socket = -1, .is_incoming = index & INCOMING, .is_large = index & LARGE};
+    count_as_under_way(lane, 0);
+    *lane = (Lane){.socket = -1, .is_incoming = index % LANES_PER_PEER >= INCOMING};
+    lane->is_large = index % INCOMING != MAIN, lane->is_background = index % INCOMING == BACKGROUND;
     expect(lane, AT_SIZES, &lane->sizes, sizeof(Sizes));
 }
 
@@ -103,6 +110,7 @@ static void take_turn(Thread *thread, int index, uint32_t events, Queue *for_pyt
     int is_well = lane->is_incoming ? lane->stage != PAUSED && read_some(lane, index, for_python)
                                     : events == EPOLLOUT && (!has_unwritten(lane) || write_some(lane, for_python));
     if (is_well) {
+        if (!lane->is_incoming && !thread->look_at_us) thread->look_at_us = now_us() + LOOK_US;
         watch(thread, index, EPOLL_CTL_MOD);
         return;
     }
@@ -137,13 +145,32 @@ static void obey(Thread *thread, Queue orders, Queue *for_python) {
     }
 }
 
+static void look_around(Thread *thread, Queue *for_python) {
+    Lanes *lanes = thread->lanes;
+    int64_t now = now_us();
+    thread->look_at_us = 0;
+    for (int index = 0; index < lanes->lane_count; index++) {
+        Lane *lane = &lanes->each[index];
+        if (thread_of(lanes, index) != thread) continue;
+        if (lane->unacknowledged) look_at_acknowledgements(lane, now);
+        if (lane->is_held) take_turn(thread, index, EPOLLOUT, for_python);
+        if (lane->unacknowledged) thread->look_at_us = now + LOOK_US;
+    }
+}
+
+static int ms_until(int64_t time_us) {
+    int64_t left_us = time_us - now_us();
+    return left_us > 0 ? (left_us + 999) / 1000 : 0;
+}
+
 static void *serve(void *argument) {
     Thread *thread = argument;
     struct epoll_event events[MAX_EVENTS];
     pthread_setname_np(pthread_self(), "lanes");
     for (;;) {
         Queue for_python = {0};
-        int count = epoll_wait(thread->epoll, events, MAX_EVENTS, -1), is_rung = 0;
+        int timeout_ms = thread->look_at_us ? ms_until(thread->look_at_us) : -1;
+        int count = epoll_wait(thread->epoll, events, MAX_EVENTS, timeout_ms), is_rung = 0;
         for (int i = 0; i < count; i++) {
             if (events[i].data.u32 == BELL)
                 is_rung = 1;
@@ -154,6 +181,7 @@ static void *serve(void *argument) {
             eventfd_read(thread->mailbox.bell, &(eventfd_t){0});
             obey(thread, take_all(&thread->mailbox), &for_python);
         }
+        if (thread->look_at_us && !ms_until(thread->look_at_us)) look_around(thread, &for_python);
         tell_python(thread->lanes, &for_python);
     }
     return NULL;
@@ -250,11 +278,23 @@ static PyObject *lanes_send(PyObject *module, PyObject *arguments) {
     if (is_held && ((size_t)header_bytes > MAX_HEADER_BYTES || bytes > MAX_PAYLOAD_BYTES))
         PyErr_Format(PyExc_ValueError, "a frame of %zd + %zu bytes is over the limit", header_bytes, bytes);
     if (PyErr_Occurred()) return release(item), NULL;
-    item->lane = lane | (is_bulk && header_bytes + bytes > SMALL_BYTES ? LARGE : 0);
+    item->lane = lane + (lane % INCOMING == MAIN && is_bulk && header_bytes + bytes > SMALL_BYTES ? LARGE : 0);
     item->sizes = (Sizes){header_bytes, bytes, is_bulk};
     memcpy(item->bytes, header, header_bytes);
     post(lanes, item);
     return PyLong_FromSize_t(header_bytes + bytes);
+}
+
+static PyObject *lanes_await_link(PyObject *module, PyObject *arguments) {
+    Py_ssize_t bytes;
+    if (!PyArg_ParseTuple(arguments, "n", &bytes)) return NULL;
+    on_background_wrote(bytes);
+    if (is_background_held()) {
+        Py_BEGIN_ALLOW_THREADS
+        while (is_background_held()) usleep(LOOK_US);
+        Py_END_ALLOW_THREADS
+    }
+    Py_RETURN_NONE;
 }
 
 static int succeeds(PyObject *result) {
@@ -325,6 +365,7 @@ static PyMethodDef functions[] = {
     {"start", lanes_start, METH_VARARGS},
     {"attach", lanes_attach, METH_VARARGS},
     {"send", lanes_send, METH_VARARGS},
+    {"await_link", lanes_await_link, METH_VARARGS},
     {"deliver", lanes_deliver, METH_VARARGS},
     {"tag", lanes_tag, METH_VARARGS},
     {NULL},
@@ -334,7 +375,8 @@ PyMODINIT_FUNC PyInit__lanes(void) {
     static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lanes", NULL, -1, functions};
     _Static_assert(offsetof(Item, bytes) == offsetof(Item, sizes) + sizeof(Sizes), "they are hashed as one");
     PyObject *module = PyModule_Create(&definition);
-    if (module && (PyModule_AddIntMacro(module, LARGE) || PyModule_AddIntMacro(module, INCOMING) ||
+    if (module && (PyModule_AddIntMacro(module, MAIN) || PyModule_AddIntMacro(module, LARGE) ||
+                   PyModule_AddIntMacro(module, BACKGROUND) || PyModule_AddIntMacro(module, INCOMING) ||
                    PyModule_AddIntMacro(module, LANES_PER_PEER) || PyModule_AddIntMacro(module, SMALL_BYTES)))
         Py_CLEAR(module);
     return module;

@@ -8,9 +8,12 @@
 #pragma once
 
 #include <errno.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "blake3.h"
+#include "lanes_link.h"
 
 #define KERNELS "nh_kernels.h"
 #include "each_isa.h"
@@ -19,6 +22,7 @@
 #define TURN_BYTES (4 * HASHED_BYTES) /* hashed and copied while in cache, before another lane's turn */
 #define MAX_RANGES 64                 /* in one write */
 #define TAG_BYTES sizeof(Value)
+#define STUCK_US 50000 /* without an acknowledgement, after which a lane's bytes no longer keep the link busy */
 #define MAX_HEADER_BYTES ((size_t)1 << 28)
 #define MAX_PAYLOAD_BYTES ((size_t)1 << 32)
 
@@ -53,7 +57,7 @@ typedef struct {
 typedef enum { AT_SIZES, AT_HEADER, AT_PAYLOAD, AT_TAG, PAUSED } Stage;
 
 typedef struct {
-    int socket, machine, is_incoming, is_large;
+    int socket, machine, is_incoming, is_large, is_background;
     uint32_t events;
     uint64_t connection;
     Value key, chain, nh_key[NH_KEY_BYTES / sizeof(Value)];
@@ -65,6 +69,9 @@ typedef struct {
     size_t part_offset;
     struct iovec ranges[MAX_RANGES];
     int written, range_count;
+    int is_held;                     /* in the background, while the link is busy */
+    int64_t unacknowledged, counted; /* bytes, as last seen; and those of them in `step_bytes_under_way` */
+    int64_t moved_at_us;             /* the last write, or sight of an acknowledgement */
 
     Item *item; /* being received */
     Sizes sizes;
@@ -73,6 +80,12 @@ typedef struct {
 } Lane;
 
 static inline size_t least(size_t a, size_t b) { return a < b ? a : b; }
+
+static int64_t now_us(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec * 1000000 + time.tv_nsec / 1000;
+}
 
 static void push(Queue *queue, Item *item) {
     item->next = NULL;
@@ -190,14 +203,23 @@ static void fill_ranges(Lane *lane) {
     }
 }
 
+static void count_as_under_way(Lane *lane, int64_t bytes) {
+    if (!lane->is_background) step_bytes_under_way += bytes - lane->counted;
+    lane->counted = bytes;
+}
+
 static int has_unwritten(const Lane *lane) { return lane->unsent.first || lane->written < lane->range_count; }
 
 /* One turn. False if the connection has broken. */
 static int write_some(Lane *lane, Queue *for_python) {
+    if ((lane->is_held = lane->is_background && is_background_held())) return 1;
     if (lane->written == lane->range_count) fill_ranges(lane);
     struct msghdr message = {.msg_iov = lane->ranges + lane->written, .msg_iovlen = lane->range_count - lane->written};
     ssize_t sent = sendmsg(lane->socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent < 0) return would_block();
+    (lane->is_background ? on_background_wrote : on_step_wrote)(sent);
+    count_as_under_way(lane, lane->unacknowledged += sent);
+    lane->moved_at_us = now_us();
     while (sent) {
         struct iovec *range = &lane->ranges[lane->written];
         size_t taken = least(sent, range->iov_len);
@@ -207,6 +229,14 @@ static int write_some(Lane *lane, Queue *for_python) {
     if (lane->written == lane->range_count)
         for (Item *item; (item = pop(&lane->sending));) discard(item, for_python);
     return 1;
+}
+
+static void look_at_acknowledgements(Lane *lane, int64_t now) {
+    int bytes = 0;
+    ioctl(lane->socket, SIOCOUTQ, &bytes);
+    if (bytes < lane->unacknowledged) lane->moved_at_us = now;
+    lane->unacknowledged = bytes;
+    count_as_under_way(lane, now - lane->moved_at_us < STUCK_US ? bytes : 0);
 }
 
 /* Receiving */
