@@ -20,6 +20,7 @@ class LedgerCalls:
         self._world, self._node, self._ledger, self._spec = world, node, world.ledger, world.spec
         self._beats, self._elections, self._commits = Latest(), Latest(), Latest()
         self._uploads = {keeper: Latest() for keeper in world.ledger.keepers}
+        self._rest = None  # between two reads
 
     def watch(self):
         if self._node.agent.wants_read:
@@ -29,7 +30,7 @@ class LedgerCalls:
 
     def take_over(self, seen):
         transaction = partial(self._ledger.take_over, seen, self._node.machine)
-        self._call(self._elections, transaction, lambda won: self._node.agent.on_took_over(seen, bool(won)))
+        self._call(self._elections, transaction, partial(self._on_took_over, seen))
 
     def beat(self, epoch, status):
         self._call(self._beats, partial(self._ledger.beat, epoch, status), lambda _: None)
@@ -61,7 +62,18 @@ class LedgerCalls:
     def _on_read(self, lead):
         if lead:
             self._node.agent.on_lead(lead)
-        self._node.process.later(Timing.poll_s, self.watch)
+        self._rest = rest = object()
+        self._node.process.later(Timing.poll_s, self._wake, rest)
+
+    def _wake(self, rest):
+        if rest and rest is self._rest:
+            self._rest = None
+            self.watch()
+
+    def _on_took_over(self, seen, won):
+        self._node.agent.on_took_over(seen, bool(won))
+        if won is False:
+            self._wake(self._rest)
 
     def _call(self, thread, transaction, then):
         thread.submit(partial(self._ledger.call, self._node, transaction, _ending(thread, then)))

@@ -20,6 +20,8 @@ from turncoat.protocol.ports import Built, Readings
 from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
 
+REPLAY_SUCCESS = 0.9
+
 _messages = msgspec.msgpack.Decoder(Message)
 
 
@@ -147,7 +149,7 @@ class Node:
             return max(record.step for record in records if any(e.worker == worker for e in record.entries))
 
         def finish():
-            if self._world.ledger.within_reach(self.machine) and self._world.random.random() < 0.9:
+            if self._world.ledger.within_reach(self.machine) and self._world.random.random() < REPLAY_SUCCESS:
                 for worker in workers:
                     self.inputs.add(worker, sent_step(worker), standing.parents[worker])
             self.agent.host.on_parents_recovered(workers)

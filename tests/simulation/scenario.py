@@ -24,6 +24,7 @@ PATIENT_SEEDS = range(
     5_000_000, 6_000_000
 )  # workers stay with an absent machine, which hides no lost message
 PARTIAL_SEEDS = range(7_000_000, 8_000_000)  # only some workers are drawn for a step
+MOVING_SEEDS = range(8_000_000, 9_000_000)  # the workers of a machine that is down move at once
 FIRST_SLOW_SEED = 10_000_000  # from here on, a seed also has slow machines
 
 
@@ -97,6 +98,8 @@ def make_scenario(seed):
         bend(random, scenario)
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
+    if seed in MOVING_SEEDS:
+        scenario.setting = replace(scenario.setting, keeps_models=True)
     if seed in PARTIAL_SEEDS:
         spec = scenario.setting.spec
         worker = WorkerSpec(participation=random.randint(4, max(4, spec.workers // 2 + 1)) / spec.workers)

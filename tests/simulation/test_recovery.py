@@ -173,6 +173,7 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
 
     real, replay_s, tries = Node.recover_parents, 4.0, Counter()
     monkeypatch.setattr(Node, "recover_parents", recover_parents)
+    monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", 1.0)  # so that there are just these failures
     fault = Fault("lose_power", FAULT_STEP, "Seal", 0, Timing.away_s + 2, 5)
     world, events = run(seed, 150 + 80 * failures, [fault])
     short = [

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import threading
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -57,6 +58,7 @@ class LedgerCalls:
         self._committed_at = self._beaten_at = -math.inf
         self._ports: dict[int, int] = {}
         self._sought_at = -math.inf
+        self._has_changed = threading.Event()  # etcd, since it was last read
         self._step_bytes = AMPLE_BYTES  # of the latest aggregate, once one is known
         self._scored = 0  # as last read
         self._held_in: int | None = None  # the epoch, while its commit waits for the scorer
@@ -78,6 +80,8 @@ class LedgerCalls:
             self._note("asks etcd to lead")
             with contextlib.suppress(Unavailable):
                 won = self._ledger.take_over(seen, machine)
+                if not won:
+                    self._has_changed.set()
             self._note("leads" if won else "is not confirmed as leader")
             self._inbox.post(then, won)
 
@@ -247,4 +251,5 @@ class LedgerCalls:
                 # Only after a read, since it has no effect before the run exists.
                 if announced_at is None or self._sought_at > announced_at + ANNOUNCE_S:
                     self._ports, announced_at = self._ledger.announce(machine, port), time.monotonic()
-            time.sleep(Timing.poll_s)
+            self._has_changed.wait(Timing.poll_s)
+            self._has_changed.clear()

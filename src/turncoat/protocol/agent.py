@@ -19,6 +19,7 @@ from turncoat.protocol.messages import (
     Begin,
     Committed,
     Fail,
+    Finish,
     Found,
     Message,
     Ping,
@@ -28,6 +29,7 @@ from turncoat.protocol.messages import (
     Recompute,
     Seal,
     Serve,
+    Stored,
     Ticket,
     Trial,
     Vitals,
@@ -35,6 +37,7 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.pinging import FEW, Pinging
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.ports import Ports, Setting
+from turncoat.protocol.succession import Succession, has_proposal
 from turncoat.protocol.timing import Timing
 from turncoat.protocol.vitals import Monitor
 
@@ -51,6 +54,8 @@ class Agent:
         self._peers = set(self._machines) - {machine}
         self.host = Host(setting, ports, machine, boot)
         self.leader: Leader | None = None
+        self._succession: Succession | None = None  # between an election and its `leader`
+        self.is_fetching_parents = False  # of its workers, who run elsewhere meanwhile
         self.lead: Lead | None = None  # the latest read of etcd
         self._contacts = Contacts(machine, self._machines, timing)
         self._monitor = Monitor(timing, ports, machine, self._machines)
@@ -77,7 +82,8 @@ class Agent:
         """Whether this host could join an attempt: its workers run, it reads etcd, and it has caught up."""
         oldest = self._ports.now() - self._timing.blind_s
         caught_up = any(time > oldest and self.host.step >= step for time, step in self._reads)
-        return self._workers_started and caught_up and self._machine in self._machines
+        has_workers = self._workers_started and not self.is_fetching_parents
+        return has_workers and caught_up and self._machine in self._machines
 
     def donors(self, step: int) -> list[int]:
         """The machines that could hand over this step or a later one, the least burdened first."""
@@ -114,7 +120,9 @@ class Agent:
             self._take_over(lead, now)
         self.host.on_tick()
         self._monitor.on_tick(gap_s, self.lead, self._contacts.hears, self.host.begin is not None)
-        if self.leader:
+        if self._succession and self._succession.is_overdue:
+            self._lead_from(self._succession.seen)
+        elif self.leader:
             self.leader.on_tick()
             if self.leader.resigned:
                 self._holdoff_until = now + self._timing.holdoff_s
@@ -155,6 +163,11 @@ class Agent:
             case Serve(propose):
                 if host_seal := host.host_seal_of(propose.ticket):
                     host_seal.on_serve(propose)
+            case Finish(ticket):
+                if host_seal := host.host_seal_of(ticket):
+                    host_seal.on_finish(machine)
+            case Stored() if self._succession:
+                self._succession.on_stored(message)
             case Committed():
                 host.on_committed(message)
                 if host.step == message.step < self._setting.spec.steps:
@@ -176,7 +189,11 @@ class Agent:
             self._broken = begin.attempt  # what is sent to a member while its link is down is lost
 
     def on_commit(self, ticket: Ticket, committed: bool | None) -> None:
-        if self.leader:
+        if (succession := self._succession) and succession.ticket == ticket:
+            self._succession = None  # if the outcome is unknown, the next read of etcd settles who leads
+            if committed:
+                self._lead_from(succession.after)
+        elif self.leader:
             self.leader.on_commit(ticket, committed)
             if self.leader.deposed:
                 self.leader = None
@@ -203,18 +220,21 @@ class Agent:
         self._taking_over = False
         if won and seen.epoch + 1 >= self._epoch:
             self._epoch = seen.epoch + 1
-            self.leader = Leader(
-                self._setting,
-                self._timing,
-                self._ports,
-                self.host,
-                self._contacts,
-                self._present_at,
-                self._placement,
-                seen,
-            )
-            self._ping()
-            self.leader.on_tick()
+            if has_proposal(self.host, seen):
+                self._succession = Succession(self._setting, self._timing, self._ports, self.host, seen)
+                self._ping()
+            else:
+                self._lead_from(seen)
+
+    def _lead_from(self, seen: Lead) -> None:
+        known = self.host, self._contacts, self._present_at, self._placement, seen
+        self._succession, self.leader = None, Leader(self._setting, self._timing, self._ports, *known)
+        self._ping()
+        self.leader.on_tick()
+
+    @property
+    def _is_leading(self) -> bool:
+        return bool(self.leader or self._succession)
 
     def _plan_read(self, now: float) -> None:
         self.wants_read = now - self._read_at >= self._read_gap_s(now)
@@ -245,7 +265,7 @@ class Agent:
             self._ports.take_over(lead)
 
     def _should_take_over(self, lead: Lead, now: float) -> bool:
-        if self.leader or self._taking_over or lead.status.ended or now < self._holdoff_until:
+        if self._is_leading or self._taking_over or lead.status.ended or now < self._holdoff_until:
             return False
         if not (self.ready and self._mustered(now)):
             return False
@@ -278,10 +298,12 @@ class Agent:
         self._epoch = max(self._epoch, epoch)
         if self.leader and self.leader.epoch < self._epoch:
             self.leader = None
+        if self._succession and self._succession.ticket.attempt.epoch < self._epoch:
+            self._succession = None
 
     def _ping(self) -> None:
         """Those who are due."""
-        now, contacts, leading = self._ports.now(), self._contacts, self.leader is not None
+        now, contacts, leading = self._ports.now(), self._contacts, self._is_leading
         unheard, told = contacts.unheard(now), contacts.pings.get(self._machine)
         ping = Ping(self._boot, self._epoch, leading, self.ready, self.host.step, unheard, self._broken)
         ping = replace(ping, congested=self._monitor.is_congested)

@@ -47,6 +47,7 @@ class Host:
         self._head = 0  # the step to restore up to
         self._restoring = False
         self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
+        self.nearly_back: set[int] = set()  # those whose parent is only a step or two from one that is here
         self._restoring_from = -1
         self._round: Round | None = None  # on top of `version`
         self._ahead: Round | None = None  # on top of a candidate; if it exists, only it has requests
@@ -88,9 +89,9 @@ class Host:
     def on_lead(self, lead: Lead, overdue: int) -> None:
         """`overdue` is a committed step that is too old for its proposal to be still on the way."""
         # No leader commits two steps past a member, since it needs that member's report.
-        if self.begin and (
-            lead.epoch > self.begin.attempt.epoch or lead.step > max(self.step, self._head) + 1
-        ):
+        is_passed = lead.step > max(self.step, self._head) + 1
+        may_be_finished = self.host_seal and self.host_seal.proposed and lead.step == self.step
+        if self.begin and (is_passed or (lead.epoch > self.begin.attempt.epoch and not may_be_finished)):
             self._leave()
         self.on_committed(Committed(lead.step, lead.record_hash))
         # A host that was put out while it was unheard takes itself for a member, and waits in vain.
@@ -201,7 +202,7 @@ class Host:
     def _ask(self) -> None:
         """Give a request to every worker who owes an input and has none.
 
-        One whose parent is not here is late until it is, and only a run that waits for all awaits it.
+        One whose parent is not here is late until it is, unless it is nearly back or the run waits for all.
         """
         round_ = self._asking
         if round_ is None or self.begin is None:
@@ -222,7 +223,7 @@ class Host:
                 lost.add(worker)
         round_.recovering = len(lost)
         if self._spec.exchange.late == "drop":
-            round_.owing -= lost
+            round_.owing -= lost - self.nearly_back
         self._ports.ask_inputs(round_.version, parents, self._patience_s)
         round_.on_asked(parents, self._ports)
         for worker in resting:  # one replay serves them all, and none is late once it is drawn
@@ -245,6 +246,7 @@ class Host:
 
     def on_parents_recovered(self, workers: Collection[int]) -> None:
         self._recovering.difference_update(workers)
+        self.nearly_back.difference_update(workers)
         if round_ := self._asking:
             standing, here = round_.version.standing, self._workers.intersection(workers)
             waiting = here - round_.asked.keys() - round_.entries.keys()

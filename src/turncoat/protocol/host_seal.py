@@ -80,6 +80,7 @@ class HostSeal:
         self.replay_from: int | None = None  # of the proposed record
         self._propose: Propose | None = None
         self._retry_at: dict[int, float] = {}  # by keeper
+        self._acks: dict[int, int] = {}  # likewise
 
         ports.combine(begin, version, seal)
         self._start_audits()
@@ -201,6 +202,13 @@ class HostSeal:
         self._tell(Stored(self.ticket, keeper, incarnation, reason))
         if incarnation is None:
             self._retry_at[keeper] = self._ports.now() + Timing.retry_s
+        else:
+            self._acks[keeper] = incarnation
+
+    def on_finish(self, leader: int) -> None:
+        self._leader = leader
+        for keeper, incarnation in self._acks.items():
+            self._tell(Stored(self.ticket, keeper, incarnation, ""))
 
     def on_storing(self, keeper: int, reason: str) -> None:
         self._tell(Stored(self.ticket, keeper, None, reason, moving=True))

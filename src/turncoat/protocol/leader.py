@@ -89,7 +89,7 @@ class Leader:
         self._examined = False
 
         now = ports.now()
-        self._progress_at = self._ticket_at = now
+        self._progress_at = self._ticket_at = self._proposed_at = self._acked_at = now
         self._beat_at = now - timing.beat_s
         self._step_time = StepTime()
         self._quorums_s: deque[float] = deque(maxlen=5)  # unlike a step's time, without waits to top up
@@ -120,13 +120,18 @@ class Leader:
             self._stuck_s = min(2 * self._stuck_s, MAX_STUCK_S)
             # It may be stuck on a member that cannot reach the keepers, so all must be ready anew.
             self._start_anew(keep=not self._contacts.is_ready())
-        else:  # a newcomer waits for the commit, rather than have an exchange made twice
+        elif not self._is_finishing(now):  # a newcomer waits for the commit, or an exchange is made twice
             self._review(admit=not busy and not (input_deadline and input_deadline.is_about_to_close(now)))
         if self._membership.is_useless():
             self._relief.forgive()
             self._beat(now)
             self.resigned = True
         self._advance()
+
+    def _is_finishing(self, now: float) -> bool:
+        """A proposed step needs only the keepers, so the loss of a member is no reason to make it again."""
+        is_proposed = self._leader_seal is not None and self._leader_seal.record_hash is not None
+        return is_proposed and now - self._proposed_at < self._timing.finish_s
 
     @property
     def _begin(self) -> Begin | None:
@@ -184,7 +189,7 @@ class Leader:
             return self._timing.resign_s / 2
         if not self._step_time.is_known:
             return max(self._timing.cold_floor_s + 1, SLOW_STEPS * self._step_s)
-        return max(self._timing.stall_s, SLOW_STEPS * self._step_s)
+        return max(self._timing.stall_s, self._step_time.patience_s(SLOW_STEPS))
 
     def _why(self) -> str:
         assert self._begin
@@ -192,7 +197,8 @@ class Leader:
         if case is None:
             return "the leader is catching up"
         if self._leader_seal:
-            return stalls.why_no_commit(case, self._leader_seal, self._acks is not None)
+            committing_s = None if self._acks is None else self._ports.now() - self._acked_at
+            return stalls.why_no_commit(case, self._leader_seal, committing_s)
         return stalls.why_no_seal(self._begin, case, self._input_deadline())
 
     # Messages
@@ -327,7 +333,7 @@ class Leader:
     def _look_ahead(self) -> None:
         """Once the record is made, the next step's preview and seal need not wait for the keepers and etcd.
 
-        They do if the members are about to change, or their frames would only hold up the next attempt's.
+        They do if a new attempt is about to begin, whose frames theirs would only hold up.
         """
         after = self._leader_seal.after if self._leader_seal else None
         if after is None or self._ending or self._early or self._moves_line:
@@ -337,7 +343,7 @@ class Leader:
         barred |= undrawn(self._spec, after.step + 1, barred)
         if not (input_deadline and input_deadline.closed(barred, now)):
             return
-        if self._membership.able(admit=True) != self._membership.members:
+        if self._membership.needs_attempt(self._membership.able(admit=True), may_move=True):
             return
         if input_deadline.wants_preview:
             self._preview(after.step + 1, input_deadline, barred)
@@ -363,7 +369,7 @@ class Leader:
         if leader_seal is None or leader_seal.unreported or not case.settled or leader_seal.awaits_snapshot:
             return
         if leader_seal.record_hash:
-            self._acks = leader_seal.majority()
+            self._acks, self._acked_at = leader_seal.majority(), self._ports.now()
             if self._acks:
                 self._commit()
         elif objection := self._ports.objection(case.step, case.convictions.values()):
@@ -476,7 +482,7 @@ class Leader:
             self._ports.hash_snapshot(leader_seal.ticket, Version(standing, host_seal.candidate.state))
 
     def _propose(self, leader_seal: LeaderSeal, case: Case, snapshot: bytes) -> None:
-        leader_seal.awaits_snapshot = False
+        leader_seal.awaits_snapshot, self._proposed_at = False, self._ports.now()
         for machine, propose in leader_seal.propose(case, self._head_hash, self._notes, snapshot).items():
             self._ports.send(machine, propose)
 

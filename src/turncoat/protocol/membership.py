@@ -1,5 +1,6 @@
 """The leader's choice of who takes part in an attempt, with which stripes and which workers."""
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 
 from turncoat.protocol.contacts import Contacts
@@ -9,6 +10,7 @@ from turncoat.protocol.messages import Attempt, Begin, Trial, Vitals
 from turncoat.protocol.moves import Moves
 from turncoat.protocol.placement import assign_stripes, place_workers, working_machines
 from turncoat.protocol.ports import Ports, Setting
+from turncoat.protocol.record import quorum
 from turncoat.protocol.relief import Relief
 from turncoat.protocol.timing import Timing
 
@@ -38,6 +40,7 @@ class Membership:
         self.moves = Moves(timing, contacts.pings)
         self._spared: set[int] = set()  # the members whose stripes this attempt has taken
         self._enough_at = ports.now()
+        self._keepers_serve_until = -math.inf  # a replay
 
     @property
     def members(self) -> dict[int, int]:
@@ -94,7 +97,10 @@ class Membership:
     def on_vitals(self, machine: int, vitals: Vitals, committed_at: float) -> None:
         now, step_s = self._ports.now(), self._step_s()
         wait_s = max(step_s, now - committed_at) if machine in self.members else None
-        self.relief.on_vitals(machine, vitals, now, step_s, wait_s)
+        if vitals.reads_history:
+            self._keepers_serve_until = now + 2 * self._timing.vitals_s
+        serves = machine in self._setting.keepers and now < self._keepers_serve_until
+        self.relief.on_vitals(machine, vitals, now, step_s, wait_s, vitals.recovers or serves)
         if machine in (suspects := self.relief.suspects):
             for each in machine, *self.relief.witnesses():
                 self._ports.send(each, Trial(suspects))
@@ -122,8 +128,18 @@ class Membership:
         return [machine for machine in working_machines(self._setting) if machine not in accounted]
 
     def _gone(self, boots: Boots) -> set[int]:
-        since = self._ports.now() - self._timing.away_s
-        return self._benched.union(m for m in self._absent(boots) if self._present_at[m] <= since)
+        """The machines whose workers are to run elsewhere."""
+        since, absent = self._ports.now() - self._timing.away_s, self._absent(boots)
+        gone = self._benched.union(m for m in absent if self._present_at[m] <= since)
+        return gone | self._gone_at_once(absent) if absent and self._setting.keeps_models else gone
+
+    def _gone_at_once(self, absent: list[int]) -> set[int]:
+        """Where a replay is quick, steps do not go on without the workers of a machine that is down."""
+        contacts, now = self._contacts, self._ports.now()
+        placement = self.begin.placement if self.begin else self._placement or place_workers(self._setting)
+        goes_on = sum(machine not in absent for machine in placement) >= quorum(len(placement))
+        down = {m for m in absent if not (contacts.hears(m, now) and contacts.pings[m].ready)}
+        return set(absent).difference(placement) | (down if goes_on else set())
 
     def _another_may_do_better(self, absent: list[int]) -> bool:
         """Whether the absent machines run half of the workers, or some member hears one of them."""

@@ -67,6 +67,8 @@ class Vitals(Tagged, frozen=True):
     busy: float  # this and the next are `Readings`
     sync_s: float
     segments: dict[int, tuple[int, int]] = {}  # as from `Ports.take_segments`
+    recovers: bool = False  # this and the next are `Readings` too
+    reads_history: bool = False
 
 
 # From the leader to hosts
@@ -140,6 +142,12 @@ class Serve(Tagged, frozen=True):
     """The same proposal with other `keepers`, since a host could not give it to one."""
 
     propose: Propose
+
+
+class Finish(Tagged, frozen=True):
+    """From the next leader, who wants to hear what the keepers have stored of this ticket's proposal."""
+
+    ticket: Ticket
 
 
 class Committed(Tagged, frozen=True):
@@ -229,6 +237,6 @@ class Fail(Tagged, frozen=True):
     status: Status
 
 
-ToHost = Begin | Preview | Seal | Recompute | Propose | Serve | Committed
+ToHost = Begin | Preview | Seal | Recompute | Propose | Serve | Finish | Committed
 ToLeader = Arrived | AtWork | Heard | Recomputed | Report | Stored | Fail
 Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader

@@ -1,7 +1,8 @@
 """Which machine runs which workers and holds which stripes. No result depends on either."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from turncoat.protocol.messages import Member
 from turncoat.protocol.ports import Setting
@@ -36,7 +37,11 @@ def place_workers(
         pairs = zip(placement, before[::size], strict=True)
         placement = [last if home in gone else home for home, last in pairs]
     homeless = [group for group, machine in enumerate(placement) if machine in gone]
-    for group, machine in zip(homeless, _share(setting, len(homeless), members), strict=True):
+    loads, takers = Counter(placement), []
+    for _ in homeless:  # of equals the last, since the first are keepers or get the odd stripes
+        takers.append(min(reversed(members), key=lambda m: (loads[m] + 1) / setting.capacities[m]))
+        loads[takers[-1]] += 1
+    for group, machine in zip(homeless, sorted(takers), strict=True):
         placement[group] = machine
     return [placement[worker // size] for worker in range(workers)]
 
@@ -46,6 +51,13 @@ def assign_stripes(setting: Setting, boots: Mapping[int, int], slow: Collection[
     machines = sorted(boots)
     weights = [0 if machine in slow else setting.capacities[machine] for machine in machines]
     cuts = borders(setting.stripes, weights if any(weights) else [1] * len(machines))
+    counts = [end - first for first, end in pairwise(cuts)]
+    for weight in set(weights):  # a keeper's link has more to carry, so its equals get the odd stripes
+        equals = [i for i in range(len(machines)) if weights[i] == weight]
+        shares = sorted(counts[i] for i in equals)
+        for i in sorted(equals, key=lambda i: machines[i] in setting.keepers):
+            counts[i] = shares.pop()
+    cuts = [0, *accumulate(counts)]
     return [Member(machine, boots[machine], cuts[i], cuts[i + 1]) for i, machine in enumerate(machines)]
 
 

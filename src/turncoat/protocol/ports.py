@@ -26,6 +26,7 @@ class Setting:
     keepers: Sequence[int]  # which need not be among the run's machines
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
+    keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
 
 
 class Version(NamedTuple):
@@ -51,6 +52,8 @@ class Readings(NamedTuple):
     busy: float  # the share of their time in which this machine's cores have just worked, for any program
     sync_s: float  # that its disk takes for a small durable write
     stolen: float = 0.0  # the share of their time that a hypervisor has withheld from the cores
+    recovers: bool = False  # it has just sent, fetched or replayed parents, or handed its state to a newcomer
+    reads_history: bool = False  # from the keepers, for a replay
 
 
 class Ports(Protocol):

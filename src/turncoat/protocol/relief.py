@@ -5,6 +5,7 @@ stay so for a while to lose its stripes, and for longer to lose its workers. It 
 a probation, which doubles each time that it turns out slow again.
 
 Late inputs count only on a machine whose own gauges show the cause, so no worker can make one look slow.
+Nor does a report count for a time in which its machine did the work of a recovery.
 """
 
 import math
@@ -111,12 +112,22 @@ class Relief:
             chart.input_s = halfway_s.get(machine, 0.0)
 
     def on_vitals(
-        self, machine: int, vitals: Vitals, now: float, step_s: float, wait_s: float | None
+        self,
+        machine: int,
+        vitals: Vitals,
+        now: float,
+        step_s: float,
+        wait_s: float | None,
+        is_excused: bool = False,
     ) -> None:
         """`wait_s` counts the step under way too, and is None if the machine takes no part in it."""
         if (chart := self._charts.get(machine)) is None:  # a very small run leaves it idle
             return
-        chart.vitals, chart.reported_at = vitals, now
+        chart.reported_at = now
+        if is_excused and not chart.slow and vitals.sync_s <= HUNG_SYNC_S * self._timing.scale:
+            chart.is_ailing = False
+            return self._trials.dismiss(machine)
+        chart.vitals = vitals
         chart.stills.append(vitals.still)
         if now - self._usual_at >= self._timing.vitals_s:
             self._take_stock(now)

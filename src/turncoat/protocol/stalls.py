@@ -9,6 +9,7 @@ from turncoat.protocol.messages import Begin
 from turncoat.protocol.record import Conviction, quorum
 
 MAX_NAMED = 12
+SILENT_ETCD_S = 0.5
 CATCHING_UP, RECOVERING = "to catch up", "is being recovered"  # these waits end by themselves
 AWAITS_SCORER = "waiting for the scorer, since the keepers hold every step that it has yet to score"
 AT_WORK = "waiting for an attack's hook that is slow"
@@ -70,9 +71,12 @@ def why_no_seal(begin: Begin, case: Case, input_deadline: InputDeadline | None) 
     return "; ".join(causes)
 
 
-def why_no_commit(case: Case, leader_seal: LeaderSeal, committing: bool) -> str:
-    if committing:
-        return "etcd does not answer"
+def why_no_commit(case: Case, leader_seal: LeaderSeal, committing_s: float | None) -> str:
+    """`committing_s` is how long etcd has had the step, if it has."""
+    if committing_s is not None:
+        return (
+            "etcd does not answer" if committing_s > SILENT_ETCD_S else "it was late, and is being committed"
+        )
     if leader_seal.record_hash:
         refusals = "".join(f"; {reason}" for _, reason in sorted(leader_seal.refusals.items()))
         return f"waiting for a majority of the keepers to store the step{refusals}"

@@ -1,9 +1,11 @@
 """What a run's steps usually take, as the measure of a stall."""
 
 import math
+from statistics import median_high
 from typing import NamedTuple
 
 GROWTH = 1.5  # with each step
+RECENT_STEPS = 31
 
 
 class StepTime(NamedTuple):
@@ -12,6 +14,7 @@ class StepTime(NamedTuple):
     usual_s: float = 0.0
     shortest_s: float = math.inf
     steps: int = 0
+    recent_s: tuple[float, ...] = ()
 
     @property
     def is_known(self) -> bool:
@@ -21,4 +24,9 @@ class StepTime(NamedTuple):
         """Up to `plausible_s` is believed at once, and so is a time that no step has beaten."""
         shortest_s = min(took_s, self.shortest_s)
         most_s = max(GROWTH * self.usual_s, plausible_s, shortest_s if self.steps else 0.0)
-        return StepTime(min(took_s, most_s), shortest_s, self.steps + 1)
+        recent_s = (*self.recent_s[1 - RECENT_STEPS :], took_s)
+        return StepTime(min(took_s, most_s), shortest_s, self.steps + 1, recent_s)
+
+    def patience_s(self, steps: int) -> float:
+        """So many usual steps. A few slow ones excuse the next that is as slow, and no longer gap."""
+        return min(steps * self.usual_s, max(steps * median_high(self.recent_s), GROWTH * self.usual_s))

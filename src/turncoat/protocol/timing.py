@@ -60,6 +60,11 @@ class Timing:
         return 2.0 * self.scale
 
     @property
+    def finish_s(self) -> float:
+        """For the keepers to store a proposed step, before a change of hosts has it made again."""
+        return 0.15 * self.scale
+
+    @property
     def in_step_s(self) -> float:
         """How old a head may be for a host that has reached it to count as caught up."""
         return 1.0 * self.scale
