@@ -230,9 +230,9 @@ class Host:
             parent = standing.parent(self._spec, worker)
             if parent != NOTHING and not self._ports.has_input(worker, parent):
                 lost.add(worker)
-        if (wanted := lost - self._recovering) and round_ is self._round:
+        if (wanted := lost - self._recovering) and self.version:  # no candidate has an input of theirs
             self._recovering |= wanted
-            self._ports.recover_parents(standing, sorted(wanted))
+            self._ports.recover_parents(self.version.standing, sorted(wanted))
         round_.changed = True
         self._report()
 
