@@ -91,3 +91,8 @@ which nearly all machines were idle. Two machines had 45 and 56 s stolen by thei
 exchange waits for the worst of 64. That is the likely cause, and is not proved. One healthy keeper, which also scored the run, was out for a step.
 Scoring ten 60M models on its one thread had not ended 110 s after the last commit, when the cluster was stopped. Hosts' loops still stand still for over
 half a second at this size, which the scaled limits allow.
+
+## Where does today's step spend its time on real links?
+
+The step was rebuilt on one computer, where a round costs nothing. Only separate machines show what its rounds, its packing and the
+links cost, and 16 of 8 cores is the size that the targets name.
