@@ -96,3 +96,27 @@ half a second at this size, which the scaled limits allow.
 
 The step was rebuilt on one computer, where a round costs nothing. Only separate machines show what its rounds, its packing and the
 links cost, and 16 of 8 cores is the size that the targets name.
+
+bab8f22 and 0.5.0 in turns, on a new seed and an uneven split. The machines are virtual Zen 5 with AVX-512 and Linux 7.3 (BBR), and their links are tunnels.
+Times are ms, and phases are the medians of one host that neither leads nor keeps. The first four runs have 150 steps, and their chains and steps 1 to 3 verified. The others were not fetched.
+
+| | Median, mean, p99 | Send, craft, extension, combine, build | Own inputs | MB | Honest admitted |
+| --- | --- | --- | --- | --- | --- |
+| bab8f22 | 240, 248, 401 | 64, 75, 38, 21, 35 | 14 | 21.8 | 100% |
+| 0.5.0 | 252, 261, 451 | 36, 87, 13, 61, 47 | | 22.5 | 99.95% |
+| bab8f22, which found machine 14 slow at step 2 and went on without it | 190, 204, 450 | 53, 58, 32, 14, 28 | 14 | 21.4 | 99.93% |
+| 0.5.0 | 237, 262, 620 | 34, 80, 12, 58, 39 | | 22.8 | 99.77% |
+| bab8f22 on 8, 70 steps | 190, 227, 469 | 61, 54, 27, 16, 40 | 27 | 22.5 | |
+| ... on 4 | 200, 215, 326 | 73, 48, 27, 15, 34 | 50 | 24.3 | |
+| ... on 2, 50 steps, with an eighth of the time stolen | 348, 366, 707 | 133, 69, 30, 23, 74 | 115 | 22.8 | |
+| 60M parameters on 16, 12 steps | 5,701, 5,197, 6,346 | 1,026, 1,508, 290, 953, 990 | 451 | 653 | |
+
+Plain sockets took 2 ms for an empty round and 46 for four rounds of 10.7 MB before these runs, and 7 and 67 after them. Then 21.6 MB took 132 and 321 MB took 1,730,
+and on 4 machines an empty round took 1 and 10.7 MB took 29. Hypervisors stole about 3% of the median machine's time and 20% of machine 14's, more towards the end, when the 60M job ran.
+
+- **The step waits.** Cores are idle for three quarters of it. In a traced step of 255 ms a host spent 202 in 13 waits for its peers, and about 33 computing on the step's threads.
+- **Small rounds cost as much as large ones.** The sums take 37 and 21 ms, and the crafted vector and the aggregate 18 and 35. Four rounds of a few bytes take 7 ms each, and two that follow large ones take 18 and 34.
+- **The last step's notes hold up the next.** Inputs are in after 15 ms, and 31 on the slowest host, but the preview comes at 71: after the notes' round, the settling, the reports and the proposal.
+- **The tunnel takes 2.8 core-ms for each MB** that a machine sends, with as much received: 62 in a step, beside 177 for the host, 63 for 32 workers and 23 for the node. The leader takes 22 more.
+- At 60M the waits are 4.2 of 5.2 s. Packing takes 113 ms and adding 152.
+- 4, 8 and 16 machines are equally fast within the noise. More of them only meet the worst machine more surely.
