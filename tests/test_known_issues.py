@@ -10,7 +10,7 @@ import turncoat
 from tests import wavering
 from tests.cli.test_promises import plug_in
 from tests.service.lasting import lasting_cluster
-from turncoat.bundle.needs import store_bytes
+from turncoat.bundle.disk import disk_of
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.system.sandbox import landlock_version
 from turncoat.training.stored import read_description
@@ -83,7 +83,7 @@ def test_a_run_takes_no_more_disk_than_was_foreseen(experiment):
         "simulate", experiment.spec, "--out", experiment.out, defense, "--set=steps=3", "--cores=1"
     )
     run, stored = turncoat.Run(experiment.out), experiment.out.glob("machines/0/store/*/steps/*/*")
-    foreseen = store_bytes(run.spec, read_description(experiment.out / "bundle").size)
+    foreseen = disk_of(run.spec, read_description(experiment.out / "bundle").size).keeper
     holds(sum(path.stat().st_size for path in stored) <= 2 * foreseen)
 
 

@@ -8,7 +8,7 @@ from numpy.testing import assert_allclose
 
 from tests.attacks.scene import SIZE, WORKERS, Scene, make_spec
 from turncoat.bundle.bundle import open_bundle
-from turncoat.bundle.needs import store_bytes
+from turncoat.bundle.disk import disk_of
 from turncoat.defenses import Context, combine
 from turncoat.lab.delays import check_delays, remembered_bytes, with_delays_that_fit
 from turncoat.launch.local import run
@@ -53,7 +53,7 @@ def test_a_large_model_keeps_fewer_means(size, every):
 
 def test_the_means_count_toward_the_disk_and_too_many_are_refused():
     exact = make_spec(DELAYED | {"every": 1})
-    assert store_bytes(exact, 2_000_000) - store_bytes(make_spec(), 2_000_000) > 50 * 20 * 2_000_000
+    assert disk_of(exact, 2_000_000).keeper - disk_of(make_spec(), 2_000_000).keeper > 50 * 20 * 2_000_000
     with pytest.raises(SpecError, match=r"attack\.0\.every.*381 MiB"):
         check_delays(exact, 20_000_000)
 

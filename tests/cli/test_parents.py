@@ -85,6 +85,14 @@ if "clean_process" in " ".join(sys.orig_argv):
 
     lost_parents.recraft = lambda *_: os._exit(7)
 """
+SHORT_KEEPERS = """
+import sys
+
+if "keeper" in " ".join(sys.orig_argv):
+    from turncoat.ledger import window
+
+    window.free_disk_bytes = lambda _: 0
+"""
 LINEAR = "import torch\ndef build(shape, classes): return torch.nn.Linear(shape[0], classes)"
 LEAVES_PARENTS_TO_HOSTS = """
 from turncoat.cli.main import main
@@ -151,6 +159,31 @@ def test_killing_one_host_and_then_all_changes_no_input(experiment, monkeypatch)
     assert replayed_steps(logs) and max(replayed_steps(logs)) <= MARK, logs
     assert "failed" not in logs
     assert max(map(len, stored_since_the_mark())) <= MACHINES
+    experiment.turncoat("verify", experiment.out)
+
+
+def test_a_window_that_only_hosts_hold_outlives_a_crash_of_all_and_two_lost_disks(experiment):
+    """Each parent is copied after steps 45 and 90. Without the window, its replay would begin at step 1."""
+    history = FolderHistory(experiment.out)
+    experiment.plant(SHORT_KEEPERS)
+    experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 5\n")
+    flags = "--set=workers=8", "--set=exchange.late=wait"
+    experiment.launch("--machines=8", *flags, "--set=steps=1000000")
+    experiment.await_step(100)
+    eventually(lambda: not history.has_aggregate(94))
+    experiment.kill_launched()
+    eventually(lambda: not experiment.survivors())
+    step = history.head()[0]
+    for machine in (3, 5):
+        shutil.rmtree(experiment.out / f"machines/{machine}")
+    launcher = experiment.launch(*flags, "--set=steps=1000000")
+    experiment.await_step(step + 5)
+    launcher.terminate()
+    launcher.wait()
+
+    summary, logs = experiment.read("summary"), host_logs(experiment)
+    assert summary["model_hash"] == experiment.simulated_hash(*flags, f"--set=steps={summary['steps']}")
+    assert max(replayed_steps(logs)) <= step - 40 and "failed" not in logs, logs
     experiment.turncoat("verify", experiment.out)
 
 

@@ -15,9 +15,9 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
+from turncoat.bundle.disk import with_storage_of, with_storage_that_fits
 from turncoat.bundle.held import changed_file, contents_held
 from turncoat.bundle.identity import experiment_of, shown
-from turncoat.bundle.needs import with_marks_that_fit
 from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
@@ -33,7 +33,6 @@ from turncoat.protocol.manifest import (
     FILE_NAME,
     Manifest,
     flaws_in,
-    planned_ends,
     read_manifest,
 )
 from turncoat.protocol.statements import Signer, hash_of, key_seed
@@ -167,9 +166,7 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     if not manifest.edition and spec.optimizer.file:  # its release took a momentum of 0 for none
         settings = {key: value for key, value in spec.optimizer.settings.items() if key != "momentum"}
         spec = replace(spec, optimizer=replace(spec.optimizer, settings=settings))
-    spaced = with_marks_that_fit(replace(spec, steps=planned_ends(folder)[0]), manifest.size).storage
-    if spaced == manifest.spec.storage:
-        spec = replace(spec, storage=spaced)
+    spec = with_storage_of(spec, manifest.spec.storage)
     if with_delays_that_fit(manifest.spec, manifest.size) == manifest.spec:
         spec = with_delays_that_fit(spec, manifest.size)
     advice = "To resume it, give the same spec. For a new experiment, name another folder."
@@ -300,7 +297,7 @@ def _fill(
     spec = spec.or_encoding(description.encoding)
     roster.check_backdoors(description.form)
     roster.try_trigger(*task.some_tests)
-    spec = with_marks_that_fit(spec, task.size)
+    spec = with_storage_that_fits(spec, task.size)
     if before_0_4:
         check_exact_delays(spec, task.size)
     else:

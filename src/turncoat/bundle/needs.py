@@ -7,26 +7,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec.structs import replace
-
+from turncoat.bundle.disk import disk_of, mark_bytes, with_storage_that_fits
 from turncoat.lab.attacks.tuning import copies_inputs
 from turncoat.lab.company import copies_company
-from turncoat.lab.delays import remembered_bytes
-from turncoat.ledger.backlog import most_unscored
 from turncoat.ledger.cluster import local_keepers
-from turncoat.protocol.record import COPY_PERIOD, last_mark
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.layout import aligned, layout_of
-from turncoat.spec.schema import StorageSpec
+from turncoat.spec.layout import layout_of
 from turncoat.system.processes import raise_open_files_limit
 from turncoat.system.room import free_disk_bytes, free_memory_bytes
 from turncoat.training.state import state_rows
 
 MIB = 1 << 20
 GIB = 1 << 30
-MARKS_BYTES = 32 * 10**9  # on each keeper
-MARK_GRID = 1000  # steps
-RECORD_BYTES_PER_WORKER = 150
 SIMULATED_INPUTS_PER_WORKER = 2  # its parent and its next input
 VECTORS_PER_CORE = 2
 PYTORCH_BYTES = 300 * MIB
@@ -48,7 +40,7 @@ class Needs:
 
 
 def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keepers_apart: int = 0) -> Needs:
-    """For a model of `size` parameters. `logged_bytes` is as for `store_bytes`.
+    """For a model of `size` parameters. `logged_bytes` is as for `disk_of`.
 
     Each of the `machines` has a host. The keepers are among them, unless there are `keepers_apart`.
     """
@@ -62,8 +54,10 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keeper
     memory_bytes += machines * (MACHINE_BYTES + STATES_PER_MACHINE * state_bytes)
     memory_bytes += keepers_apart * KEEPER_BYTES
 
-    keeper_bytes = ETCD_DISK_BYTES + store_bytes(spec, size, machines + keepers_apart, logged_bytes)
-    disk_bytes = (keepers_apart or local_keepers(machines)) * keeper_bytes + (machines + 1) * vector_bytes
+    beside = 0 if keepers_apart else local_keepers(machines)  # hosts that share a machine with a keeper
+    disk = disk_of(spec, size, machines, machines - beside, logged_bytes)
+    disk_bytes = (keepers_apart + beside) * (ETCD_DISK_BYTES + disk.keeper) + (machines + 1) * vector_bytes
+    disk_bytes += beside * disk.keepers_host + (machines - beside) * disk.host
     if spec.origin:
         disk_bytes += (machines + 1) * inputs_bytes  # its bundle holds the workers' parents
 
@@ -82,7 +76,7 @@ def _dense_vectors(spec: Spec) -> int:
 
 def _tried_bytes(spec: Spec, size: int) -> int:
     """A tuned attack's copy of the inputs, and one more that holds other tables' too."""
-    return _mark_bytes(spec, size) * (copies_inputs(spec, size) + copies_company(spec))
+    return mark_bytes(spec, size) * (copies_inputs(spec, size) + copies_company(spec))
 
 
 def check_folder(out: Path) -> None:
@@ -101,6 +95,11 @@ def check_room(spec: Spec, size: int, machines: int, folder: Path | None, keeper
         raise SpecError("workers", f"{spec.workers:,} workers {shortfall}. {advice}")
 
 
+def check_new_run(check: Callable[[Spec], None], spec: Spec, size: int, chosen: Callable[[], Spec]) -> None:
+    """A check of room for the spec as its manifest will have it."""
+    check_any_encoding(lambda each: check(with_storage_that_fits(each, size)), spec, chosen)
+
+
 def check_any_encoding(check: Callable[[Spec], None], spec: Spec, chosen: Callable[[], Spec]) -> None:
     """A check of room, which waits for the trial that chooses the encoding only if that decides it."""
     try:
@@ -108,42 +107,6 @@ def check_any_encoding(check: Callable[[Spec], None], spec: Spec, chosen: Callab
     except SpecError:
         check(spec)
         check(chosen())
-
-
-def with_marks_that_fit(spec: Spec, size: int) -> Spec:
-    """At the default spacing, a large run's marks would be most of its disk. Any other spacing is kept."""
-    every, mark_bytes = spec.storage.inputs_every, _mark_bytes(spec, size)
-    if every != StorageSpec().inputs_every or (spec.steps - 1) // every * mark_bytes <= MARKS_BYTES:
-        return spec
-    every = max(every, aligned(-(-spec.steps // (1 + max(1, MARKS_BYTES // mark_bytes))), MARK_GRID))
-    return replace(spec, storage=replace(spec.storage, inputs_every=every))
-
-
-def _mark_bytes(spec: Spec, size: int) -> int:
-    return spec.workers * layout_of(spec, size).input_bytes
-
-
-def store_bytes(spec: Spec, size: int, machines: int = 0, logged_bytes: int = 0) -> int:
-    """The disk that one copy of a whole run takes, for `size` parameters. `simulate` has no `machines`.
-
-    What a defense or a plug-in remembers shows only in the `logged_bytes` of a step that has run.
-    """
-    spec = with_marks_that_fit(spec, size)
-    layout, storage = layout_of(spec, size), spec.storage
-    vector_bytes = 4 * layout.padded
-    remembered = max(remembered_bytes(spec, size), logged_bytes - vector_bytes)
-    log_bytes, state_bytes = vector_bytes + remembered, state_rows(spec) * vector_bytes + remembered
-    unthinned_bytes = spec.steps * log_bytes + spec.steps // storage.snapshot_every * state_bytes
-    replayed_steps = 2 * COPY_PERIOD if machines > 1 and spec.has_parents else 0
-    unscored_steps = most_unscored(storage, log_bytes, is_simulated=not machines)
-    held_steps = storage.snapshot_every + max(replayed_steps, unscored_steps)
-    checkpoint_bytes = held_steps * log_bytes + (1 + unscored_steps // storage.snapshot_every) * state_bytes
-    return (
-        spec.steps * spec.workers * RECORD_BYTES_PER_WORKER
-        + min(unthinned_bytes, max(storage.aggregates_mb * 10**6, checkpoint_bytes))
-        + (1 + spec.steps // storage.keep_every) * state_bytes
-        + last_mark(spec, spec.steps) // storage.inputs_every * _mark_bytes(spec, size)
-    )
 
 
 def engine_bytes(spec: Spec, size: int, cores: int) -> int:
@@ -158,7 +121,7 @@ def engine_bytes(spec: Spec, size: int, cores: int) -> int:
 
 
 def check_simulation_room(spec: Spec, size: int, cores: int, out: Path) -> None:
-    _require_room(spec, size, engine_bytes(spec, size, cores), store_bytes(spec, size), out)
+    _require_room(spec, size, engine_bytes(spec, size, cores), disk_of(spec, size).keeper, out)
 
 
 def _require_room(spec: Spec, size: int, memory_bytes: int, disk_bytes: int, out: Path | None) -> None:

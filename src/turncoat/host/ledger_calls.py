@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from turncoat.exchange.threads import Inbox, Latest, start_thread
 from turncoat.exchange.timeline import Timeline
-from turncoat.ledger.backlog import AMPLE_BYTES, most_unscored
+from turncoat.ledger.backlog import AMPLE_BYTES, last_allowed
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.items import StepFiles, outline_of
@@ -187,11 +187,11 @@ class LedgerCalls:
         self._uploads[keeper].submit(work)
 
     def _awaits_scorer(self, step: int) -> bool:
-        most = most_unscored(self._spec.storage, self._step_bytes)
-        if step > self._scored + most:
+        last = partial(last_allowed, self._spec.storage, self._step_bytes)
+        if step > last(self._scored):
             scored = self._ledger.scored()
             self._scored = step if scored is None else scored
-        return step > self._scored + most
+        return step > last(self._scored)
 
     def _move_inputs(
         self, propose: Propose, keeper: int, step: int, inputs: Mapping[bytes, Bytes]

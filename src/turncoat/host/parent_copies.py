@@ -22,11 +22,12 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.wire import Channel
 from turncoat.protocol.statements import hash_of
 from turncoat.system.files import make_folder, names_in, write_atomically
+from turncoat.system.room import free_disk_bytes
 
 FOLDER = "copies-1"  # the name carries the format's version
 PATIENCE_S = 3.0  # of silence from a host, which may be reading or syncing a copy. It grows with the model
 CALLS_AT_ONCE = 16
-AGGREGATE = -1000  # in place of a worker
+AGGREGATE, SNAPSHOT = -1000, -1001  # in place of a worker
 
 
 class Copy(NamedTuple):
@@ -69,6 +70,11 @@ class CopyFolder:
         on_disk = (copy for name in names_in(self._folder) if (copy := Copy.named(name)))
         return [*self._in_memory.copy(), *on_disk]
 
+    def free_bytes(self) -> int:
+        with contextlib.suppress(OSError):
+            return free_disk_bytes(self._folder)
+        return 0
+
     def hold(self, copy: Copy, data: bytes) -> None:
         """Have it ready for other hosts, whatever the state of the disk. It need not outlive this host."""
         try:
@@ -103,7 +109,7 @@ class CopyFolder:
         newest = {copy.worker: copy for copy in copies}
         for copy in copies:
             is_best = copy == newest[copy.worker] or copy.digest in parents
-            oldest = aggregates_from if copy.worker == AGGREGATE else needed_from
+            oldest = aggregates_from if copy.worker <= AGGREGATE else needed_from
             if copy.step < oldest or (copy.step < kept_from and not is_best):
                 self._in_memory.pop(copy, None)
                 with contextlib.suppress(OSError):

@@ -41,12 +41,14 @@ from turncoat.host.rolling_copy import RollingCopy
 from turncoat.host.services import Services
 from turncoat.host.teamwork import Teamwork
 from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
+from turncoat.host.window_copy import Confirmer, WindowCopy
 from turncoat.host.workers import Workers
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.link_priority import precedence
+from turncoat.ledger.window import hosts_hold_window
 from turncoat.ledger.wire import Channel
 from turncoat.plugins.process import is_in_plugin
 from turncoat.protocol.agent import PAUSE_S, Agent
@@ -197,7 +199,10 @@ class RealPorts:
         scale = self.timing.scale
         self.copies = CopyFolder(config.folder, config.disks_beside)
         holders = partial(Holders, cluster, self._directory, scale)
-        rolling = LoneCopy if config.disks_beside else RollingCopy
+        rolling: Callable[..., RollingCopy] = LoneCopy if config.disks_beside else RollingCopy
+        if hosts_hold_window(spec, 4 * layout.padded, len({*working_machines(setting)} - {*cluster.keepers})):
+            confirmer = Confirmer(self._ledger, holders())
+            rolling = partial(WindowCopy, keepers=cluster.keepers, confirmer=confirmer)
         self._rolling = rolling(
             spec, self._machine, self.inputs, self.copies, holders(), self._inbox, not distant
         )
@@ -452,7 +457,7 @@ class RealPorts:
 
     def copy_parents(self, begin: Begin, version: Version, replay_from: int) -> None:
         members = [member.machine for member in begin.members]
-        self._rolling.on_state(version.standing.step, version.state, members)
+        self._rolling.on_version(version, members)
         self._rolling.on_committed(version.standing, replay_from, members)
         self._marks.on_committed(version.standing)
         self._recovery.on_committed(version.standing, begin)

@@ -16,6 +16,7 @@ from turncoat.exchange.threads import Inbox, Latest, Pool
 from turncoat.host.inputs import Inputs
 from turncoat.host.parent_copies import AGGREGATE, Copy, CopyFolder, Holders, Put
 from turncoat.kernels.examine import Examined
+from turncoat.protocol.ports import Version
 from turncoat.protocol.record import COPY_PERIOD, Standing, kept_from
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.layout import Bytes, Floats
@@ -78,8 +79,12 @@ class RollingCopy:
                         folder.write(Copy(step, -1 - index, step, vector.digest), vector.data)
 
         self._crafted = {step - 1: self._crafted.get(step - 1, ()), step: digests}
-        if (members.index(self._machine) - step) % len(members) < CRAFTED_COPIES:
+        holding = self._holding(members)
+        if self._machine in holding and (holding.index(self._machine) - step) % len(holding) < CRAFTED_COPIES:
             self._crafted_writer.submit(write)
+
+    def on_version(self, version: Version, members: Sequence[int]) -> None:
+        self.on_state(version.standing.step, version.state, members)
 
     def on_state(self, step: int, state: Floats, members: Sequence[int]) -> None:
         def write() -> None:
@@ -96,11 +101,16 @@ class RollingCopy:
         if self._credit >= 1 and not self._is_sending:
             self._send_due(standing, members)
         if standing.step % THIN_EVERY == 0:
-            at_most = kept_from(standing.step, replay_from)
-            aggregates_from = max(replay_from + COPY_PERIOD, standing.step - KEPT_AGGREGATES)
-            self._thinner.submit(
-                partial(self._folder.thin, replay_from, at_most, standing.parents, aggregates_from)
-            )
+            self._thinner.submit(partial(self._thin, standing, replay_from))
+
+    def _holding(self, members: Sequence[int]) -> Sequence[int]:
+        """Those whose disks take copies."""
+        return members
+
+    def _thin(self, standing: Standing, replay_from: int) -> None:
+        at_most = kept_from(standing.step, replay_from)
+        aggregates_from = max(replay_from + COPY_PERIOD, standing.step - KEPT_AGGREGATES)
+        self._folder.thin(replay_from, at_most, standing.parents, aggregates_from)
 
     def _share(self) -> float:
         """Of the workers, whose parents this step copies."""

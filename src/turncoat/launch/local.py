@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, with_encoding
 from turncoat.bundle.extending import check_extension, extend
-from turncoat.bundle.needs import check_any_encoding, check_folder, check_room, open_files
+from turncoat.bundle.needs import check_folder, check_new_run, check_room, open_files
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.faults.script import check_faults, scripts_machines
 from turncoat.launch.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
@@ -110,7 +110,7 @@ def _begin(
     with CleanProcess(flaws=spec.flaws) as preparer, standing as standby:
         size = check_spec(spec, base, preparer)
         check = partial(check_room, size=size, machines=hosts, folder=out, keepers_apart=machines - hosts)
-        check_any_encoding(check, spec, partial(preparer.call, with_encoding, spec, base))
+        check_new_run(check, spec, size, partial(preparer.call, with_encoding, spec, base))
         check_etcd(local_keepers(machines))
         make_folder(out)
         with lock_folder(out):

@@ -56,9 +56,11 @@ class _Copy:
         for path in sorted(path for path in folder.rglob("*") if not path.is_dir()):
             item = Item.named(path.name)
             is_scratch = path.suffix == PARTIAL_SUFFIX and path.parent in (folder, folder / SCRATCH_NAME)
+            is_next_label = is_scratch and path.name.startswith(f".{LABEL_NAME}.")  # to open the copy
+            is_allowed = is_next_label or (is_scratch and not self.closed)
             if item and path == self.store_reader.path(item):
                 items.append(item)
-            elif path not in (folder / LABEL_NAME, folder / LOG_NAME) and (self.closed or not is_scratch):
+            elif path not in (folder / LABEL_NAME, folder / LOG_NAME) and not is_allowed:
                 yield item and item.step, f"{self.name}: {path.relative_to(folder)} does not belong here"
         with ThreadPoolExecutor(READERS) as pool:
             verdicts = pool.map(lambda item: self.store_reader.read(item) is not None, items)

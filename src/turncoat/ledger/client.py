@@ -134,11 +134,22 @@ class Ledger:
         return unpack(entry, int) if entry else None
 
     def note_scored(self, step: int) -> None:
+        self._raise(self._keys.scored, step)
+
+    def held(self) -> int:
+        """The step up to which hosts hold the window."""
+        entry = self._etcd.get(self._keys.held)
+        return unpack(entry, int) if entry else 0
+
+    def note_held(self, step: int) -> None:
+        self._raise(self._keys.held, step)
+
+    def _raise(self, key: str, step: int) -> None:
         keys = self._keys
-        while (entry := self._etcd.get(keys.scored)) is None or unpack(entry, int) < step:
-            unchanged = etcd.revision_is(keys.scored, entry.mod_revision if entry else 0)
+        while (entry := self._etcd.get(key)) is None or unpack(entry, int) < step:
+            unchanged = etcd.revision_is(key, entry.mod_revision if entry else 0)
             when, setup = [etcd.exists(keys.setup), unchanged], [etcd.get(keys.setup)]
-            result = self._etcd.txn(when, keys.note_scored(step), setup, repeatable=True)
+            result = self._etcd.txn(when, keys.note(key, step), setup, repeatable=True)
             if result.succeeded or not result.found[0].entries:
                 return
 

@@ -74,6 +74,7 @@ class RunKeys:
         self.end = f"{self.lead}end"
         self.clock = f"{self.all}clock"
         self.scored = f"{self.all}scored"  # the last step whose scores are safe. It only grows
+        self.held = f"{self.all}held"  # the step up to which hosts hold the window. It only grows
         self.commits = f"{self.all}commits/"
         self.hosts = f"{self.all}hosts/"
         self.elections = f"{self.all}elections/"
@@ -90,8 +91,11 @@ class RunKeys:
         return {int(entry.key.removeprefix(self.commits)): unpack(entry, Commit) for entry in found.entries}
 
     def note_scored(self, step: int) -> list[Operation]:
+        return self.note(self.scored, step)
+
+    def note(self, key: str, step: int) -> list[Operation]:
         """Keepers look at a run when its head has a new revision."""
-        return [put(self.scored, pack(step)), touch(self.head)]
+        return [put(key, pack(step)), touch(self.head)]
 
     def election(self, epoch: int) -> str:
         return f"{self.elections}{epoch:08}"

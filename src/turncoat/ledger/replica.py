@@ -58,6 +58,7 @@ class Replica:
         self.used_at = time.monotonic()
         self.aggregate_read_at = -math.inf
         self._scored: int | None = None  # None if no scorer has claimed the run's steps
+        self._held = 0  # the step up to which hosts hold the window
         self._keys, self._etcd, self._peers = RunKeys(run), client, peers
         self._pace = deference.pace
         self._sound = {setup.genesis: 0}  # record hashes, and their steps
@@ -156,10 +157,11 @@ class Replica:
 
     def questions(self) -> list[etcd.Operation]:
         keys = self._keys
-        return [keys.commits_after(self.store.logged), *map(etcd.get, (keys.head, keys.end, keys.scored))]
+        single = keys.head, keys.end, keys.scored, keys.held
+        return [keys.commits_after(self.store.logged), *map(etcd.get, single)]
 
     def take_answers(self, answers: Sequence[etcd.Found]) -> None:
-        recent, heads, ends, scored = answers
+        recent, heads, ends, scored, held = answers
         head = unpack_head(heads.entries[0]) if heads.entries else None
         if not isinstance(head, Head):
             raise NoSuchRun(f"run {self.run} has been deleted")
@@ -167,6 +169,8 @@ class Replica:
         with self._ledger_lock:
             if scored.entries:
                 self._scored = max(self._scored or 0, unpack(scored.entries[0], int))
+            if held.entries:
+                self._held = max(self._held, unpack(held.entries[0], int))
             while (first := self.store.logged + 1) <= head.step:
                 self._require_kept()
                 if first in known:
@@ -207,7 +211,7 @@ class Replica:
         with self._checkpoint(), self._ledger_lock:
             self._require_kept()
             if self._secured > self.store.label.whole or not self.store.label.closed:
-                self.store.thin(self._secured, self._scored)
+                self.store.thin(self._secured, self._scored, held=self._held)
 
     def fill(self, patient: bool = True) -> bool:
         """Complete some of the steps after `whole`, and say whether more of them can be at once.

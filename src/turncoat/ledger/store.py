@@ -36,6 +36,7 @@ from turncoat.ledger.store_reader import (
     read_around_rot,
     read_label,
 )
+from turncoat.ledger.window import is_short_of_room
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.record import kept_from
 from turncoat.protocol.statements import hash_of
@@ -46,6 +47,7 @@ from turncoat.system.room import require_disk
 
 MAX_SPARES: dict[Kind, int] = {"aggregate": 64, "snapshot": 2}
 SAVE_LABEL_EVERY = 256  # steps; bounds what is checked again after a crash
+LEFT_STEPS = 1000  # before the floor, in which a crash may have left files that were being thinned
 
 
 def store_folder(machine_folder: Path, run_id: str) -> Path:
@@ -75,6 +77,9 @@ class Store(StoreReader):
         if self.whole < self.label.whole or self.log_bytes() != self.logged * ENTRY_BYTES:
             self._save_label()
             self._write_log(self.logged + 1, [], truncate=True)
+        if not self.label.closed:
+            for item in filter(self.is_thinned, self.items(max(0, self.floor - LEFT_STEPS), self.floor)):
+                self.path(item).unlink(missing_ok=True)
 
     def head(self) -> tuple[int, bytes]:
         if not self.logged:
@@ -150,11 +155,13 @@ class Store(StoreReader):
             for item in set(self.items(outline.step, outline.step)) - keep:
                 self.path(item).unlink(missing_ok=True)
 
-    def thin(self, head: int, scored: int | None, at_least: int = 0, ended: bool = False) -> None:
+    def thin(
+        self, head: int, scored: int | None, at_least: int = 0, ended: bool = False, held: int = 0
+    ) -> None:
         """Thin to the budget, but never past the checkpoint of `head`, which this copy must hold.
 
         Nor past what the steps after `scored` need, nor, until the run has `ended`, past what its record
-        keeps for the replay of lost parents.
+        keeps for the replay of lost parents. When short of room, it leaves that to the hosts up to `held`.
         """
         storage = self.label.storage
         snapshot = self._newest_snapshot(head)
@@ -162,27 +169,34 @@ class Store(StoreReader):
             return
         snapshot_bytes = self.path(snapshot.item("snapshot")).stat().st_size
         step_bytes = self.path(snapshot.item("aggregate")).stat().st_size
-        room_bytes = storage.aggregates_mb * 10**6 - snapshot_bytes
+        budget_mb = storage.ended_mb if ended and storage.ended_mb is not None else storage.aggregates_mb
+        room_bytes, is_short = budget_mb * 10**6 - snapshot_bytes, is_short_of_room(self.folder, step_bytes)
         kept = int(room_bytes / max(1, step_bytes + snapshot_bytes / storage.snapshot_every))
-        floor = head + 1 - kept
+        floor, window = head + 1 - kept, head
         if not ended and (outline := self.outline(head)) and outline.replay_from is not None:
             needed = kept_from(head, outline.replay_from)
-            floor = min(floor, needed - needed % storage.snapshot_every)
+            window = needed - needed % storage.snapshot_every
+            floor = min(floor, max(window, held if is_short else 0))
         if scored is not None and scored < head:
             floor = min(floor, first_needed(storage, scored))
-        self.raise_floor(min(snapshot.step, max(at_least, floor)))
+        floor = min(snapshot.step, max(at_least, floor))
+        self.raise_floor(floor, for_room=ended or is_short, is_noted_first=floor > window)
 
-    def raise_floor(self, floor: int) -> None:
+    def raise_floor(self, floor: int, for_room: bool = False, is_noted_first: bool = False) -> None:
+        """A floor that the records would not give again after a crash `is_noted_first` in the label."""
         if floor <= self.floor:
             return
         self.reopen()
         make_folder(self._scratch)
         before, self.floor = self.floor, floor
+        if is_noted_first:
+            with contextlib.suppress(OSError):  # a disk that is too full for this needs the room all the more
+                self._save_label()
         spares: dict[Path, Item] = {}
         counts = {kind: len(each) for kind, each in self._spares.items()}
         for item in filter(self.is_thinned, self.items(before, floor - 1)):
             with contextlib.suppress(FileNotFoundError):
-                if counts[item.kind] < MAX_SPARES[item.kind]:
+                if not for_room and counts[item.kind] < MAX_SPARES[item.kind]:
                     spares[self.path(item).rename(files.scratch_path(self._scratch))] = item
                     counts[item.kind] += 1
                 else:

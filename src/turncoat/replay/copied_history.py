@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
-from turncoat.host.parent_copies import Holders
+from turncoat.host.parent_copies import SNAPSHOT, Holders
 from turncoat.ledger.history import Buffer, History
 from turncoat.ledger.items import Commit, Item, Outline
 from turncoat.protocol.record import COPY_PERIOD
@@ -33,7 +33,8 @@ class CopiedHistory(History):
     def __init__(self, kept: History, holders: Holders) -> None:
         super().__init__()
         self._kept, self._holders = kept, holders
-        self._snapshots = kept.snapshots()
+        held = (copy.step for each in holders.copies.values() for copy, _ in each if copy.worker == SNAPSHOT)
+        self._snapshots = sorted({*kept.snapshots(), *held})
         self._unthinned_from: int | None = None
         self._readers, self._record_readers = ThreadPoolExecutor(READERS), ThreadPoolExecutor(READERS)
         self.recrafted: dict[bytes, Bytes] = {}  # by digest; they count as copies
@@ -99,10 +100,12 @@ class CopiedHistory(History):
         return items
 
     def _fetch(self, item: Item) -> Buffer | None:
-        if item.kind in ("input", "aggregate") and (found := self._holders.fetch(item.hash)):
-            data: Buffer = found[1]
-            return data
-        return None if item.step == COPIED else self._kept.read(item)
+        if not (found := self._holders.fetch(item.hash)) and item.step != COPIED:
+            if (data := self._kept.read(item)) is not None:
+                return data
+            self._holders.look()  # the keepers may have left it to the hosts since the last look
+            found = self._holders.fetch(item.hash)
+        return found[1] if found else None
 
     def _load_step(self, step: int) -> tuple[Commit, bytes, Outline]:
         asked = self._ask_small(step)

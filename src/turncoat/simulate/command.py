@@ -15,7 +15,7 @@ import msgspec
 
 from turncoat.bundle.bundle import check_here, check_sources, open_bundle, with_encoding
 from turncoat.bundle.extending import check_extension, extend
-from turncoat.bundle.needs import check_any_encoding, check_simulation_room
+from turncoat.bundle.needs import check_new_run, check_simulation_room
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
@@ -102,8 +102,9 @@ def _simulate(spec: Spec, base: Path, out: Path, cores: int, source: Path | None
     stops: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: stops.append(number))
     if not (out / BUNDLE).exists():
-        check = partial(check_simulation_room, size=check_here(spec, base), cores=cores, out=out)
-        check_any_encoding(check, spec, partial(with_encoding, spec, base))
+        size = check_here(spec, base)
+        check = partial(check_simulation_room, size=size, cores=cores, out=out)
+        check_new_run(check, spec, size, partial(with_encoding, spec, base))
     from turncoat.simulate.loop import Simulation  # loads PyTorch, which the caller need not
 
     return Simulation(spec, base, out, cores, source, stopped=lambda: bool(stops)).run()

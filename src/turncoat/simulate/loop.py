@@ -77,7 +77,7 @@ class Simulation:
         for conviction in status.convictions:
             log_event(self._out, conviction_event(conviction))
         summary = conclude(self._out, scorer, status.state, status.reason)
-        self._store.thin(self._store.logged, scorer.measured)
+        self._store.thin(self._store.logged, scorer.measured, ended=summary.state != "stopped")
         self._store.close()
         tell(scorer.latest)
         return summary

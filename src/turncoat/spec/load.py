@@ -52,6 +52,8 @@ LATER_KEYS = (
     "metric",
     "optimizer.file",
     "origin",
+    "storage.ended_mb",
+    "storage.kept_mb",
 )  # all that 0.3.3 did not have
 PLUGIN_TABLE = re.compile(
     r"model|data|loss|optimizer|worker|defense|defense\.before(\.\d+)?|(attack|metric)\.\d+"
@@ -277,7 +279,7 @@ def spec_to_dict(spec: Spec) -> dict[str, Any]:
             tables[name] = [_flat(table) for table in tables[name]]
         else:
             tables[name] = _flat(tables[name])
-    for name in ("audit", "exchange"):
+    for name in ("audit", "exchange", "storage"):
         tables[name] = _without_unset(tables[name])
     return _without_unset(tables)
 

@@ -121,6 +121,8 @@ class StorageSpec(Table, frozen=True, kw_only=True):
     snapshot_every: Positive = 50
     keep_every: Positive = 1000  # snapshots at these steps are never thinned
     aggregates_mb: Count = 1024  # each keeper's budget for old aggregates and snapshots
+    ended_mb: Count | None = None  # the same once the run has ended. None in a manifest: `aggregates_mb`
+    kept_mb: Count = 8000  # for the marks and the snapshots that are never thinned, at their default spacings
 
 
 class AttackSpec(Table, frozen=True, kw_only=True):

@@ -1,0 +1,109 @@
+"""The disk that a run takes, and the storage settings that keep a new run's within bounds."""
+
+from typing import NamedTuple
+
+from msgspec.structs import asdict, replace
+
+from turncoat.lab.delays import remembered_bytes
+from turncoat.ledger.backlog import HELD_BYTES, most_held, most_unscored
+from turncoat.ledger.window import COPIES, WINDOW_STEPS, hosts_hold_window
+from turncoat.protocol.record import COPY_PERIOD, last_mark
+from turncoat.spec.layout import aligned, layout_of
+from turncoat.spec.schema import Spec, StorageSpec
+from turncoat.training.state import state_rows
+
+DEFAULT = StorageSpec()
+ENDED_MB = 16
+SNAPSHOT_PERIODS = (50, 25, 10)  # each divides COPY_PERIOD, so a replay starts no earlier for it
+KEPT_SNAPSHOTS_SHARE = 3  # a third of `kept_mb`
+GRID = 1000  # steps
+RECORD_BYTES_PER_WORKER = 180  # its entry, and its signature as an owner
+RECORD_BYTES = 8192  # the rest of the record and the lab's file, in whole blocks
+COPIES_OF_A_PARENT = 3
+USUAL_WINDOW_STEPS = 125  # two periods, the steps of copying, and those until a host thins
+
+
+class Disk(NamedTuple):
+    """In bytes, on one machine, and without the bundle."""
+
+    kept: int  # on a keeper, once the run has ended
+    keeper: int  # on a keeper, at most
+    host: int  # for a host on another machine, at most
+    keepers_host: int  # for a host on a keeper's machine
+
+
+def with_storage_that_fits(spec: Spec, size: int) -> Spec:
+    """A new run's spec, for a model of `size` parameters. Only settings at their defaults change."""
+    given, (log_bytes, state_bytes) = spec.storage, _step_bytes(spec, size)
+    budget = max(1, given.kept_mb * 10**6)
+    keep_every = _spacing(DEFAULT.keep_every, spec.steps, state_bytes, budget / KEPT_SNAPSHOTS_SHARE)
+    left = budget - min((spec.steps - 1) // keep_every * state_bytes, budget / KEPT_SNAPSHOTS_SHARE)
+    fitting = (each for each in SNAPSHOT_PERIODS if 2 * each * log_bytes <= HELD_BYTES)
+    fitted = replace(
+        given,
+        keep_every=keep_every,
+        inputs_every=_spacing(DEFAULT.inputs_every, spec.steps, mark_bytes(spec, size), left),
+        snapshot_every=next(fitting, SNAPSHOT_PERIODS[-1]),
+        ended_mb=ENDED_MB if given.aggregates_mb == DEFAULT.aggregates_mb else None,
+    )
+    return with_storage_of(spec, fitted)
+
+
+def with_storage_of(spec: Spec, other: StorageSpec) -> Spec:
+    """The spec with the other's settings in place of those that it leaves at their defaults."""
+    chosen = {key: value for key, value in asdict(spec.storage).items() if value != getattr(DEFAULT, key)}
+    return replace(spec, storage=replace(other, **chosen))
+
+
+def _spacing(usual: int, steps: int, each_bytes: int, budget: float) -> int:
+    """If not even one fits, an extension gets one for as many steps as it costs budgets."""
+    if (steps - 1) // usual * each_bytes <= budget:
+        return usual
+    parts = 1 + budget // each_bytes if budget >= each_bytes else budget / each_bytes
+    return min(aligned(int(-(-steps // parts)), GRID), GRID**3)
+
+
+def mark_bytes(spec: Spec, size: int) -> int:
+    return spec.workers * layout_of(spec, size).input_bytes
+
+
+def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_bytes: int = 0) -> Disk:
+    """For a spec as its manifest has it. `holders` are the hosts beside no keeper. `simulate` has no hosts.
+
+    What a defense or a plug-in remembers shows only in the `logged_bytes` of a step that has run.
+    """
+    storage, steps, inputs_bytes = spec.storage, spec.steps, mark_bytes(spec, size)
+    log_bytes, state_bytes = _step_bytes(spec, size, logged_bytes)
+
+    def newest(count: int) -> int:
+        return min(count, steps) * log_bytes + -(-min(count, steps) // storage.snapshot_every) * state_bytes
+
+    def within(budget_mb: int, fewest: int) -> int:
+        return min(newest(steps), max(budget_mb * 10**6, newest(fewest)))
+
+    lasting = (
+        steps * (RECORD_BYTES + spec.workers * RECORD_BYTES_PER_WORKER)
+        + (steps - 1) // storage.keep_every * state_bytes
+        + last_mark(spec, steps) // storage.inputs_every * inputs_bytes
+    )
+    kept = lasting + within(storage.aggregates_mb if storage.ended_mb is None else storage.ended_mb, 1)
+    held = storage.snapshot_every + most_unscored(storage, log_bytes, is_simulated=not hosts)
+    held = min(held, most_held(storage, log_bytes) + 2) if hosts else held
+    if not (hosts and spec.has_parents):
+        return Disk(kept, lasting + within(storage.aggregates_mb, held), 0, 0)
+
+    saved = inputs_bytes // hosts  # by a host that is stopped
+    copies = min(COPIES_OF_A_PARENT, 1 + steps // COPY_PERIOD) * inputs_bytes
+    copies += bool(spec.attack) * 2 * min(steps, USUAL_WINDOW_STEPS) * inputs_bytes // spec.workers
+    if hosts_hold_window(spec, 4 * layout_of(spec, size).padded, holders):
+        share = (copies + COPIES * newest(USUAL_WINDOW_STEPS)) // holders
+        return Disk(kept, lasting + within(storage.aggregates_mb, held), saved + share, saved)
+    host = saved + (copies + (hosts > 4) * newest(USUAL_WINDOW_STEPS - COPY_PERIOD)) // hosts
+    return Disk(kept, lasting + within(storage.aggregates_mb, max(held, WINDOW_STEPS)), host, host)
+
+
+def _step_bytes(spec: Spec, size: int, logged_bytes: int = 0) -> tuple[int, int]:
+    """Those of an aggregate's file, and of a snapshot."""
+    vector_bytes = 4 * layout_of(spec, size).padded
+    remembered = max(remembered_bytes(spec, size), logged_bytes - vector_bytes)
+    return vector_bytes + remembered, state_rows(spec) * vector_bytes + remembered

@@ -1,0 +1,52 @@
+"""The storage settings of a new run, and the disk that is foreseen for it."""
+
+import pytest
+
+from turncoat.bundle.disk import disk_of, with_storage_that_fits
+from turncoat.ledger.backlog import first_needed, last_allowed
+from turncoat.spec.schema import Spec, StorageSpec
+
+
+def main_job(steps=20_000, **storage):
+    return Spec(workers=512, steps=steps, storage=StorageSpec(**storage))
+
+
+@pytest.mark.parametrize(
+    ("spec", "size", "spacings"),
+    [
+        (main_job(), 2_000_000, (50, 1000, 4000)),
+        (main_job(), 8_000_000, (50, 1000, 10_000)),
+        (main_job(), 20_000_000, (50, 2000, 32_000)),
+        (main_job(), 60_000_000, (25, 4000, 102_000)),
+        (main_job(steps=1000), 600_000_000, (10, 1000, 4000)),
+        (main_job(snapshot_every=7, keep_every=500, inputs_every=1000), 60_000_000, (7, 500, 1000)),
+        (main_job(kept_mb=200_000), 60_000_000, (25, 1000, 4000)),
+        (main_job(kept_mb=0), 2_000_000, (50, 10**9, 10**9)),
+    ],
+)
+def test_only_the_defaults_give_way_to_a_large_model(spec, size, spacings):
+    storage = with_storage_that_fits(spec, size).storage
+    assert (storage.snapshot_every, storage.keep_every, storage.inputs_every) == spacings
+
+
+@pytest.mark.parametrize(
+    ("given", "ended_mb"), [({}, 16), ({"aggregates_mb": 5000}, None), ({"ended_mb": 1024}, 1024)]
+)
+def test_a_chosen_budget_holds_after_the_end_too(given, ended_mb):
+    assert with_storage_that_fits(main_job(**given), 2_000_000).storage.ended_mb == ended_mb
+
+
+@pytest.mark.parametrize("encoding", ["int8", "float32"])
+@pytest.mark.parametrize("millions", [1, 2, 4, 7, 13, 16, 30, 60, 200])
+def test_the_main_job_leaves_under_12_gb_on_a_keeper_whatever_its_model(millions, encoding):
+    spec, size = main_job().or_encoding(encoding), millions * 10**6
+    assert disk_of(with_storage_that_fits(spec, size), size, 16, 13).kept + 4 * size < 12e9
+
+
+def test_with_60m_parameters_it_fits_16_disks_of_23_gb_however_far_its_scorer_lags():
+    spec = with_storage_that_fits(main_job(), 60_000_000)
+    disk = disk_of(spec, 60_000_000, hosts=16, holders=13)
+    assert max(disk.keeper + disk.keepers_host, disk.host) < 21e9
+    for scored in range(200):
+        last = last_allowed(spec.storage, 240_000_000, scored)
+        assert scored + 25 < last <= first_needed(spec.storage, scored) + 52
