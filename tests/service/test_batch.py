@@ -10,6 +10,8 @@ import pytest
 from tests.command import COMMAND
 from tests.support import eventually
 from turncoat.report.contents import gather
+from turncoat.simulate import batch
+from turncoat.spec import Spec, SpecError
 from turncoat.system.files import lock_folder
 
 FAILS_LATE = """
@@ -93,9 +95,27 @@ def test_a_dry_run_refuses_a_folder_that_the_real_one_could_not_use(experiment):
     assert f"{experiment.spec} is a file" in sweep(experiment, "--dry-run", code=2)
 
 
+def test_fewer_cells_run_at_once_on_a_small_disk_and_a_sweep_that_cannot_fit_is_refused(
+    tmp_path, monkeypatch
+):
+    cells = [(Spec(workers=8, steps=1000, seed=seed), 100_000, 50_000_000) for seed in range(40)]
+    for free, at_once in ((10e9, 8), (2e9, 2)):
+        monkeypatch.setattr(batch, "free_disk_bytes", lambda _, free=free: free)
+        needs = batch._within_disk(cells, 8, tmp_path)
+        assert (needs.at_once, round(needs.kept_bytes / 1e9, 1)) == (
+            at_once,
+            1.1,
+        ) and needs.most_bytes <= free
+    monkeypatch.setattr(batch, "free_disk_bytes", lambda _: 1e9)
+    with pytest.raises(SpecError, match=r"40 new cells need 1\.5 GB of disk, and .* has 1\.0 GB"):
+        batch._within_disk(cells, 8, tmp_path)
+
+
 def test_a_dry_run_lists_the_cells_and_writes_nothing(experiment):
     experiment.add("[sweep]\nseed = [1, 2]\n")
-    names = [line.split(" ", 1)[1] for line in sweep(experiment, "--dry-run").splitlines()]
+    disk, *lines = sweep(experiment, "--dry-run").splitlines()
+    assert disk.startswith("The new cells leave about")
+    names = [line.split(" ", 1)[1] for line in lines]
     assert names == ["experiment: seed=1", "experiment: seed=2"]
     assert not experiment.out.exists()
 

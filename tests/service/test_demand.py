@@ -55,7 +55,7 @@ def test_a_model_that_uses_each_parameter_many_times_is_timed(tmp_path):
         spec_from_dict({"workers": 8, "steps": 1, "data": data, "model": {"name": name}}, tmp_path)
         for name in ("mlp", "cnn")
     ]
-    [(_, mlp_size, mlp_s, _), (_, cnn_size, cnn_s, _)] = run_apart(check_all, specs, tmp_path)
+    [(_, mlp_size, mlp_s, *_), (_, cnn_size, cnn_s, *_)] = run_apart(check_all, specs, tmp_path)
     assert cnn_s / cnn_size > mlp_s / mlp_size
 
 

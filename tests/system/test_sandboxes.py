@@ -9,6 +9,7 @@ import pytest
 
 from tests.support import PATIENCE_S
 from turncoat.launch import sandboxes
+from turncoat.launch.machine import copy_bundle
 from turncoat.launch.sandboxes import LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job
 from turncoat.system import glance
 from turncoat.system.sandbox import landlock_version
@@ -68,6 +69,19 @@ def test_a_cluster_in_a_temporary_folder_cannot_be_written(tmp_path):
     file, data = make(tmp_path / "lab" / "cluster.toml"), make(tmp_path / "data" / "x")
     assert not opens(job_in(tmp_path), file, "a")
     assert opens(job_in(tmp_path), file) and opens(job_in(tmp_path), data)
+
+
+def test_a_job_reads_the_tokens_that_it_shares_with_others_and_cannot_write_them(tmp_path):
+    blob, live, own = (
+        make(tmp_path / "disk/blobs/tokens"),
+        tmp_path / "disk/live",
+        tmp_path / "disk/job/bundle",
+    )
+    live.mkdir()
+    (live / "x").symlink_to(blob)
+    sandbox = job_in(tmp_path, blobs=[blob])
+    copy_bundle(live, own, linked="x")
+    assert (own / "x").samefile(blob) and opens(sandbox, own / "x") and not opens(sandbox, own / "x", "a")
 
 
 def test_the_secret_of_a_first_run_is_hidden_from_a_job_that_began_before_it(tmp_path, monkeypatch):

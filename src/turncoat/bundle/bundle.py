@@ -97,7 +97,7 @@ def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> i
     return (process.call if process else run_apart)(check_here, spec, base)
 
 
-def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form]] | None = None) -> int:
+def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form, int]] | None = None) -> int:
     """`check_spec`, for a process that is clean already. Specs that share `tasks` have each tried once."""
     tasks = {} if tasks is None else tasks
     with watching_files([spec], base):
@@ -105,7 +105,7 @@ def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form]] | No
             check_settings(spec, base)
         if (task := task_of(spec)) not in tasks:
             tasks[task] = check_task_here(spec, base)
-        check_with_task_here(spec, base, *tasks[task])
+        check_with_task_here(spec, base, *tasks[task][:2])
     return tasks[task][0]
 
 
@@ -115,7 +115,7 @@ def task_of(spec: Spec) -> bytes:
     return msgspec.json.encode((spec.model, spec.data, spec.loss, own, spec.metric, spec.workers, spec.flaws))
 
 
-def check_task_here(spec: Spec, base: Path) -> tuple[int, Form]:
+def check_task_here(spec: Spec, base: Path) -> tuple[int, Form, int]:
     """The slow checks, the model's and the data's, for a process that is clean already."""
     with watched(PREPARE_PATIENCE), watching_files([spec], base):
         from turncoat.training.prepare import check_task  # loads PyTorch

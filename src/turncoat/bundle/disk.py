@@ -32,6 +32,10 @@ class Disk(NamedTuple):
     keepers_host: int  # for a host on a keeper's machine
 
 
+def in_gb(size: float) -> str:
+    return f"{size / 1e9:,.{1 if size >= 1e9 else 2}f} GB"
+
+
 def with_storage_that_fits(spec: Spec, size: int) -> Spec:
     """A new run's spec, for a model of `size` parameters. Only settings at their defaults change."""
     given, (log_bytes, state_bytes) = spec.storage, _step_bytes(spec, size)

@@ -50,6 +50,8 @@ def submit(
         raise NotNow(
             f"{error}\nIt may be queued. To try again and not run it twice, add --key {key}"
         ) from error
+    if client.note:
+        print(plain(client.note), file=sys.stderr)
     if len(ids) > 1:
         print(f"Queued {len(ids)} jobs, {ids[0]} to {ids[-1]}. With --all, the first id stands for all:")
     print(ids[0])

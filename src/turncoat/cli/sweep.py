@@ -30,11 +30,15 @@ def sweep(
     """Simulate every cell of a sweep with no cluster, and write one report. The same command resumes."""
     cells, base = load_sweep(spec_file, sets or ()), spec_file.absolute().parent
 
-    from turncoat.simulate.batch import Ending, check_sweep, simulate_all
+    from turncoat.simulate.batch import Ending, SweepNeeds, check_sweep, simulate_all
+
+    def tell(needs: SweepNeeds) -> None:
+        if needs.kept_bytes:
+            print(needs, file=sys.stderr)
 
     if dry_run:
         with flags.stoppable():
-            check_sweep(cells, base, out)
+            tell(check_sweep(cells, base, out, cores))
         print(plain("\n".join(f"{cell.key} {cell.spec.name}" for cell in cells)))
         return
 
@@ -47,7 +51,7 @@ def sweep(
         print(plain(f"{line}  {ending.cell.spec.name}\n{reason}".rstrip()), file=sys.stderr)
 
     with flags.stoppable():
-        endings = simulate_all(cells, base, out, cores, show)
+        endings = simulate_all(cells, base, out, cores, show, tell)
 
     from turncoat.bundle.planned import PLANNED_FILE
     from turncoat.report import exports

@@ -51,6 +51,7 @@ class Update(Struct, frozen=True):
 class Receipt(Struct, frozen=True):
     submission: str
     jobs: list[str]
+    note: str = ""  # on the disk that a new sweep needs
 
 
 class _Jobs(Struct):
@@ -76,6 +77,7 @@ class Client:
         self, cluster: str | Path | None = None, token: str | None = None, patience_s: float = PATIENCE_S
     ) -> None:
         self._connection = Connection(cluster, token, patience_s)
+        self.note = ""  # on the disk that its last submission needs, if that was a new sweep
 
     def submit(
         self,
@@ -101,11 +103,16 @@ class Client:
         """Queue several specs, whose files lie relative to `base`, as one submission."""
         path = f"/api/submissions/{quote(key or secrets.token_hex(16), safe='')}"
         try:
-            return self._connection.ask("PUT", path, Receipt, pack(specs, base, machines), CHECK_S).jobs
+            return self._put(path, pack(specs, base, machines))
         except BadRequest as error:  # only for a file that is lacking do the plug-ins run here too
             if ADVICE not in str(error) or not any((seen := run_apart(seen_in_checks, specs, base)).values()):
                 raise
-        return self._connection.ask("PUT", path, Receipt, pack(specs, base, machines, seen), CHECK_S).jobs
+        return self._put(path, pack(specs, base, machines, seen))
+
+    def _put(self, path: str, package: bytes) -> list[str]:
+        receipt = self._connection.ask("PUT", path, Receipt, package, CHECK_S)
+        self.note = receipt.note
+        return receipt.jobs
 
     def queue(
         self, owner: str | None = None, submission: str | None = None, ended: int | None = None

@@ -288,12 +288,13 @@ class Machine:
         check()
         try:
             manifest, genesis = read_manifest(host.bundle)
-            has_tokens = manifest.spec.data.name == "tokens" and not is_job  # a job could write to a link
-            copy_bundle(host.bundle, host.folder / "bundle", TRAINING_SET if has_tokens else "")
+            linked = TRAINING_SET if manifest.spec.data.name == "tokens" else ""
+            copy_bundle(host.bundle, host.folder / "bundle", linked)
             (host.folder / REFUSAL_FILE).unlink(missing_ok=True)
             if is_job:
                 cluster_file = show_cluster_file(self._cluster_file, self.folder)
-                sandbox = for_a_job(self._cluster_link, self.folder, host.folder, edition)
+                blobs = [(host.bundle / linked).resolve()] if linked else []
+                sandbox = for_a_job(self._cluster_link, self.folder, host.folder, edition, blobs)
             cluster = load_cluster(self._cluster_file)
             relay = relay_for(manifest.spec, self._cluster_file, self.folder) if is_job else ""
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
@@ -426,7 +427,8 @@ def copy_bundle(original: Path, copy: Path, linked: str = "") -> bool:
     """Make every file of `copy` equal to the original's. Returns whether any was not.
 
     `verify` checks the copy, so whatever a kill or a power loss cuts short lies beside it. The file
-    `linked` is too large to copy, and gets a hard link where it can.
+    `linked` is too large to copy, and gets a hard link where it can. If the original is a symbolic link, as
+    a job with plug-ins has, it gets one too, because a sandbox lets nothing be written through that.
     """
     clear_cache()
     scratch = copy.with_name(copy.name + PARTIAL_SUFFIX)
@@ -439,7 +441,8 @@ def copy_bundle(original: Path, copy: Path, linked: str = "") -> bool:
         (scratch / name).parent.mkdir(parents=True, exist_ok=True)
         with suppress(OSError):
             if name == Path(linked):
-                (scratch / name).hardlink_to(original / name)
+                link = os.symlink if (original / name).is_symlink() else os.link
+                link((original / name).resolve(), scratch / name)
                 continue
         sync(shutil.copyfile(original / name, scratch / name))
     if not copy.exists():

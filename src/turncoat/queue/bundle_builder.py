@@ -18,6 +18,7 @@ from turncoat.bundle.bundle import (
     bundle_problems,
     check_here,
     plugin_files,
+    task_of,
     watching_files,
     with_encoding,
 )
@@ -51,6 +52,7 @@ class Checked(Struct, frozen=True):
     plugins: bool
     machines: int | None  # if its owner chose how many
     examples: str = ""  # their hash, if they may come from outside the submission
+    data_bytes: int = 0
 
 
 class BundleBuilder:
@@ -74,8 +76,8 @@ class BundleBuilder:
             fetch_examples(spec.data)
         costs = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
         return [
-            Checked(spec, size, step_s, has_plugins, submission.machines or None, examples)
-            for (spec, size, step_s, examples), has_plugins in zip(costs, plugins, strict=True)
+            Checked(spec, size, step_s, has_plugins, submission.machines or None, examples, data_bytes)
+            for (spec, size, step_s, data_bytes, examples), has_plugins in zip(costs, plugins, strict=True)
         ]
 
     def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
@@ -140,7 +142,7 @@ class BundleBuilder:
             return process.call(function, *arguments)
 
 
-def check_all(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, str]]:
+def check_all(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, str]]:
     """Runs in a clean process, and returns each spec's costs and the hash of its examples."""
     sources = {msgspec.json.encode(spec.data): spec for spec in specs}
     with watching_files(specs, base):
@@ -184,11 +186,11 @@ def seen_in_checks(specs: list[Spec], base: Path) -> dict[str, list[str]]:
     return {place: [each for each in read if not each.startswith(f"{HUBS}/")] for place, read in seen}
 
 
-def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float]]:
-    """Each spec with its encoding, its parameter count, and the time of a gradient."""
+def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int]]:
+    """Each spec with its encoding, its parameter count, the time of a gradient, and its data's bytes."""
     from turncoat.training.cost import gradient_s  # loads PyTorch
 
-    costs, times_s, tasks = [], {}, dict[bytes, tuple[int, Form]]()
+    costs, times_s, tasks = [], {}, dict[bytes, tuple[int, Form, int]]()
     for spec in specs:
         try:
             check_faults(spec)
@@ -198,7 +200,8 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float]]:
             if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
                 with watched(PREPARE_PATIENCE):
                     times_s[kind] = gradient_s(spec, base, size)
-            costs.append((with_encoding(spec, base), size, times_s[kind] * spec.worker.local_steps))
+            input_s, data_bytes = times_s[kind] * spec.worker.local_steps, tasks[task_of(spec)][2]
+            costs.append((with_encoding(spec, base), size, input_s, data_bytes))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""
             raise SpecError(error.field, error.message + where) from error

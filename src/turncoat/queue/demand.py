@@ -11,6 +11,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from turncoat.bundle.needs import estimate
 from turncoat.ledger.cluster import Cluster
 from turncoat.protocol.record import quorum
@@ -47,7 +49,7 @@ class Demand(NamedTuple):
 def demand_of(
     spec: Spec, size: int, gradient_s: float, cluster: Cluster, machines: int | None = None
 ) -> Demand:
-    """`machines` is the owner's choice, if any."""
+    """`machines` is the owner's choice, if any. `Disks.fit` adds the disk."""
     cores = sorted(machine.cores for machine in cluster.machines)
     mean_cores = statistics.fmean(cores)
     work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + gradient_s)
@@ -61,9 +63,7 @@ def demand_of(
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
-    return Demand(
-        Room(work_s / step_s, memory_bytes, estimate(spec, size, len(cores)).disk_bytes), width, step_s
-    )
+    return Demand(Room(work_s / step_s, memory_bytes), width, step_s)
 
 
 def _outlives_a_machine(workers: int, cores: Sequence[float], width: int) -> bool:
@@ -72,13 +72,9 @@ def _outlives_a_machine(workers: int, cores: Sequence[float], width: int) -> boo
     return workers - most >= quorum(workers)
 
 
-def size_of(cluster: Cluster, healths: Mapping[int, Health], width: int) -> Room:
-    """What so many of these machines could give to one job if their disks were empty."""
-    disk_bytes = min(
-        (healths[keeper].disk_bytes for keeper in cluster.keepers if keeper in healths), default=0
-    )
-    memory_bytes = sum(sorted(health.memory_bytes for health in healths.values())[-width:])
-    return Room(0.0, USABLE_MEMORY * memory_bytes, len(cluster.keepers) * disk_bytes)
+def most_memory(healths: Mapping[int, Health], width: int) -> float:
+    """What so many of these machines could give to one job."""
+    return USABLE_MEMORY * sum(sorted(health.memory_bytes for health in healths.values())[-width:])
 
 
 def capacity_of(
@@ -105,7 +101,12 @@ def capacity_of(
     disk_bytes = len(disks) * max(0, disks[-cluster.majority] - DISK_RESERVE_BYTES)
     ailing = {machine for machine, health in healths.items() if is_full(health) or not health.can_host}
     ailing.update(slow.machine for pace in paces for slow in pace.slow if slow.taken != "nothing")
-    return Capacity(cores, memory, disk_bytes, cluster.keepers, ailing, known)
+    free = {
+        machine: health.disk_free_bytes
+        for machine, health in healths.items()
+        if machine not in cluster.keepers
+    }
+    return Capacity(cores, memory, disk_bytes, cluster.keepers, ailing, known, free_disks=free)
 
 
 class Experience:
@@ -149,10 +150,11 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
         silent_s = max(0.0, silent_s - SLOW_START_S)
     waits_briefly = any(wait in pace.reason for wait in (CATCHING_UP, RECOVERING, AWAITS_SCORER))
     is_resuming = pace.state == "starting" or waits_briefly
+    disk_bytes = job.need.disk_bytes - bool(job.bundle) * job.need.bundle_bytes
     return Task(
         job.id,
         job.owner,
-        Room(job.need.cores, job.need.memory_bytes, job.need.disk_bytes * left / job.steps),
+        replace(job.need, disk_bytes=disk_bytes * left / job.steps),
         job.width or machines,
         remaining_s,
         restart_s(job),

@@ -19,6 +19,7 @@ from collections import deque
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from turncoat.bundle.disk import in_gb
 from turncoat.queue.pool import LONG_S, Capacity, Pool, Task
 
 BEHIND = "waits behind its owner's job"
@@ -122,7 +123,16 @@ def lines_of(waiting: Sequence[Task], capacity: Capacity, waits: dict[str, str])
 
 def why_too_large(task: Task, capacity: Capacity) -> str:
     lacking = Pool(capacity).place(task, dict.fromkeys(capacity.memory_bytes, 1.0))
-    return f"needs more {lacking} than the machines that are up have free" if isinstance(lacking, str) else ""
+    if not isinstance(lacking, str):
+        return ""
+    reason, keepers = (
+        f"needs more {lacking} than the machines that are up have free",
+        len(capacity.keepers) or 1,
+    )
+    if lacking == DISK and task.need.disk_bytes > capacity.disk_bytes:
+        needed, free = in_gb(task.need.disk_bytes / keepers), in_gb(capacity.disk_bytes / keepers)
+        return f"{reason}: {needed} on each keeper, which has {free}"
+    return f"{reason}: {in_gb(task.need.host_disk_bytes)} on each" if lacking == DISK else reason
 
 
 def _shape(task: Task) -> Hashable:

@@ -17,7 +17,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from turncoat.bundle.needs import estimate
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
@@ -28,6 +27,7 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError, Manifest, read_manifest
 from turncoat.queue import job_logs
 from turncoat.queue.bundle_builder import BundleBuilder
+from turncoat.queue.disks import disk_of_job
 from turncoat.queue.errors import NotNow
 from turncoat.queue.job import Job, Outcome, Pace
 from turncoat.queue.job_files import JobFiles
@@ -183,8 +183,9 @@ class JobActions:
             if not step or (logged := history.aggregate(step)) is None:
                 return
             manifest = msgspec.json.decode(self._job_files.need(job.bundle).read_bytes(), type=Manifest)
-            machines, logged_bytes = len(self._cluster.machines), memoryview(logged).nbytes
-            disk_bytes = estimate(manifest.spec, manifest.size, machines, logged_bytes).disk_bytes
+            cluster, width = self._cluster, len(job.placed(len(self._cluster.machines)))
+            disk = disk_of_job(manifest.spec, manifest.size, 0, cluster, width, memoryview(logged).nbytes)
+            disk_bytes = len(cluster.keepers) * (disk.keeper - 4 * manifest.size) + job.need.bundle_bytes
             now = self._table.jobs.get(job.id, job)
             need = replace(now.need, disk_bytes=disk_bytes)
             if disk_bytes <= now.need.disk_bytes or self._table.change(now, need=need):

@@ -7,7 +7,7 @@ they also store every job's steps.
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from msgspec import Struct
 
@@ -23,7 +23,9 @@ class Room(Struct, frozen=True, array_like=True):
 
     cores: float = 0.0
     memory_bytes: float = 0.0
-    disk_bytes: float = 0.0
+    disk_bytes: float = 0.0  # of the keepers
+    host_disk_bytes: float = 0.0  # not over all, but on each of a job's machines that is no keeper
+    bundle_bytes: float = 0.0  # the part of `disk_bytes` that is taken once the job is prepared
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,7 @@ class Capacity:
     memory_bytes: Mapping[int, float]  # of each machine that is up
     disk_bytes: float
     keepers: Collection[int] = ()
+    free_disks: Mapping[int, float] = field(default_factory=dict, kw_only=True)  # but for the keepers'
     ailing: Collection[int] = ()  # machines to use only if there is no other
     known: int | None = None  # how many machines every node knows, if not all
 
@@ -78,6 +81,11 @@ def memory_of(need: Room, machines: Sequence[int], cores: Sequence[float]) -> di
     """What a job takes on each of its machines."""
     total = sum(cores[machine] for machine in machines)
     return {machine: need.memory_bytes * cores[machine] / total for machine in machines}
+
+
+def most_without_disk(width: int) -> int:
+    """How many of a job's machines may lack room for their copies, which then go to the others."""
+    return min(width - 1, 1 + width // 8)
 
 
 class Pool:
@@ -118,6 +126,9 @@ class Pool:
         while True:
             machines = self._seat(task, kept, others[:wanted])
             lacks = self._lacks(task.need, machines, limits)
+            short = sum(self._is_short(task, machine) for machine in machines)
+            if not (lacks or task.machines) and short > most_without_disk(len(machines)):
+                return "disk"
             if not lacks:
                 return replace(task, machines=machines)
             others = [machine for machine in others if machine not in lacks]
@@ -143,9 +154,12 @@ class Pool:
 
         def rank(machine: int) -> tuple[bool, float, int]:
             load = self._loads[machine] + KEEPER_LOAD * (machine in capacity.keepers)
-            return machine in capacity.ailing, round(load, 6), machine
+            return machine in capacity.ailing or self._is_short(task, machine), round(load, 6), machine
 
         return sorted(capacity.memory_bytes.keys() - {*task.machines, *task.unfit}, key=rank)
+
+    def _is_short(self, task: Task, machine: int) -> bool:
+        return task.need.host_disk_bytes > self._capacity.free_disks.get(machine, float("inf"))
 
     def _width(self, task: Task) -> int:
         """More than it wants, if fewer machines could not hold it in memory."""

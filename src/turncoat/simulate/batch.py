@@ -2,7 +2,7 @@
 
 Every cell is checked before any starts. Each has a folder named by its spec, so the same call resumes,
 and a sweep with more values runs only the new cells. Small cells scale badly over cores, so as many
-run at once as there are cores and memory for. A cell that fails harms no other. Most of a small
+run at once as there are cores, memory and disk for. A cell that fails harms no other. Most of a small
 cell's folder is its data, which cells with the same seed share on disk.
 """
 
@@ -14,6 +14,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import (
@@ -26,6 +27,7 @@ from turncoat.bundle.bundle import (
     task_of,
     with_encoding,
 )
+from turncoat.bundle.disk import disk_of, in_gb, with_storage_that_fits
 from turncoat.bundle.needs import check_folder, estimate
 from turncoat.bundle.planned import plan, write_planned
 from turncoat.bundle.rot import refuse_rotten
@@ -34,10 +36,10 @@ from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary
 from turncoat.simulate.command import final_summary, simulate
-from turncoat.spec import PluginError, SpecError
+from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.sweep import Cell
 from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
-from turncoat.system.room import free_memory_bytes
+from turncoat.system.room import free_disk_bytes, free_memory_bytes
 
 RUNS = "runs"
 MEMORY_SHARE = 0.8  # of what is free
@@ -59,6 +61,19 @@ class Ending:
         return not self.is_refused and (self.folder / BUNDLE).exists()
 
 
+@dataclass(frozen=True)
+class SweepNeeds:
+    """Of the cells that have yet to begin."""
+
+    at_once: int
+    kept_bytes: int
+    most_bytes: int  # while they run
+
+    def __str__(self) -> str:
+        kept, most = in_gb(self.kept_bytes), in_gb(self.most_bytes)
+        return f"The new cells leave about {kept} on the disk, and take up to {most} while they run."
+
+
 class _Abandoned(Exception):
     """The caller was interrupted."""
 
@@ -69,14 +84,13 @@ def simulate_all(
     out: Path,
     cores: int | None = None,
     ended: Callable[[Ending], None] = lambda ending: None,
+    checked: Callable[[SweepNeeds], None] = lambda needs: None,
 ) -> list[Ending]:
     """Run or resume every cell below `out`. The calling thread hears of each as it ends."""
-    largest_bytes = check_sweep(cells, base, out)
+    checked(needs := check_sweep(cells, base, out, cores))
     cores = usable_cores(cores)
     folders = [_folder_of(cell, out) for cell in cells]
-    pending = sum(not (folder / SUMMARY_FILE).exists() for folder in folders)
-    at_once = max(1, min(cores, pending, int(MEMORY_SHARE * free_memory_bytes() / largest_bytes)))
-    abandoned = threading.Event()
+    at_once, abandoned = needs.at_once, threading.Event()
 
     def go_on(_: Progress) -> None:
         if abandoned.is_set():
@@ -114,10 +128,10 @@ def simulate_all(
     return [future.result() for future in futures]
 
 
-def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
-    """Refuse the sweep if `out` or a cell is wrong. Returns the memory that the largest cell needs."""
+def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None = None) -> SweepNeeds:
+    """Refuse the sweep if `out` or a cell is wrong, or if the disk cannot hold it."""
     _check_out(out)
-    sizes = {}
+    sizes, new = {}, []
     for cell in cells:
         with _naming(cell):
             if manifest := open_bundle(cell.spec, base, _folder_of(cell, out) / BUNDLE):
@@ -140,9 +154,29 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path) -> int:
                     continue
                 if (task := task_of(cell.spec)) not in tasks:
                     tasks[task] = process.call(check_task_here, cell.spec, base)
-                process.call(check_with_task_here, cell.spec, base, *tasks[task])
+                process.call(check_with_task_here, cell.spec, base, *tasks[task][:2])
                 sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]
-    return max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
+                new.append((*sizes[cell.key], tasks[task][2]))
+    memory_bytes = max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
+    pending = sum(not (_folder_of(cell, out) / SUMMARY_FILE).exists() for cell in cells)
+    at_once = min(usable_cores(cores), pending, int(MEMORY_SHARE * free_memory_bytes() / memory_bytes))
+    return _within_disk(new, max(1, at_once), out)
+
+
+def _within_disk(new: Sequence[tuple[Spec, int, int]], most_at_once: int, out: Path) -> SweepNeeds:
+    """Each new cell comes with its parameters and its data's bytes. It shares its data once it has ended."""
+    shared, kept, passing, free = {}, 0, [], free_disk_bytes(out)
+    for spec, size, data_bytes in new:
+        disk = disk_of(with_storage_that_fits(spec, size), size)
+        shared[msgspec.json.encode([spec.data, spec.data.file and spec.seed])] = data_bytes
+        kept += disk.kept + 4 * size
+        passing.append(max(0, disk.keeper - disk.kept) + (spec.data.name != "tokens") * data_bytes)
+    kept += sum(shared.values())
+    for at_once in range(most_at_once, 0, -1):
+        if (most := kept + sum(sorted(passing)[-at_once:])) <= free:
+            return SweepNeeds(at_once, kept, most)
+    shortfall = f"{len(new):,} new cells need {in_gb(most)} of disk, and {out} has {in_gb(free)}"
+    raise SpecError("sweep", f"{shortfall}. Use fewer cells or steps, or another --out.")
 
 
 def _result(folder: Path, summary: Summary) -> str:

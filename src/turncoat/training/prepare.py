@@ -91,8 +91,8 @@ class TaskInfo(NamedTuple):
     columns: list[Column]
 
 
-def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> tuple[int, Form]:
-    """Refuse a model or data that cannot run, and return the number of parameters and the data's form.
+def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> tuple[int, Form, int]:
+    """Refuse a model or data that cannot run. Returns the parameter count, and the data's form and bytes.
 
     No metric may have a name that is `taken`.
     """
@@ -106,7 +106,8 @@ def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> tuple[int
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
         size = len(model)
     _columns(spec, base, examples, taken)
-    return size, examples.form
+    shards_bytes = 8 * len(examples.train_x)
+    return size, examples.form, shards_bytes + sum(array.nbytes for array in examples.to_store.values())
 
 
 def prepare_task(

@@ -15,7 +15,8 @@ from aiohttp import web
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
 from turncoat.queue.bundle_builder import Checked
-from turncoat.queue.demand import Demand, demand_of, size_of
+from turncoat.queue.demand import Demand, demand_of, most_memory
+from turncoat.queue.disks import Disks
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.places import Asker
@@ -41,24 +42,29 @@ async def submit(request: web.Request) -> web.Response:
         await receive(request, package := scratch / "package", submission.MAX_BYTES)
         owner, by = request[CALLER].name, request[GRANT]
         accept = partial(_accept, context, owner, by, key, package, asker_of(request, owner))
-        receipt = await request.app[TURNS].take(request, owner, accept)
+        receipt, note = await request.app[TURNS].take(request, owner, accept)
     ids = [str(receipt.first + index) for index in range(receipt.count)]
-    return answer({"submission": ids[0], "jobs": ids})
+    return answer({"submission": ids[0], "jobs": ids} | ({"note": note} if note else {}))
 
 
-def _accept(context: Context, owner: str, by: Grant | None, key: str, package: Path, asker: Asker) -> Receipt:
-    name = submission.identity(package.read_bytes())
+def _accept(
+    context: Context, owner: str, by: Grant | None, key: str, package: Path, asker: Asker
+) -> tuple[Receipt, str]:
+    """With a note on the disk that a new sweep needs."""
+    name, note = submission.identity(package.read_bytes()), ""
     receipt = context.table.receipt(owner, key)
     if receipt and receipt.package != name:  # 0.5.0 may have taken it, with its default written out
         name = submission.identity(package.read_bytes().replace(b'"encoding":"auto"', b'"encoding":"int8"'))
     if receipt is None:
         checked = check(context, asker, package)
+        disks = Disks(context.cluster, context.table.healths, context.table.live_jobs())
         demands = [
-            demand_of(each.spec, each.size, each.gradient_s, context.cluster, each.machines)
+            disks.fit(each, partial(demand_of, each.spec, each.size, each.gradient_s, context.cluster))
             for each in checked
         ]
         for each, demand in zip(checked, demands, strict=True):
             _refuse_if_too_large(context, each, demand)
+        note = disks.note_on(checked, demands) if len(checked) > 1 else ""
         if any(each.plugins or each.examples for each in checked):
             submission.add_examples(package, [each.examples for each in checked])
         stored = context.job_files.blobs.adopt(package)
@@ -94,7 +100,7 @@ def _accept(context: Context, owner: str, by: Grant | None, key: str, package: P
         receipt = context.table.submit(owner, key, jobs_from, by, store, name, date)
     if receipt.package != name:
         raise WrongState(f"the key {key!r} was used for another submission, which became job {receipt.first}")
-    return receipt
+    return receipt, note
 
 
 def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> None:
@@ -105,14 +111,10 @@ def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> 
     if len(healths) < count:
         return
     width = demand.width if checked.machines else count
-    need, size = demand.need, size_of(context.cluster, healths, width)
+    needed, there = demand.need.memory_bytes, most_memory(healths, width)
     holder = "the whole cluster has" if width == count else f"--machines {width} gives it"
-    for field, lacking, needed, where, there in (
-        ("steps", "disk", need.disk_bytes, "the whole cluster has", size.disk_bytes),
-        ("workers", "memory", need.memory_bytes, holder, size.memory_bytes),
-    ):
-        if needed > there:
-            raise BadRequest(
-                f"{field}: {checked.spec.name!r} needs {needed / GIB:,.1f} GiB of {lacking}, "
-                f"and {where} {there / GIB:,.1f} GiB. Use fewer {field} or a smaller model."
-            )
+    if needed > there:
+        raise BadRequest(
+            f"workers: {checked.spec.name!r} needs {needed / GIB:,.1f} GiB of memory, "
+            f"and {holder} {there / GIB:,.1f} GiB. Use fewer workers or a smaller model."
+        )
