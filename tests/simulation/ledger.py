@@ -146,6 +146,8 @@ class Ledger:
                 return "no keeper that answers has an input"
             if not self.catch_up(machine):
                 return "it is behind"
+            if record.previous not in (GENESIS, *disk.steps):
+                return "it lacks the record before"
             disk.inputs.update(inputs)
         disk.steps.update(written.steps)
         return ""

@@ -19,6 +19,7 @@ class LedgerCalls:
     def __init__(self, world, node):
         self._world, self._node, self._ledger, self._spec = world, node, world.ledger, world.spec
         self._beats, self._elections, self._commits = Latest(), Latest(), Latest()
+        self._snapshots = Latest()
         self._uploads = {keeper: Latest() for keeper in world.ledger.keepers}
         self._rest = None  # between two reads
 
@@ -40,8 +41,8 @@ class LedgerCalls:
         self._call(self._commits, transaction, partial(self._node.agent.on_commit, ticket))
 
     def hash_snapshot(self, ticket, version):
-        then = _ending(self._commits, partial(self._node.agent.on_snapshot_hashed, ticket))
-        self._commits.submit(partial(self._node.work, 0.3, then, snapshot_hash(version)))
+        then = _ending(self._snapshots, partial(self._node.agent.on_snapshot_hashed, ticket))
+        self._snapshots.submit(partial(self._node.work, 0.3, then, snapshot_hash(version)))
 
     def store(self, propose, keeper, version, digests, then):
         def on_answer(incarnation, reason):

@@ -187,6 +187,9 @@ class Node:
         self._requests, self._waiting, self._pooled = [], {}, None
         self._borrowed = set()
 
+    def dismiss(self):
+        self.abandon()
+
     def _unless_abandoned(self, call):
         generation = self._generation
         return lambda *args: call(*args) if generation == self._generation else None

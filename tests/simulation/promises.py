@@ -119,6 +119,8 @@ class Fair(Checker):
         truth = self.world.truths.get(statement)
         self.require(truth is not None, f"{who} is convicted for what it never signed")
         self.require(statement.result != truth, f"{who} is convicted for a true statement")
+        bases = [version.standing.basis for version in self.world.versions]
+        self.require(statement.basis in bases, f"{who} is convicted on top of a step that is not committed")
         self.require(conviction.truth == truth, f"the proof against {who} names a false truth")
         needed = 1 if statement.kind == "slice" else 2  # for a slice, the host is the other
         self.require(self.world.recomputations[truth] >= needed, f"{who} is convicted on one recomputation")

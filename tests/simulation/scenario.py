@@ -25,6 +25,7 @@ PATIENT_SEEDS = range(
 )  # workers stay with an absent machine, which hides no lost message
 PARTIAL_SEEDS = range(7_000_000, 8_000_000)  # only some workers are drawn for a step
 MOVING_SEEDS = range(8_000_000, 9_000_000)  # the workers of a machine that is down move at once
+TRAILING_SEEDS = range(9_000_000, 10_000_000)  # a commit takes as long as several steps
 FIRST_SLOW_SEED = 10_000_000  # from here on, a seed also has slow machines
 
 
@@ -96,11 +97,15 @@ def make_scenario(seed):
     )
     if random.random() < PLOT_SHARE:
         bend(random, scenario)
+    scenario.setting = replace(scenario.setting, most_ahead=Random(f"ahead {seed}").choice([0, 1, 4, 4]))
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
-    if seed in MOVING_SEEDS:
+    if seed in MOVING_SEEDS or seed in TRAILING_SEEDS[1::3]:
         scenario.setting = replace(scenario.setting, keeps_models=True)
-    if seed in PARTIAL_SEEDS:
+    if seed in TRAILING_SEEDS:
+        scenario.setting = replace(scenario.setting, most_ahead=random.randint(1, 4))
+        scenario.gradient_s, scenario.latency_s, scenario.disk_s = 0.004, 0.0003, 0.02
+    if seed in PARTIAL_SEEDS or seed in TRAILING_SEEDS[2::3]:
         spec = scenario.setting.spec
         worker = WorkerSpec(participation=random.randint(4, max(4, spec.workers // 2 + 1)) / spec.workers)
         scenario.setting = replace(scenario.setting, spec=structs.replace(spec, worker=worker))

@@ -80,9 +80,9 @@ def test_an_early_seal_outlives_a_restored_version_only_if_that_is_the_proposal(
     world = World(scenario_of(0))
     world.on_adopt = lambda node, version: None  # etcd has committed neither
     host = world.nodes[3].agent.host
-    while not (early := host._early_seal):
+    while len(host._seals) < 2:
         world.clock.run_for(0.001)
-    proposed = host.host_seal.proposed
+    proposed, early = host.host_seal.proposed, host._seals[1]
     host.on_restored(proposed._replace(record_hash=proposed.record_hash if is_the_same else bytes(32)))
     assert (host.host_seal_of(early.ticket) is early) == is_the_same
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.simulation.faults import Fault
 from tests.simulation.promises import Breach
-from tests.simulation.scenario import OddTiming, Scenario, make_scenario
+from tests.simulation.scenario import TRAILING_SEEDS, OddTiming, Scenario, make_scenario
 from tests.simulation.test_seeds import ALL_SEEDS
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
@@ -17,12 +17,14 @@ from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.input_deadline import InputDeadline
 from turncoat.protocol.leader import Leader
 from turncoat.protocol.leader_seal import LeaderSeal
+from turncoat.protocol.messages import Committed, Found
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import Conviction
 from turncoat.protocol.round import Round
 from turncoat.spec.schema import Spec
 
 BUGS = []
+TRAILING = TRAILING_SEEDS[0]
 
 
 def against(promise, likely_seed=0):
@@ -81,7 +83,7 @@ def a_crafted_input_outlives_its_preview(patch):
 
 @against("Ordered")
 def a_proposal_is_applied_before_its_commit(patch):
-    after(patch, Host, "on_propose", lambda self, _: self._proposed and self._adopt(self._proposed))
+    after(patch, Host, "on_propose", lambda self, _: self.host_seal and self._adopt(self.host_seal.proposed))
 
 
 @against("Ordered")
@@ -171,6 +173,50 @@ def a_stall_is_not_reported(patch):
 def an_overdue_proposal_is_awaited_for_ever(patch):
     original = Host.on_lead
     patch(Host, "on_lead", lambda self, lead, overdue: original(self, lead, 0))
+
+
+@against("Durable", TRAILING + 4)
+def a_proposal_counts_as_stored_with_the_one_under_it(patch):
+    def pass_on(self, *_):
+        for proposal in self._proposals:
+            proposal._acks |= self._proposals[0]._acks
+
+    after(patch, Leader, "_on_stored", pass_on)
+
+
+@against("Ordered", TRAILING)
+def a_commit_vouches_for_the_proposals_above_it(patch):
+    def adopt_all(self, committed):
+        while (
+            self.version
+            and self.version.record_hash == committed.record_hash
+            and self._recorded(self.step + 1)
+        ):
+            self._adopt(self._rounds[1].version)
+
+    original = Agent.on_message
+
+    def on_message(self, machine, message):
+        original(self, machine, message)
+        if isinstance(message, Committed):
+            adopt_all(self.host, message)
+
+    patch(Agent, "on_message", on_message)
+
+
+@against("Fair", TRAILING)
+def a_conviction_on_top_of_a_proposal_is_made_known(patch):
+    def tell(self, case):
+        if self._proposals and case.convictions.keys() - case.shared:
+            case.shared = set(case.convictions)
+            self._tell_members(Found(case.step, list(case.convictions.values()), []))
+
+    after(patch, Leader, "_audit", tell)
+
+
+@against("Live", TRAILING)
+def a_keeper_is_given_steps_out_of_turn(patch):
+    patch(HostSeal, "owes", lambda self, keeper: False)
 
 
 def breaches(seed):

@@ -47,11 +47,13 @@ class LedgerCalls:
         self._distant = distant
         self._ledger, self._spec, self._inbox, self._note = ledger, spec, inbox, timeline.note
         self._beats, self._elections, self._commits = Latest("beat"), Latest("elect"), Latest("commit")
-        self._handovers = Latest("step-down")
+        self._handovers, self._snapshots = Latest("step-down"), Latest("snapshot")
         self._uploads = {keeper: Latest(f"keeper-{keeper}") for keeper in keepers}
         self._wanted: dict[int, tuple[int, Propose]] = {}  # by keeper, the latest proposal and its step
-        self._served: dict[int, int] = {}  # by keeper, the step that this host last gave it
-        self._ahead: dict[int, int] = {}  # likewise for an aggregate before its record
+        self._served: dict[int, tuple[int, Propose]] = {}  # likewise, the one that this host last gave it
+        self._ahead: dict[
+            int, int
+        ] = {}  # by keeper, the step of the last aggregate that went before its record
         self._turned_down: dict[int, tuple[int, str]] = {}  # likewise for one that failed, with the reason
         self._offered = b""  # the basis of the last candidate
         self._beaten: tuple[int, Status] | None = None  # the last epoch and status that etcd took
@@ -129,7 +131,7 @@ class LedgerCalls:
         self._commits.submit(work)
 
     def hash_snapshot(self, version: Version, then: Callable[[bytes], None]) -> None:
-        self._commits.submit(
+        self._snapshots.submit(
             lambda: self._inbox.post(then, hash_of(*snapshot_parts(version.standing, version.state)))
         )
 
@@ -157,7 +159,8 @@ class LedgerCalls:
                 self._turned_down[keeper] = step, str(error)
 
         for keeper, uploads in self._uploads.items():
-            if self._served.get(keeper) == step - 1 and self._wanted[keeper][0] < step:  # so it is free
+            served = self._served.get(keeper)
+            if served and served[0] == step - 1 and served == self._wanted[keeper]:  # so it is free
                 uploads.submit(partial(work, keeper))
 
     def store(
@@ -226,7 +229,7 @@ class LedgerCalls:
         snapshot = snapshot_parts(version.standing, version.state) if has_snapshot else None
         files = StepFiles(propose.record, propose.lab, logged(version.state), snapshot)
         incarnation = self._ledger.put_step(keeper, files, is_ahead=self._ahead.get(keeper) == step)
-        self._served[keeper] = step
+        self._served[keeper] = step, propose
         return incarnation
 
     def _shun(self, machine: int, slow: set[int]) -> None:

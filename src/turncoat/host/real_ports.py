@@ -38,6 +38,7 @@ from turncoat.host.recovery import Recovery
 from turncoat.host.referees import Referees
 from turncoat.host.restoring import ArithmeticDiffers, Restoring
 from turncoat.host.rolling_copy import RollingCopy
+from turncoat.host.room_ahead import with_room_ahead
 from turncoat.host.services import Services
 from turncoat.host.teamwork import Teamwork
 from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
@@ -125,6 +126,7 @@ class RealPorts:
         self.timing = Timing.for_size(manifest.size)
         capacities = [machine.cores for machine in cluster.machines]
         setting = Setting(spec, layout.stripes, capacities, cluster.keepers, config.machines)
+        setting = with_room_ahead(setting, layout.input_bytes)
 
         self._arena, outboxes = Arena(layout), Outboxes(layout)
         public = msgspec.structs.replace(without_secrets(spec), attack=[], fault=[])
@@ -373,6 +375,7 @@ class RealPorts:
         self.agent.on_message(machine, message)
         if isinstance(message, Propose) and (host_seal := self.agent.host.host_seal_of(message.ticket)):
             self.phases.end(host_seal.step, "audit")
+            self.host_workers.on_recorded(host_seal.step)
             self._at(host_seal.step, "commit")
 
     # The ledger
@@ -497,6 +500,9 @@ class RealPorts:
     def abandon(self) -> None:
         self._teamwork.abandon()
 
+    def dismiss(self) -> None:
+        self._audit_requests.abandon()
+
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:
         def on_previewed(undrafted: Collection[int]) -> None:
             self._rolling.on_crafted(preview.step, self._intake.crafted, [m.machine for m in begin.members])
@@ -532,7 +538,8 @@ class RealPorts:
 
     def recheck_slice(self, ticket: Ticket, index: int) -> None:
         then = partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index)
-        self._audit_requests.recheck_slice(self.agent.host.step + 1, index, then)
+        if host_seal := self.agent.host.host_seal_of(ticket):
+            self._audit_requests.recheck_slice(host_seal.step, index, then)
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         self._audit_requests.recompute(

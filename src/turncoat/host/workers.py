@@ -86,6 +86,7 @@ class Workers:
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
         self._wavered: tuple[int, str] | None = None  # the step, and why the run must end
+        self._recorded = 0
         self._is_flush_due, self._unseen_s = False, 0.0
         self.numbers = itertools.count(1)
         switchboard.listen(Answer, self._on_news)
@@ -123,6 +124,11 @@ class Workers:
         self._bulletin.post(version.standing.step, version.record_hash, version.model_hash)
         if len(self._bulletin) % TELL_STEPS == 0:
             self.tell_everyone()
+        self.on_recorded(version.standing.step)
+
+    def on_recorded(self, step: int) -> None:
+        """This step is proposed or committed."""
+        self._recorded = max(self._recorded, step)
         self._fail_if_wavered()
 
     @property
@@ -216,8 +222,8 @@ class Workers:
             self._fail_if_wavered()
 
     def _fail_if_wavered(self) -> None:
-        """Inputs are asked for early, and the run must not end before the sound step under them commits."""
-        if self._wavered and self._wavered[0] <= (self._bulletin.step or 0) + 1:
+        """Inputs are asked for early, and the run must not end without the sound step under them."""
+        if self._wavered and self._wavered[0] <= self._recorded + 1:
             self._fail(self._wavered[1])
 
     def _on_new_process(self, worker: int, had_live: bool) -> None:

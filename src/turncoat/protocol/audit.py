@@ -70,6 +70,8 @@ class Case:
         self.entries: list[Entry] = []  # the latest seal
         self.draw = Draw(NOTHING, [], [], [])
         self.convictions: dict[int, Conviction] = {}  # only grows
+        self.shared: set[int] = set()  # those of them that the hosts have been told
+        self.notes: list[bytes] = []  # the hosts', on each of its seals
         self.caught: set[int] = set()
         self.escalated = False
         self._convicted_before = set(standing.convicted)
@@ -112,6 +114,11 @@ class Case:
     @property
     def must_reseal(self) -> bool:
         return self.spec.audit.expel and bool(self._false_inputs)
+
+    @property
+    def moves_line(self) -> bool:
+        """Whether it expels somebody whose place in the next draw the hosts have yet to give away."""
+        return bool(self.convictions and self.spec.is_partial and self.spec.audit.expel)
 
     def seal(self, entries: Iterable[Entry], malformed: Iterable[Subject] = ()) -> Draw:
         self.suspend()

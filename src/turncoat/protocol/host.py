@@ -1,10 +1,10 @@
-"""The host's state machine: one committed version, the round on top of it, and one candidate ahead.
+"""The host's state machine: one committed version, a few proposals on top of it, and a candidate on those.
 
 A version is adopted only under a record hash that etcd has shown, so hosts apply the same steps in
 the same order. Everything else here is work in progress that any new attempt may throw away.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import Recheck
@@ -25,7 +25,7 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.placement import place_workers
 from turncoat.protocol.ports import Ports, Setting, Version
-from turncoat.protocol.record import Entry, quorum
+from turncoat.protocol.record import Entry, quorum, stores_inputs
 from turncoat.protocol.round import Round
 from turncoat.protocol.statements import NOTHING, Signed
 from turncoat.protocol.storing import Storing
@@ -40,8 +40,7 @@ class Host:
         self._machine, self._boot = machine, boot
         self.version: Version | None = None  # committed; its step only rises
         self.begin: Begin | None = None  # the attempt that this host is a member of
-        self.host_seal: HostSeal | None = None
-        self._early_seal: HostSeal | None = None  # on top of what that has proposed
+        self._seals: list[HostSeal] = []  # of the steps after `version`. All but the last are proposed
         self._latest_attempt = Attempt(0, 0)  # only rises
         self.leader = machine  # of that attempt
         self._head = 0  # the step to restore up to
@@ -49,9 +48,9 @@ class Host:
         self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
         self.nearly_back: set[int] = set()  # those whose parent is only a step or two from one that is here
         self._restoring_from = -1
-        self._round: Round | None = None  # on top of `version`
-        self._ahead: Round | None = None  # on top of a candidate; if it exists, only it has requests
-        self._proposed: Version | None = None  # outlives its attempt, whose commit may have gone through
+        # On top of `version`, of each proposal, and of any candidate. Only the last has requests.
+        # They outlive their attempt, whose commits may have gone through.
+        self._rounds: list[Round] = []
         self._found: list[Found] = []
         self._attendance = Attendance()
         self.storing = Storing(self._spec, ports, at_once=setting.alone)
@@ -64,10 +63,22 @@ class Host:
     def step(self) -> int:
         return self.version.standing.step if self.version else -1
 
+    @property
+    def host_seal(self) -> HostSeal | None:
+        """That of the next step to be committed."""
+        return self._seals[0] if self._seals else None
+
     def host_seal_of(self, ticket: Ticket) -> HostSeal | None:
-        return next(
-            (each for each in (self.host_seal, self._early_seal) if each and each.ticket == ticket), None
-        )
+        return next((each for each in self._seals if each.ticket == ticket), None)
+
+    def _recorded(self, step: int) -> Round | None:
+        """The round on top of this step, if that is the committed one or has been proposed."""
+        index = step - self.step
+        round_ = self._rounds[index] if 0 <= index < len(self._rounds) else None
+        return round_ if round_ and round_.version.record_hash else None
+
+    def _has_record(self, step: int, record_hash: bytes) -> bool:
+        return (round_ := self._recorded(step)) is not None and round_.version.record_hash == record_hash
 
     def has_enough_workers(self, begin: Begin) -> bool:
         """Whether the members of an attempt run enough workers for a seal."""
@@ -81,16 +92,17 @@ class Host:
 
     def on_tick(self) -> None:
         self._report()
-        if self.host_seal:
-            self.host_seal.on_tick()
+        for host_seal in self._seals:
+            host_seal.on_tick()
 
     # Keeping up with the ledger
 
     def on_lead(self, lead: Lead, overdue: int) -> None:
         """`overdue` is a committed step that is too old for its proposal to be still on the way."""
-        # No leader commits two steps past a member, since it needs that member's report.
-        is_passed = lead.step > max(self.step, self._head) + 1
-        may_be_finished = self.host_seal and self.host_seal.proposed and lead.step == self.step
+        # No leader commits two steps past a member's last proposal, since it needs that member's report.
+        proposed = self.step + sum(bool(each.proposed) for each in self._seals)
+        is_passed = lead.step > max(proposed, self._head) + 1
+        may_be_finished = lead.step < proposed and self._has_record(lead.step, lead.record_hash)
         if self.begin and (is_passed or (lead.epoch > self.begin.attempt.epoch and not may_be_finished)):
             self._leave()
         self.on_committed(Committed(lead.step, lead.record_hash))
@@ -99,11 +111,12 @@ class Host:
         self._catch_up()
 
     def on_committed(self, committed: Committed) -> None:
-        proposed = self._proposed
-        if proposed and proposed.record_hash == committed.record_hash and committed.step == self.step + 1:
-            self._adopt(proposed)
+        """A record's hash also vouches for the proposals under it."""
+        while self.step < committed.step and self._has_record(committed.step, committed.record_hash):
+            self._adopt(self._rounds[1].version)
 
     def on_restored(self, version: Version) -> None:
+        self.on_committed(Committed(version.standing.step, version.record_hash))
         if version.standing.step > self.step:
             self._adopt(version)
 
@@ -118,31 +131,50 @@ class Host:
             self._ports.restore(self.version)
 
     def _adopt(self, version: Version) -> None:
-        early_seal, self._early_seal = self._early_seal, None
-        if self.host_seal and not self.host_seal.proposed:
+        before, seals = self.version, self._seals
+        if seals and seals[0].proposed is version:
+            done = seals.pop(0)
+            self.storing.on_committed(done.step, done.inputs)
+            if self.begin and done.replay_from is not None:
+                self._ports.copy_parents(self.begin, version, done.replay_from)
+        elif seals:
             self._ports.abandon()
-        elif early_seal and not (self._proposed and self._proposed.record_hash == version.record_hash):
-            self._ports.abandon()
-            early_seal = None
-        if self.host_seal and self.host_seal.proposed is version:
-            self.storing.on_committed(self.host_seal.step, self.host_seal.inputs)
-            if self.begin and self.host_seal.replay_from is not None:
-                self._ports.copy_parents(self.begin, version, self.host_seal.replay_from)
-        ahead = self._ahead
-        if ahead and ahead.basis == version.standing.basis:
-            ahead.version = version
-        else:
-            self._silence(ahead)
-            ahead = Round(version)
-        self._silence(self._round)
-        self.version, self._round, self._ahead = version, ahead, None
-        self.host_seal, self._proposed = early_seal, None
+            seals.clear()
+        was_asking = self._asking
+        self._rebase_rounds(version)
+        self.version = version
         self._found = [found for found in self._found if found.step > self.step]
         self._cold_steps -= bool(self.begin)
         self._ports.adopt(version)
-        self._ask()
-        if early_seal:
-            early_seal.on_version_committed()
+        if not (
+            before and was_asking is self._asking and before.standing.convicted == version.standing.convicted
+        ):
+            self._ask()
+        for host_seal in seals:
+            host_seal.store_what_is_due()
+        if seals and not self._is_too_far(seals[:-1]):
+            seals[-1].on_room()
+
+    def _rebase_rounds(self, version: Version) -> None:
+        """Keep those that rest on this version."""
+        rounds, kept = self._rounds, [Round(version)]
+        for index, round_ in enumerate(rounds):
+            if round_.basis == version.standing.basis:
+                kept = rounds[index:] if round_.version is version else [round_]
+                round_.version = version
+        if rounds and rounds[-1] is not kept[-1]:
+            self._silence(rounds[-1])
+        self._rounds = kept
+
+    def _drop_rounds_after(self, round_: Round) -> None:
+        while self._rounds[-1] is not round_:
+            self._silence(self._rounds.pop())
+
+    def _is_too_far(self, proposals: Sequence[HostSeal]) -> bool:
+        """Whether a candidate on top of these must wait. What it owes the keepers follows from commits."""
+        return len(proposals) > self._setting.most_ahead or any(
+            each.inputs or stores_inputs(self._spec, each.step) for each in proposals
+        )
 
     # Attempts
 
@@ -157,14 +189,14 @@ class Host:
         if not any((member.machine, member.boot) == (self._machine, self._boot) for member in begin.members):
             return
         self.begin, self.leader = begin, leader
-        self._silence(self._ahead)
-        self._ahead = None
+        if self._rounds:
+            self._drop_rounds_after(self._rounds[0])
         self._place(begin.placement)
         for found in self._found:
             self._ports.send(leader, found)
-        if self._round:
-            self._silence(self._round, self._round.shown_to)
-            self._round.restart()
+        for round_ in self._rounds:
+            self._silence(round_, round_.shown_to)
+            round_.restart()
         self._ask()
 
     def on_found(self, found: Found) -> None:
@@ -173,7 +205,8 @@ class Host:
 
     def _leave(self) -> None:
         self._ports.abandon()
-        self.begin = self.host_seal = self._early_seal = None
+        self.begin = None
+        self._seals.clear()
 
     def _place(self, placement: list[int]) -> None:
         workers = {worker for worker, machine in enumerate(placement) if machine == self._machine}
@@ -181,11 +214,11 @@ class Host:
             return
         if workers - self._workers:
             self._cold_steps = COLD_STEPS
-        if self._round:
-            self._silence(self._round, self._workers - workers)
+        for round_ in self._rounds:
+            self._silence(round_, self._workers - workers)
             for worker in self._workers - workers:
-                self._round.entries.pop(worker, None)
-                self._round.malformed.pop(worker, None)
+                round_.entries.pop(worker, None)
+                round_.malformed.pop(worker, None)
         self._workers = workers
         self._ports.place(workers)
 
@@ -196,8 +229,8 @@ class Host:
         """The round whose inputs the attempt wants now."""
         if self.begin is None or self.step < self.begin.step:
             return None
-        round_ = self._ahead or self._round
-        return round_ if round_ and round_.step <= self._spec.steps else None
+        round_ = self._rounds[-1]
+        return round_ if round_.step <= self._spec.steps else None
 
     def _ask(self) -> None:
         """Give a request to every worker who owes an input and has none.
@@ -230,19 +263,18 @@ class Host:
             parent = standing.parent(self._spec, worker)
             if parent != NOTHING and not self._ports.has_input(worker, parent):
                 lost.add(worker)
-        if (wanted := lost - self._recovering) and self.version:  # no candidate has an input of theirs
+        if (wanted := lost - self._recovering) and self.version:  # no proposal has an input of theirs
             self._recovering |= wanted
             self._ports.recover_parents(self.version.standing, sorted(wanted))
         round_.changed = True
         self._report()
 
-    def _silence(self, round_: Round | None, workers: Iterable[int] | None = None) -> None:
+    def _silence(self, round_: Round, workers: Iterable[int] | None = None) -> None:
         """Withdraw a round's requests, so that late answers to them count for nothing."""
-        if round_:
-            asked = sorted(round_.asked if workers is None else round_.asked.keys() & set(workers))
-            self._ports.cancel_inputs(asked)
-            for worker in asked:
-                del round_.asked[worker]
+        asked = sorted(round_.asked if workers is None else round_.asked.keys() & set(workers))
+        self._ports.cancel_inputs(asked)
+        for worker in asked:
+            del round_.asked[worker]
 
     def on_parents_recovered(self, workers: Collection[int]) -> None:
         self._recovering.difference_update(workers)
@@ -257,8 +289,8 @@ class Host:
 
     def on_input(self, worker: int, commitment: Signed | None, norm: float = 0.0) -> None:
         """A worker answered its live request: with an authentic commitment to sound bytes, or None."""
-        round_ = self._ahead or self._round
-        assert round_ and worker in round_.asked
+        round_ = self._rounds[-1]
+        assert worker in round_.asked
         entry = None
         if commitment:
             entry = Entry(worker, commitment.statement.result, commitment.signature, norm)
@@ -291,44 +323,41 @@ class Host:
             self._ports.preview(self.begin, round_.version, preview)
 
     def on_previewed(self, undrafted: Collection[int] = ()) -> None:
-        round_ = self._ahead or self._round
-        assert round_
-        round_.on_previewed(undrafted)
+        self._rounds[-1].on_previewed(undrafted)
         self._report()
 
     def on_seal(self, seal: Seal) -> None:
-        begin, ahead = self.begin, self._ahead
-        is_early = ahead is not None and ahead.version is self._proposed and ahead.step == seal.step
-        round_ = ahead if is_early else self._round
-        if not (begin and round_ and (begin.attempt, round_.step) == (seal.ticket.attempt, seal.step)):
+        begin, round_, seals = self.begin, self._recorded(seal.step - 1), self._seals
+        if not (begin and round_ and begin.attempt == seal.ticket.attempt):
             return
         self._ports.abandon()
-        if not is_early:
-            self._silence(ahead)
-            self._ahead = None
+        self._drop_rounds_after(round_)
+        seals[:] = [each for each in seals if each.step < seal.step]
         self._patience_s = seal.patience_s
         for worker in round_.entries:  # also one that only just missed the preview
             self._attendance.on_time(worker, round_.step)
         for worker in round_.owing - round_.newcomers:
             self._attendance.on_missed(worker, round_.step)
-        assignment = Assignment(self._machine, self.leader, begin, round_.version, seal, is_early)
-        host_seal = HostSeal(
-            self._setting, self._ports, self._attendance, self.storing, assignment, self._go_ahead
+        assignment = Assignment(
+            self._machine, self.leader, begin, round_.version, seal, self._is_too_far(seals), seals
         )
-        self.host_seal, self._early_seal = (self.host_seal, host_seal) if is_early else (host_seal, None)
+        seals.append(
+            HostSeal(self._setting, self._ports, self._attendance, self.storing, assignment, self._go_ahead)
+        )
 
     def _go_ahead(self) -> None:
         """Start the next gradients on the candidate, while this step is audited and stored."""
-        assert self.host_seal and self.host_seal.candidate
-        self._silence(self._round)
-        self._ahead = Round(self.host_seal.candidate)
+        candidate = self._seals[-1].candidate
+        assert candidate
+        self._silence(self._rounds[-1])
+        self._rounds.append(Round(candidate))
         self._ask()
 
     def on_recompute(self, recompute: Recompute) -> None:
-        begin, version = self.begin, self.version
-        if begin and version and (begin.attempt, self.step + 1) == (recompute.attempt, recompute.step):
+        round_ = self._recorded(recompute.step - 1)
+        if self.begin and round_ and self.begin.attempt == recompute.attempt:
             for recheck in recompute.rechecks:
-                self._ports.recompute(version, recheck)
+                self._ports.recompute(round_.version, recheck)
 
     def on_recomputed(self, step: int, recheck: Recheck, digest: bytes, finite: bool) -> None:
         if self.begin:
@@ -336,7 +365,5 @@ class Host:
 
     def on_propose(self, propose: Propose) -> None:
         if host_seal := self.host_seal_of(propose.ticket):
-            self._ports.abandon()  # whoever has not answered by now is not needed
-            self._proposed = host_seal.on_propose(propose)
-            assert self._ahead
-            self._ahead.version = self._proposed
+            self._ports.dismiss()  # whoever has not answered by now is not needed
+            self._rounds[-1].version = host_seal.on_propose(propose)

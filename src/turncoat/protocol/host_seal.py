@@ -7,12 +7,12 @@ for as long as the lab is at work on an answer.
 Peers and referees are asked at the seal, and owners as soon as the defense has run. So they use cores that
 the exchanges leave idle, and the record is made and stored while the next inputs are computed.
 
-A seal may come while the step before is only proposed. Then the host combines, and asks owners and peers, but
-takes no candidate and reports nothing until that step is committed.
+A seal may come while the steps before are only proposed. If they are too many, the host combines, and asks
+owners and peers, but takes no candidate and reports nothing until a commit makes room.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from itertools import chain
 from typing import NamedTuple
@@ -38,7 +38,8 @@ class Assignment(NamedTuple):
     begin: Begin
     version: Version
     seal: Seal
-    is_early: bool = False  # the version is not committed yet
+    is_early: bool = False  # its candidate must wait for a commit
+    seals: Sequence["HostSeal"] = ()  # all that the host has at any time
 
 
 class HostSeal:
@@ -53,7 +54,7 @@ class HostSeal:
     ) -> None:
         """`go_ahead` is called once, when the next step may start on the candidate."""
         self._setting, self._spec, self._ports, self._attendance = setting, setting.spec, ports, attendance
-        self._machine, self._leader, begin, version, seal, self._is_early = assignment
+        self._machine, self._leader, begin, version, seal, self._is_early, self._seals = assignment
         self._begin, self._version, self._seal = begin, version, seal
         self._go_ahead = go_ahead
         self.ticket = seal.ticket
@@ -79,7 +80,7 @@ class HostSeal:
         self.inputs: dict[bytes, int] = {}  # parents to store with this step, and whose
         self.replay_from: int | None = None  # of the proposed record
         self._propose: Propose | None = None
-        self._retry_at: dict[int, float] = {}  # by keeper
+        self._store_at: dict[int, float] = {}  # by keeper
         self._acks: dict[int, int] = {}  # likewise
 
         ports.combine(begin, version, seal)
@@ -98,9 +99,7 @@ class HostSeal:
             self._give_up_on_workers()
         elif self._built and (self._peers or self._owners):
             self._advance()
-        for keeper in [keeper for keeper, time in self._retry_at.items() if now >= time]:
-            del self._retry_at[keeper]
-            self._store(keeper)
+        self.store_what_is_due()
 
     def on_peer(self, worker: int, signed: Signed | None) -> None:
         """A peer answered: with an authentic statement, or else with None."""
@@ -122,10 +121,10 @@ class HostSeal:
         ]
         self._ports.ask_owners(self.ticket, claims)
 
-    def on_version_committed(self) -> None:
-        self._is_early = False
-        if self._built_early:
-            self.on_built(self._built_early)
+    def on_room(self) -> None:
+        built, self._built_early, self._is_early = self._built_early, None, False
+        if built:
+            self.on_built(built)
 
     def on_built(self, built: Built) -> None:
         if self._is_early:
@@ -186,24 +185,25 @@ class HostSeal:
             standing, self.candidate.state, propose.record_hash, self._built.outcome.model
         )
         self._propose, self.replay_from = propose, propose.replay_from
-        for keeper in self._setting.keepers:
-            self._store(keeper)
+        self._store_at = dict.fromkeys(self._setting.keepers, -math.inf)
+        self.store_what_is_due()
         return self.proposed
 
     def on_serve(self, propose: Propose) -> None:
         if self._propose is None:  # it was lost with a link, which ends the attempt
             return
         before, self._propose = self._propose.keepers, propose
-        for keeper in sorted(set(propose.keepers).difference(before)):
-            self._retry_at.pop(keeper, None)
-            self._store(keeper)
+        self._store_at |= dict.fromkeys(sorted(set(propose.keepers).difference(before)), -math.inf)
+        self.store_what_is_due()
 
     def on_stored(self, keeper: int, incarnation: int | None, reason: str = "") -> None:
         self._tell(Stored(self.ticket, keeper, incarnation, reason))
         if incarnation is None:
-            self._retry_at[keeper] = self._ports.now() + Timing.retry_s
-        else:
-            self._acks[keeper] = incarnation
+            self._store_at[keeper] = self._ports.now() + Timing.retry_s
+            return
+        self._acks[keeper] = incarnation
+        for host_seal in self._seals:
+            host_seal.store_what_is_due()
 
     def on_finish(self, leader: int) -> None:
         self._leader = leader
@@ -213,10 +213,18 @@ class HostSeal:
     def on_storing(self, keeper: int, reason: str) -> None:
         self._tell(Stored(self.ticket, keeper, None, reason, moving=True))
 
-    def _store(self, keeper: int) -> None:
-        assert self._propose and self.proposed
-        if self.inputs or keeper in self._propose.keepers:
-            self._ports.store(self._propose, keeper, self.proposed, self.inputs)
+    def store_what_is_due(self) -> None:
+        """A keeper takes a step only on top of the one before, which it can fetch only once committed."""
+        for keeper, time in list(self._store_at.items()):
+            assert self._propose and self.proposed
+            is_next = not any(each.step < self.step and each.owes(keeper) for each in self._seals)
+            if is_next and self._ports.now() >= time:
+                del self._store_at[keeper]
+                if self.inputs or keeper in self._propose.keepers:
+                    self._ports.store(self._propose, keeper, self.proposed, self.inputs)
+
+    def owes(self, keeper: int) -> bool:
+        return bool(self._propose and keeper in self._propose.keepers) and keeper not in self._acks
 
     def _truth(self, index: int) -> bytes:
         assert self._built

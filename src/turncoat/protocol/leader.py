@@ -2,6 +2,10 @@
 
 It holds nothing that a successor needs. Whatever goes wrong, it begins a new attempt on top of the
 last committed step, or resigns. Only the etcd transaction decides whether a step happened.
+
+One step at a time is sealed and judged. Its record then joins the proposals, which are stored and committed
+in order while the next steps go on. A new attempt drops them. So whatever must last waits until there are
+none: a conviction, the run's end, and any attempt that no fault forces.
 """
 
 from collections import deque
@@ -17,7 +21,7 @@ from turncoat.protocol.contacts import Contacts
 from turncoat.protocol.host import Host
 from turncoat.protocol.input_deadline import InputDeadline
 from turncoat.protocol.lead import Lead, State, Status
-from turncoat.protocol.leader_seal import EarlySeal, LeaderSeal, Servers
+from turncoat.protocol.leader_seal import LeaderSeal, Servers
 from turncoat.protocol.membership import Membership
 from turncoat.protocol.messages import (
     Arrived,
@@ -75,16 +79,13 @@ class Leader:
         self._tickets = 0
         self._servers = Servers(contacts.pings)
         self._gatherings: dict[tuple[int, bytes], InputDeadline] = {}  # by step and basis
-        self._leader_seal: LeaderSeal | None = None
-        self._early: EarlySeal | None = None  # of the step after that seal's
-        self._acks: Mapping[int, int] | None = (
-            None  # of the commit in flight, during which nothing else moves
-        )
+        self._proposals: deque[LeaderSeal] = deque()  # of the steps after the head
+        self._acks: Mapping[int, int] | None = None  # of the commit in flight, during which no attempt begins
         self._retry_commit_at: float | None = None
+        self._end_after_proposals: Status | None = None
 
-        self._case: Case | None = None  # of the step after the head; these three outlive its attempts
-        self._notes: list[bytes] = []
-        self._shared: set[int] = set()  # convictions that the hosts have been told
+        self._case: Case | None = None  # of the step after the proposals. It outlives its attempts
+        self._leader_seal: LeaderSeal | None = None  # of that step, until its record is made
         self._found: list[Found] = []
         self._examined = False
 
@@ -109,10 +110,10 @@ class Leader:
         if self._acks is not None:
             if self._retry_commit_at is not None and now >= self._retry_commit_at:
                 self._commit()
-            self._look_ahead()
+            self._advance()
             return
         input_deadline = self._input_deadline()
-        busy = self._leader_seal is not None or (input_deadline is not None and input_deadline.with_lab)
+        busy = self._next_to_commit is not None or (input_deadline is not None and input_deadline.with_lab)
         is_overdue = now - self._ticket_at > max(self._stuck_s, SLOW_STEPS * self._step_s)
         if is_overdue and input_deadline and input_deadline.is_crafting:
             self._on_work(now)
@@ -130,12 +131,15 @@ class Leader:
 
     def _is_finishing(self, now: float) -> bool:
         """A proposed step needs only the keepers, so the loss of a member is no reason to make it again."""
-        is_proposed = self._leader_seal is not None and self._leader_seal.record_hash is not None
-        return is_proposed and now - self._proposed_at < self._timing.finish_s
+        return bool(self._proposals) and now - self._proposed_at < self._timing.finish_s
 
     @property
     def _begin(self) -> Begin | None:
         return self._membership.begin
+
+    @property
+    def _next_to_commit(self) -> LeaderSeal | None:
+        return self._proposals[0] if self._proposals else self._leader_seal
 
     @property
     def _step_s(self) -> float:
@@ -150,26 +154,26 @@ class Leader:
 
     def _start(self, boots: Mapping[int, int], topped_up: int | None = None) -> None:
         self._leader_seal, self._gatherings, self._examined = None, {}, False
-        self._early = None
+        if self._proposals:
+            self._case, self._proposals, self._end_after_proposals = self._proposals[0].case, deque(), None
         if self._case and topped_up is not None:
             self._case.top_up(topped_up)
         elif self._spec.exchange.late == "wait":  # redoing the whole step gives the bits of a calm run
-            self._forget_case()
+            self._case = None
         elif self._case:
             self._case.suspend()
         self._membership.start(boots, self._head, self._head_hash, self._case.topped_up if self._case else 0)
-
-    def _forget_case(self) -> None:
-        self._case, self._notes, self._shared = None, [], set()
 
     def _beat(self, now: float) -> None:
         self._beat_at = now
         if self._ending:
             self._status = self._ending
         elif self._begin and now - self._progress_at > self._patience_for_status_s():
-            lacking = () if self._leader_seal else stalls.lacking(self._open_case(), self._input_deadline())
+            sealed = self._next_to_commit
+            case = sealed.case if sealed else self._open_case()
+            lacking = () if sealed else stalls.lacking(case, self._input_deadline())
             state: State = "starting" if self._is_warming_up(now) else "stalled"
-            reason, found = f"step {self._head + 1}: {self._why()}", stalls.convictions(self._open_case())
+            reason, found = f"step {self._head + 1}: {self._why()}", stalls.convictions(case)
             self._status = Status(state, reason, lacking, convictions=found)
         if now - self._progress_at > max(self._timing.probation_s, SLOW_STEPS * self._step_s):
             self._relief.forgive()
@@ -177,13 +181,13 @@ class Leader:
 
     def _is_warming_up(self, now: float) -> bool:
         """A run's first seal works in memory that is all new, and takes several steps' time."""
-        is_first = self._status.state == "starting" and self._leader_seal is not None
+        is_first = self._status.state == "starting" and self._next_to_commit is not None
         return is_first and now - self._progress_at < self._timing.first_step_s
 
     def _patience_for_status_s(self) -> float:
         case, input_deadline = self._open_case(), self._input_deadline()
         falls_short = (
-            case and input_deadline and not self._leader_seal and input_deadline.falls_short(case.barred)
+            case and input_deadline and not self._next_to_commit and input_deadline.falls_short(case.barred)
         )
         if falls_short or not self._membership.has_enough_workers():
             return self._timing.resign_s / 2
@@ -193,12 +197,12 @@ class Leader:
 
     def _why(self) -> str:
         assert self._begin
+        if sealed := self._next_to_commit:
+            committing_s = None if self._acks is None else self._ports.now() - self._acked_at
+            return stalls.why_no_commit(sealed.case, sealed, committing_s)
         case = self._open_case()
         if case is None:
             return "the leader is catching up"
-        if self._leader_seal:
-            committing_s = None if self._acks is None else self._ports.now() - self._acked_at
-            return stalls.why_no_commit(case, self._leader_seal, committing_s)
         return stalls.why_no_seal(self._begin, case, self._input_deadline())
 
     # Messages
@@ -218,12 +222,8 @@ class Leader:
         self._membership.on_vitals(machine, vitals, self._progress_at)
 
     def _dispatch(self, attempt: Attempt, machine: int, message: ToLeader | Found) -> None:
-        leader_seal, case, early = self._leader_seal, self._case, self._early
+        leader_seal, case = self._leader_seal, self._case
         match message:
-            case Fail() if early:  # the step before is sound, and is committed first
-                early.unread.setdefault((machine, Fail), message)
-            case Heard() | Report() if early and message.ticket == early.leader_seal.ticket:
-                early.unread[machine, type(message)] = message
             case Fail():
                 self._end(message.status)
             case Found() if message.step == self._head + 1 and self._spec.exchange.late == "drop":
@@ -240,11 +240,17 @@ class Leader:
                     case.on_peer(auditor, signed)
             case Report() if leader_seal and case and message.ticket == leader_seal.ticket:
                 self._on_report(leader_seal, case, machine, message)
-            case Stored() if leader_seal and message.ticket == leader_seal.ticket:
-                for host, serve in leader_seal.on_stored(machine, message, self._ports.now()).items():
+            case Stored():
+                self._on_stored(machine, message)
+
+    def _on_stored(self, machine: int, stored: Stored) -> None:
+        for proposal in self._proposals:
+            if proposal.ticket == stored.ticket:
+                for host, serve in proposal.on_stored(machine, stored, self._ports.now()).items():
                     self._ports.send(host, serve)
-                if message.moving:  # a slow link is no reason to seal again
+                if stored.moving:  # a slow link is no reason to seal again
                     self._ticket_at = self._ports.now()
+        self._commit_if_stored()
 
     def _on_work(self, now: float) -> None:
         """Sealing again would only begin that work anew. Owners and referees may have to repeat it."""
@@ -264,18 +270,18 @@ class Leader:
         leader_seal.on_report(machine, report)
         if not leader_seal.unreported:  # a false slice can be proven only with every host's note
             for each in leader_seal.reports:
-                self._notes.append(each.note)
+                case.notes.append(each.note)
                 for signed, truth in each.false_slices:
                     case.on_false_slice(signed, truth)
 
     def on_snapshot_hashed(self, ticket: Ticket, snapshot: bytes) -> None:
-        if self._leader_seal and self._case and self._leader_seal.ticket == ticket and not self._ending:
-            self._propose(self._leader_seal, self._case, snapshot)
+        if self._leader_seal and self._leader_seal.ticket == ticket and not self._is_ending:
+            self._propose(self._leader_seal, snapshot)
 
     def on_commit(self, ticket: Ticket, committed: bool | None) -> None:
         """etcd's answer. None means that the outcome is unknown, so the same transaction is sent again."""
-        leader_seal, now = self._leader_seal, self._ports.now()
-        if leader_seal is None or leader_seal.ticket != ticket:
+        now = self._ports.now()
+        if not self._proposals or self._proposals[0].ticket != ticket:
             return
         if committed is None:
             self._retry_commit_at = now + self._timing.retry_s / 2
@@ -283,73 +289,57 @@ class Leader:
         if not committed:  # an earlier try may have gone through: the next leader reads the head afresh
             self.deposed = True
             return
-        assert leader_seal.record_hash and self._case
-        self._membership.moves.on_committed(self._case.entries, now)
-        self._head, self._head_hash = self._head + 1, leader_seal.record_hash
+        done = self._proposals.popleft()
+        assert done.record_hash
+        self._membership.moves.on_committed(done.case.entries, now)
+        self._head, self._head_hash = self._head + 1, done.record_hash
         self._tell_members(Committed(self._head, self._head_hash))
-        self._leader_seal, self._acks, self._examined, self._found = None, None, False, []
+        self._acks, self._examined, self._found = None, False, []
         self._gatherings = {key: value for key, value in self._gatherings.items() if key[0] > self._head}
-        moves_line = self._moves_line
-        self._forget_case()
         self._step_time = self._step_time.after(now - self._progress_at, self._timing.stall_s / SLOW_STEPS)
         self._progress_at, self._status = now, Status("running")
         self._stuck_s = max(self._timing.stuck_s, STUCK_FACTOR * (now - self._ticket_at), self._stuck_s / 2)
-        early, self._early = self._early, None
-        if early:
-            self._case, self._leader_seal, self._ticket_at = early.case, early.leader_seal, now
-        if self._head == self._spec.steps:
-            self._end(Status("finished"))
-        elif moves_line and not self._ending:
+        if self._next_to_commit:
+            self._ticket_at = now
+        if self._proposals:
+            self._commit_if_stored()
+        elif self._end_after_proposals or self._head == self._spec.steps:
+            self._end(self._end_after_proposals or Status("finished"))
+        elif done.case.moves_line:
             self._start_anew()
-        elif not self._ending:
+        else:
             self._review(admit=True)
-        for (machine, _), message in early.unread.items() if early else ():
-            self.on_message(machine, message)
+        self._advance()
 
     def _end(self, status: Status) -> None:
-        self._ending = self._ending or status
-        self._beat(self._ports.now())
+        """The proposed steps are sound, and are committed first."""
+        if self._proposals:
+            self._end_after_proposals = self._end_after_proposals or status
+        else:
+            self._ending = self._ending or status
+            self._beat(self._ports.now())
+
+    @property
+    def _is_ending(self) -> bool:
+        return bool(self._ending or self._end_after_proposals)
 
     # One step
 
     def _open_case(self) -> Case | None:
-        """The case of the next step, once this machine has adopted the head."""
+        """The case of the next step: on top of the last proposal, or of the head once this machine has it."""
         version = self._host.version
-        if self._case is None and version and version.record_hash == self._head_hash:
+        if self._case:
+            pass
+        elif self._proposals:
+            if (last := self._proposals[-1]).after and not last.case.moves_line:
+                self._case = Case(self._spec, last.after)
+        elif version and version.record_hash == self._head_hash:
             self._case = Case(self._spec, version.standing)
         return self._case
 
     def _input_deadline(self) -> InputDeadline | None:
         case = self._open_case()
         return self._gatherings.get((case.step, case.standing.basis)) if case else None
-
-    @property
-    def _moves_line(self) -> bool:
-        """Whether this step expels somebody whose place in the next draw the hosts have yet to give away."""
-        return bool(
-            self._case and self._case.convictions and self._spec.is_partial and self._spec.audit.expel
-        )
-
-    def _look_ahead(self) -> None:
-        """Once the record is made, the next step's preview and seal need not wait for the keepers and etcd.
-
-        They do if a new attempt is about to begin, whose frames theirs would only hold up.
-        """
-        after = self._leader_seal.after if self._leader_seal else None
-        if after is None or self._ending or self._early or self._moves_line:
-            return
-        input_deadline = self._gatherings.get((after.step + 1, after.basis))
-        barred, now = after.expelled(self._spec), self._ports.now()
-        barred |= undrawn(self._spec, after.step + 1, barred)
-        if not (input_deadline and input_deadline.closed(barred, now)):
-            return
-        if self._membership.needs_attempt(self._membership.able(admit=True), may_move=True):
-            return
-        if input_deadline.wants_preview:
-            self._preview(after.step + 1, input_deadline, barred)
-        elif not input_deadline.needs_the_late(barred, now):
-            case = Case(self._spec, after)
-            self._early = EarlySeal(case, self._first_seal(case, input_deadline), {})
 
     def _preview(self, step: int, input_deadline: InputDeadline, barred: set[int]) -> None:
         input_deadline.previewing = True
@@ -358,35 +348,40 @@ class Leader:
         self._tell_members(Preview(self._next_ticket(), step, workers))
 
     def _advance(self) -> None:
-        self._look_ahead()
         case, input_deadline = self._open_case(), self._input_deadline()
-        if self._ending or self._acks is not None or case is None or input_deadline is None:
+        if self._is_ending or case is None or input_deadline is None:
             return
         if self._leader_seal is None:
-            self._gather(case, input_deadline)
+            (self._gather_ahead if self._proposals else self._gather)(case, input_deadline)
         self._audit(case)
         leader_seal = self._leader_seal
         if leader_seal is None or leader_seal.unreported or not case.settled or leader_seal.awaits_snapshot:
             return
-        if leader_seal.record_hash:
-            self._acks, self._acked_at = leader_seal.majority(), self._ports.now()
-            if self._acks:
-                self._commit()
-        elif objection := self._ports.objection(case.step, case.convictions.values()):
+        if case.convictions and self._proposals:
+            return
+        if objection := self._ports.objection(case.step, case.convictions.values()):
             self._end(Status("failed", objection))
         elif case.must_reseal:
             self._reseal(case, input_deadline)
         elif stores_snapshot(self._spec, case.step):
             self._hash_snapshot(leader_seal, case)
         else:
-            self._propose(leader_seal, case, NOTHING)
+            self._propose(leader_seal, NOTHING)
+
+    def _gather_ahead(self, case: Case, input_deadline: InputDeadline) -> None:
+        """Not if another attempt is due, whose frames would only queue behind these."""
+        now, membership = self._ports.now(), self._membership
+        if not input_deadline.closed(case.barred, now) or input_deadline.needs_the_late(case.barred, now):
+            return
+        if not membership.needs_attempt(membership.able(admit=True), may_move=True):
+            self._close(case, input_deadline)
 
     def _gather(self, case: Case, input_deadline: InputDeadline) -> None:
         now = self._ports.now()
         while self._found:
             found = self._found.pop()
             case.restore(found.convictions)
-            self._notes[:0] = [note for note in found.notes if note not in self._notes]
+            case.notes[:0] = [note for note in found.notes if note not in case.notes]
         if input_deadline.needs_the_late(case.barred, now):
             self._start_anew()
         elif self._redraw(case, input_deadline):
@@ -397,7 +392,11 @@ class Leader:
                 self._examine(case, input_deadline)
             elif is_stalled and case.is_hopeless(input_deadline.malformed, input_deadline.withheld):
                 case.examine(input_deadline.malformed.values())  # some may have come since
-        elif input_deadline.wants_preview:
+        else:
+            self._close(case, input_deadline)
+
+    def _close(self, case: Case, input_deadline: InputDeadline) -> None:
+        if input_deadline.wants_preview:
             self._preview(case.step, input_deadline, case.barred)
         else:
             self._leader_seal = self._first_seal(case, input_deadline)
@@ -447,7 +446,7 @@ class Leader:
         self._tell_members(
             Seal(ticket, case.step, admitted(case.entries), draw.peers, input_deadline.patience_s)
         )
-        return LeaderSeal(self._setting, self._begin, ticket, case.step, self._servers)
+        return LeaderSeal(self._setting, self._begin, ticket, case, self._servers)
 
     def _reseal(self, case: Case, input_deadline: InputDeadline) -> None:
         self._leader_seal = None
@@ -466,10 +465,14 @@ class Leader:
         wanted = sorted(case.wanted(), key=lambda recheck: placement[recheck.beside])
         for machine, rechecks in groupby(wanted, key=lambda recheck: placement[recheck.beside]):
             self._ports.send(machine, Recompute(self._begin.attempt, case.step, list(rechecks)))
-        if len(case.convictions) > len(self._shared) and self._spec.exchange.late == "drop":
-            fresh = [c for worker, c in case.convictions.items() if worker not in self._shared]
-            self._shared = set(case.convictions)
-            notes = list(self._notes) if any(c.reason == "false_slice" for c in fresh) else []
+        if (
+            len(case.convictions) > len(case.shared)
+            and self._spec.exchange.late == "drop"
+            and not self._proposals
+        ):
+            fresh = [c for worker, c in case.convictions.items() if worker not in case.shared]
+            case.shared = set(case.convictions)
+            notes = list(case.notes) if any(c.reason == "false_slice" for c in fresh) else []
             self._tell_members(Found(case.step, fresh, notes))
 
     def _hash_snapshot(self, leader_seal: LeaderSeal, case: Case) -> None:
@@ -481,21 +484,26 @@ class Leader:
             )
             self._ports.hash_snapshot(leader_seal.ticket, Version(standing, host_seal.candidate.state))
 
-    def _propose(self, leader_seal: LeaderSeal, case: Case, snapshot: bytes) -> None:
+    def _propose(self, leader_seal: LeaderSeal, snapshot: bytes) -> None:
         leader_seal.awaits_snapshot, self._proposed_at = False, self._ports.now()
-        for machine, propose in leader_seal.propose(case, self._head_hash, self._notes, snapshot).items():
+        previous = self._proposals[-1].record_hash if self._proposals else self._head_hash
+        assert previous
+        for machine, propose in leader_seal.propose(previous, snapshot).items():
             self._ports.send(machine, propose)
+        self._proposals.append(leader_seal)
+        self._leader_seal = self._case = None
+        self._advance()
+
+    def _commit_if_stored(self) -> None:
+        if self._proposals and self._acks is None and (acks := self._proposals[0].majority()):
+            self._acks = acks
+            self._commit()
 
     def _commit(self) -> None:
-        assert self._leader_seal and self._leader_seal.record_hash and self._acks
+        first = self._proposals[0]
+        assert first.record_hash and self._acks
         self._retry_commit_at = None
-        self._ports.commit(
-            self._leader_seal.ticket,
-            self._head + 1,
-            self._head_hash,
-            self._leader_seal.record_hash,
-            self._acks,
-        )
+        self._ports.commit(first.ticket, self._head + 1, self._head_hash, first.record_hash, self._acks)
 
     def _next_ticket(self) -> Ticket:
         assert self._begin

@@ -3,12 +3,11 @@
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
-from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket, ToLeader
+from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import COPY_PERIOD, Standing, encode_lab, encode_record
 from turncoat.protocol.statements import hash_of
@@ -39,10 +38,10 @@ class Servers:
 
 
 class LeaderSeal:
-    def __init__(self, setting: Setting, begin: Begin, ticket: Ticket, step: int, choice: Servers) -> None:
-        self.ticket = ticket
+    def __init__(self, setting: Setting, begin: Begin, ticket: Ticket, case: Case, choice: Servers) -> None:
+        self.ticket, self.case = ticket, case
         self._machines = [member.machine for member in begin.members]
-        self._spec, self._alone, self._step = setting.spec, setting.alone, step
+        self._spec, self._alone, self._step = setting.spec, setting.alone, case.step
         self._has_all_workers = set(self._machines).issuperset(begin.placement)
         self._keepers, self._choice = setting.keepers, choice
         self._servers: dict[int, int] = {}  # by keeper, once proposed
@@ -72,11 +71,10 @@ class LeaderSeal:
                 )
         self._reports[machine] = report
 
-    def propose(
-        self, case: Case, previous: bytes, notes: Sequence[bytes], snapshot: bytes
-    ) -> dict[int, Propose]:
+    def propose(self, previous: bytes, snapshot: bytes) -> dict[int, Propose]:
         """Make the record, and return what to tell each member."""
-        lab, reports = encode_lab(notes), self.reports
+        case, reports = self.case, self.reports
+        lab = encode_lab(case.notes)
         record = case.record(
             previous,
             reports[0].outcome,
@@ -129,11 +127,3 @@ class LeaderSeal:
     def majority(self) -> dict[int, int] | None:
         """The incarnations of the keepers that hold the whole step, once they are a majority."""
         return dict(self._acks) if 2 * len(self._acks) > len(self._keepers) else None
-
-
-class EarlySeal(NamedTuple):
-    """A seal on top of a proposal. Nothing about it is judged until that is committed."""
-
-    case: Case
-    leader_seal: LeaderSeal
-    unread: dict[tuple[int, type], ToLeader]  # by sender and kind

@@ -27,6 +27,7 @@ class Setting:
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
+    most_ahead: int = 0  # proposals that may lie under a host's candidate. Each holds a step's memory
 
 
 class Version(NamedTuple):
@@ -141,6 +142,9 @@ class Ports(Protocol):
 
     def abandon(self) -> None:
         """Give up all work begun below, so that no answer to it arrives."""
+
+    def dismiss(self) -> None:
+        """Likewise, but only for what owners, peers and referees have been asked."""
 
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:
         """With the other members, show inputs to the lab and release those held. `Host.on_previewed`."""

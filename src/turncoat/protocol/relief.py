@@ -57,7 +57,8 @@ class _Chart:
 
     reported_at: float
     vitals: Vitals | None = None
-    input_s: float = 0.0  # until half of its inputs were in, at the last seal
+    input_s: float = 0.0  # until half of its inputs were in, at the quicker of the last two seals
+    last_input_s: float = 0.0
     slow: Slow | None = None
     is_ailing: bool = False
     score_s: float = 0.0  # rises while it shows a sign, and falls at half that rate while it does not
@@ -109,7 +110,8 @@ class Relief:
 
     def on_inputs(self, halfway_s: Mapping[int, float]) -> None:
         for machine, chart in self._charts.items():
-            chart.input_s = halfway_s.get(machine, 0.0)
+            took_s = halfway_s.get(machine, 0.0)
+            chart.input_s, chart.last_input_s = min(took_s, chart.last_input_s or took_s), took_s
 
     def on_vitals(
         self,

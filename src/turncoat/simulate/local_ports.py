@@ -222,6 +222,9 @@ class LocalPorts:
     def abandon(self) -> None:
         """The leader ends a ticket only once all its work is done."""
 
+    def dismiss(self) -> None:
+        pass
+
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:
         self._asked.shown = preview.workers
 
