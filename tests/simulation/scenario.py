@@ -97,7 +97,7 @@ def make_scenario(seed):
     )
     if random.random() < PLOT_SHARE:
         bend(random, scenario)
-    scenario.setting = replace(scenario.setting, most_ahead=Random(f"ahead {seed}").choice([0, 1, 4, 4]))
+    scenario.setting = _as_if_large(Random(f"ahead {seed}"), scenario.setting)
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
     if seed in MOVING_SEEDS or seed in TRAILING_SEEDS[1::3]:
@@ -110,6 +110,11 @@ def make_scenario(seed):
         worker = WorkerSpec(participation=random.randint(4, max(4, spec.workers // 2 + 1)) / spec.workers)
         scenario.setting = replace(scenario.setting, spec=structs.replace(spec, worker=worker))
     return _with_slow_machines(random, scenario) if seed >= FIRST_SLOW_SEED else scenario
+
+
+def _as_if_large(random, setting):
+    most_ahead, fan, report_s = map(random.choice, ([0, 1, 4, 4], [0, 1, 2], [0.0, 0.05]))
+    return replace(setting, most_ahead=most_ahead, fan=fan, report_s=report_s)
 
 
 def _with_slow_machines(random, scenario):

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from bench.control_plane import Cluster
 from tests.simulation.faults import Fault
 from tests.simulation.scenario import Scenario
 from tests.simulation.test_recovery import commit_times
@@ -13,6 +14,7 @@ from turncoat.protocol.agent import Agent
 from turncoat.protocol.messages import Ping
 from turncoat.protocol.pinging import FEW
 from turncoat.protocol.ports import Setting
+from turncoat.protocol.seal_relay import FAN_BYTES, LEAST_FAN
 from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import AuditSpec, Spec
 
@@ -44,6 +46,32 @@ def test_a_calm_host_sends_few_pings_and_seldom_reads_etcd(monkeypatch):
     assert max(pings.values()) <= 1.25 * (FEW + 1) * (last - first) / Timing.ping_s
     assert max(reads.values()) <= last - first + 5
     assert world.ledger.lead.epoch == 1 and not any(record.left_out for record in world.records)
+
+
+def traffic(workers, machines):
+    """Of the protocol, without pings and probes: each machine's messages and bytes in a step."""
+    cluster, steps = Cluster(workers, machines), 4
+    cluster.run_to(2)
+    cluster.forget_costs()
+    cluster.run_to(2 + steps)
+    return [
+        [
+            sum(sent[kind] for kind in sent.keys() - {"Ping", "Probe", "Vitals"}) / steps
+            for sent in (each.messages, each.bytes)
+        ]
+        for each in sorted(cluster.machines, key=lambda each: each.index != cluster.lead.leader)
+    ]
+
+
+@pytest.mark.parametrize(("workers", "machines"), [(512, 16), (512, 64), (4096, 16), (4096, 64)])
+def test_no_machine_sends_bytes_for_each_pair_of_worker_and_machine(workers, machines):
+    (messages, sent_bytes), *hosts = traffic(workers, machines)
+    relayed_bytes, record_bytes = max(FAN_BYTES, LEAST_FAN * 48 * workers), 185 * workers
+    assert messages <= 4 * machines + 16 + 16  # and for referees, and entries
+    assert sent_bytes <= relayed_bytes + 2 * record_bytes + (500 + workers / 8) * machines
+    assert max(sent for _, sent in hosts) <= relayed_bytes + 1000 + 200 * workers / machines
+    if workers / machines <= 64:  # or their inputs take long enough for more reports
+        assert sum(count for count, _ in hosts) <= 4 * machines + 32 + 16
 
 
 @pytest.mark.parametrize("victim", ["leader", "any"])

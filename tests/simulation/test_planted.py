@@ -21,6 +21,7 @@ from turncoat.protocol.messages import Committed, Found
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import Conviction
 from turncoat.protocol.round import Round
+from turncoat.protocol.seal_relay import SealRelay
 from turncoat.spec.schema import Spec
 
 BUGS = []
@@ -217,6 +218,23 @@ def a_conviction_on_top_of_a_proposal_is_made_known(patch):
 @against("Live", TRAILING)
 def a_keeper_is_given_steps_out_of_turn(patch):
     patch(HostSeal, "owes", lambda self, keeper: False)
+
+
+@against("Live")
+def entries_are_not_passed_on(patch):
+    original = SealRelay.on_entries
+    patch(SealRelay, "on_entries", lambda self, entries: original(self, replace(entries, onward=[])))
+
+
+@against("Live")
+def a_referee_is_asked_before_the_seal_has_its_entries(patch):
+    patch(SealRelay, "on_recompute", lambda self, recompute: self._host.on_recompute(recompute))
+
+
+@against("Live")
+def a_report_waits_for_a_silent_worker(patch):
+    original = Round.is_due
+    patch(Round, "is_due", lambda self, ports, attendance, s: original(self, ports, attendance, 1e9 * s))
 
 
 def breaches(seed):

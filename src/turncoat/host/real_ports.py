@@ -196,6 +196,7 @@ class RealPorts:
             self._ledger, spec, cluster.keepers, self._inbox, self._timeline, distant
         )
         self._ticked_at = self.now()
+        self._last_sent: tuple[Message | None, bytes] = None, b""
         self._crash_loop, self._would_crash = CrashLoop(config.folder), False
 
         scale = self.timing.scale
@@ -328,7 +329,9 @@ class RealPorts:
         elif isinstance(message, Probe):  # a large one would hold up the pings behind it
             self._mesh.send_bulk(machine, msgspec.msgpack.encode(message))
         else:
-            self._mesh.send_control(machine, msgspec.msgpack.encode(message))
+            if message is not self._last_sent[0]:  # many go to every member
+                self._last_sent = message, msgspec.msgpack.encode(message)
+            self._mesh.send_control(machine, self._last_sent[1])
             if isinstance(message, ToLeader):
                 self._timeline.note(f"sends {type(message).__name__}")
 

@@ -18,6 +18,7 @@ from turncoat.protocol.messages import (
     Attempt,
     Begin,
     Committed,
+    Entries,
     Fail,
     Finish,
     Found,
@@ -37,6 +38,7 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.pinging import FEW, Pinging
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.ports import Ports, Setting
+from turncoat.protocol.seal_relay import SealRelay
 from turncoat.protocol.succession import Succession, has_proposal
 from turncoat.protocol.timing import Timing
 from turncoat.protocol.vitals import Monitor
@@ -53,6 +55,7 @@ class Agent:
         self._machines = working_machines(setting)
         self._peers = set(self._machines) - {machine}
         self.host = Host(setting, ports, machine, boot)
+        self._relay = SealRelay(setting, ports, self.host)
         self.leader: Leader | None = None
         self._succession: Succession | None = None  # between an election and its `leader`
         self.is_fetching_parents = False  # of its workers, who run elsewhere meanwhile
@@ -155,9 +158,11 @@ class Agent:
             case Preview():
                 host.on_preview(message)
             case Seal():
-                host.on_seal(message)
+                self._relay.on_seal(message)
+            case Entries():
+                self._relay.on_entries(message)
             case Recompute():
-                host.on_recompute(message)
+                self._relay.on_recompute(message)
             case Propose():
                 host.on_propose(message)
             case Serve(propose):

@@ -8,6 +8,8 @@ A `Case` outlives the seals of its step. The leader repeats:
 """
 
 from collections.abc import Collection, Iterable, Sequence
+from itertools import filterfalse
+from operator import attrgetter
 from typing import NamedTuple
 
 from turncoat.protocol.draw import make_draw, shuffled
@@ -68,6 +70,7 @@ class Case:
         self.standing = standing  # before the step
         self.step = standing.step + 1
         self.entries: list[Entry] = []  # the latest seal
+        self.contents = NOTHING  # its hash
         self.draw = Draw(NOTHING, [], [], [])
         self.convictions: dict[int, Conviction] = {}  # only grows
         self.shared: set[int] = set()  # those of them that the hosts have been told
@@ -93,6 +96,7 @@ class Case:
         self._peers: dict[int, int] = {}  # auditors who may still speak, and their targets
         self._answered_by_peers = 0
         self._open: dict[Subject, list[Signed]] = {}  # statements that await a verdict
+        self._news: set[Subject] = set()  # since they were last judged
         self._asked: set[Recheck] = set()
         self._answered: set[Recheck] = set()
         self._false_inputs: set[int] = set()
@@ -124,9 +128,10 @@ class Case:
         self.suspend()
         if self.spec.exchange.late == "wait" and not self.entries:
             self._truths.clear()  # an input examined in a stall must not be audited more than in a calm run
-        self.entries = sorted(entries, key=lambda entry: entry.worker)
+        self.entries = sorted(entries, key=attrgetter("worker"))
         self._by_worker = {entry.worker: entry for entry in self.entries}
-        self.draw = make_draw(self.spec, self.step, self.entries, self._convicted_before)
+        self.contents = contents_of(self.entries)
+        self.draw = make_draw(self.spec, self.step, self.entries, self._convicted_before, self.contents)
         self._peers = dict(self.draw.peers)
         for worker in self._by_worker if self.escalated else self.draw.spot + self.draw.outliers:
             self._question(worker)
@@ -143,6 +148,7 @@ class Case:
         """Have referees find out whether these inputs are malformed because training has diverged."""
         for subject in malformed:
             self._open.setdefault(subject, [])
+            self._news.add(subject)
 
     def is_hopeless(self, malformed: Collection[int], withheld: int = 0) -> bool:
         """Whether too few workers are left for a seal, however long it waits."""
@@ -156,8 +162,10 @@ class Case:
 
     def wanted(self) -> list[Recheck]:
         """Give every verdict that can be given, and return the recomputations not yet asked for."""
-        escalated = self.escalated
-        needed = [recheck for subject in list(self._open) if (recheck := self._judge(subject))]
+        if not self._news:
+            return []
+        escalated, news, self._news = self.escalated, self._news, set()
+        needed = [recheck for each in list(self._open) if each in news and (recheck := self._judge(each))]
         fresh = [recheck for recheck in needed if recheck not in self._asked]
         self._asked.update(fresh)
         if self.escalated and not escalated:
@@ -195,6 +203,7 @@ class Case:
                 + ("" if recheck.accuser is None else f". Or the machine of worker {recheck.accuser} differs")
             )
         self._answered.add(recheck)
+        self._news.add(subject)
         if len(truths) == int(recheck.again):
             truths.append(digest)
 
@@ -206,6 +215,9 @@ class Case:
         """Take over convictions that an earlier leader reached for this step."""
         for conviction in convictions:
             self._convict(conviction)
+
+    def standing_after(self, outcome: Outcome) -> Standing:
+        return self.standing.after(self.entries, outcome, list(self.convictions), self.contents)
 
     def record(
         self,
@@ -219,8 +231,8 @@ class Case:
         stored_inputs: Sequence[bytes] = (),
     ) -> Record:
         assert self.settled and not self.must_reseal
-        contents = contents_of(self.entries)
-        present = self._by_worker.keys() | self.standing.expelled(self.spec) | self.undrawn
+        contents, excused = self.contents, self.standing.expelled(self.spec) | self.undrawn
+        absent = filterfalse(self._by_worker.__contains__, range(self.spec.workers))
         return Record(
             step=self.step,
             previous=previous,
@@ -228,7 +240,7 @@ class Case:
             snapshot=snapshot,
             lab=lab,
             entries=self.entries,
-            left_out=[worker for worker in range(self.spec.workers) if worker not in present],
+            left_out=[worker for worker in absent if worker not in excused],
             draw=self.draw,
             escalated=self.escalated,
             assumed=assumed,
@@ -249,7 +261,8 @@ class Case:
 
     def _question(self, worker: int) -> list[Signed]:
         """Put a sealed input before the referees, with every statement made about it."""
-        statements = self._open.setdefault(self.subject(worker), [self._commitment(worker)])
+        self._news.add(subject := self.subject(worker))
+        statements = self._open.setdefault(subject, [self._commitment(worker)])
         statements += self._agreed.pop(worker, [])
         return statements
 

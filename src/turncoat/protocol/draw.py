@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Sequence
 import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from turncoat.protocol.record import Admitted, Draw, Entry, contents_of
 from turncoat.spec.schema import Spec
@@ -27,23 +28,37 @@ def without_secrets(spec: Spec) -> Spec:
 def shuffled(workers: Iterable[int], seed: bytes, purpose: str) -> list[int]:
     """A uniform order that depends on no library's random generator."""
     ordered = np.array(sorted(workers), dtype=np.int64)
+    return _first(ordered, len(ordered), seed, purpose)
+
+
+def _first(ordered: NDArray[np.int64], count: int, seed: bytes, purpose: str) -> list[int]:
+    """Of that order, without sorting the rest."""
     keys = np.frombuffer(blake3(purpose.encode(), key=seed).digest(8 * len(ordered)), "<u8")
-    return list(ordered[np.argsort(keys, kind="stable")].tolist())
+    if count < len(keys):
+        are_small = keys <= np.partition(keys, count)[count]
+        ordered, keys = ordered[are_small], keys[are_small]
+    return list(ordered[np.argsort(keys, kind="stable")][:count].tolist())
 
 
-def make_draw(spec: Spec, step: int, entries: Sequence[Entry | Admitted], convicted: Collection[int]) -> Draw:
-    """The draw for a seal. `convicted` are those convicted in earlier steps."""
+def make_draw(
+    spec: Spec,
+    step: int,
+    entries: Sequence[Entry | Admitted],
+    convicted: Collection[int],
+    contents: bytes = b"",
+) -> Draw:
+    """The draw for a seal, whose `contents` may be known. `convicted` are those of earlier steps."""
     audit = spec.audit
     key = getattr(audit, "key", None)  # attack plug-ins in stored runs pass a spec of their own making
-    seed = derive(key.encode() if key else spec.seed, "draw", step, contents_of(entries))
-    workers = [entry.worker for entry in entries]
-    auditors = shuffled(workers, seed, "auditors")[: _count(audit.peers, seed, "auditors")]
-    targets = shuffled(workers, seed, "targets")
+    seed = derive(key.encode() if key else spec.seed, "draw", step, contents or contents_of(entries))
+    workers = np.sort(np.array([entry.worker for entry in entries], np.int64))
+    auditors = _first(workers, _count(audit.peers, seed, "auditors"), seed, "auditors")
+    targets = _first(workers, len(auditors) + 1, seed, "targets")
     for position, auditor in enumerate(auditors):
         if targets[position] == auditor:  # nobody audits itself: trade targets with the next in line
             other = (position + 1) % len(targets)
             targets[position], targets[other] = targets[other], targets[position]
-    spot = shuffled(workers, seed, "spot")[: _count(audit.spot, seed, "spot")]
+    spot = _first(workers, _count(audit.spot, seed, "spot"), seed, "spot")
     rate = audit.outliers if key else OUTLIERS_WITHOUT_KEY * bool(audit.spot)
     outliers = _outliers(entries, set(convicted))[: _count(rate, seed, "outliers")]
     return Draw(seed, list(zip(auditors, targets, strict=False)), spot, outliers)
@@ -51,18 +66,18 @@ def make_draw(spec: Spec, step: int, entries: Sequence[Entry | Admitted], convic
 
 def redone_slices(spec: Spec, basis: bytes) -> list[int]:
     """The slices whose owners get all pieces on the sums exchange. That audits hosts, so needs no key."""
-    return _slices_in_turn(spec, basis)[: _count(spec.audit.slices, basis, "slices")]
+    return _slices_in_turn(spec, basis, _count(spec.audit.slices, basis, "slices"))
 
 
 def owned_slices(spec: Spec, basis: bytes, held: range, owners: int) -> Sequence[int]:
     """Which of a host's slices get an owner. If few workers take part, each still has just one."""
     if not spec.is_partial:
         return held
-    return [index for index in _slices_in_turn(spec, basis) if index in held][:owners]
+    return [index for index in _slices_in_turn(spec, basis, spec.workers) if index in held][:owners]
 
 
-def _slices_in_turn(spec: Spec, basis: bytes) -> list[int]:
-    return shuffled(range(spec.workers), basis, "slices")
+def _slices_in_turn(spec: Spec, basis: bytes, count: int) -> list[int]:
+    return _first(np.arange(spec.workers), count, basis, "slices")
 
 
 def _count(rate: float, seed: bytes, purpose: str) -> int:

@@ -23,7 +23,7 @@ from turncoat.protocol.messages import (
     Ticket,
 )
 from turncoat.protocol.participation import undrawn
-from turncoat.protocol.placement import place_workers
+from turncoat.protocol.placement import place_workers, working_machines
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import Entry, quorum, stores_inputs
 from turncoat.protocol.round import Round
@@ -32,6 +32,8 @@ from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
 
 COLD_STEPS = 6  # in which a new worker loads code, and maps the memory of its host for the first time
+REPORTS_A_TICK = 8  # so many hosts may tell the leader of each input at their next tick. More wait longer
+MOST_REPORT_S = 0.05
 
 
 class Host:
@@ -57,6 +59,8 @@ class Host:
         self._patience_s = Timing.floor_s
         self._workers: set[int] = set()
         self._cold_steps = 0
+        ticks = (len(working_machines(setting)) - 1) // REPORTS_A_TICK
+        self._report_s = setting.report_s or min(2 * ticks * Timing.tick_s, MOST_REPORT_S)
         self._place(place_workers(setting))
 
     @property
@@ -306,7 +310,7 @@ class Host:
         if not (self.begin and round_):
             return
         round_.look_at_lab(self._ports)
-        if round_.changed:
+        if round_.changed and round_.is_due(self._ports, self._attendance, self._report_s):
             arrived = round_.report(self.begin.attempt, self._ports, self._attendance, self._cold_steps > 0)
             self._ports.send(self.leader, arrived)
 

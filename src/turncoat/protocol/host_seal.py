@@ -12,9 +12,10 @@ owners and peers, but takes no candidate and reports nothing until a commit make
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
-from functools import cache
 from itertools import chain
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,7 +27,7 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners
 from turncoat.protocol.ports import Built, Ports, Setting, Version
-from turncoat.protocol.record import contents_of, pack_owned
+from turncoat.protocol.record import Admitted, pack_owned
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
@@ -40,6 +41,10 @@ class Assignment(NamedTuple):
     seal: Seal
     is_early: bool = False  # its candidate must wait for a commit
     seals: Sequence["HostSeal"] = ()  # all that the host has at any time
+
+
+def _workers_on(placement: Sequence[int], machine: int) -> list[int]:
+    return [worker for worker, home in enumerate(placement) if home == machine]
 
 
 class HostSeal:
@@ -56,7 +61,7 @@ class HostSeal:
         self._setting, self._spec, self._ports, self._attendance = setting, setting.spec, ports, attendance
         self._machine, self._leader, begin, version, seal, self._is_early, self._seals = assignment
         self._begin, self._version, self._seal = begin, version, seal
-        self._go_ahead = go_ahead
+        self._go_ahead, self._here = go_ahead, _workers_on(begin.placement, self._machine)
         self.ticket = seal.ticket
         self.step = version.standing.step + 1
         self.candidate: Version | None = None
@@ -110,9 +115,8 @@ class HostSeal:
 
     def on_combined(self, slices: range) -> None:
         """The defense has run on the slices that this host holds."""
-        placement, standing = self._begin.placement, self._version.standing
-        workers = [entry.worker for entry in self._seal.entries if placement[entry.worker] == self._machine]
-        contents = contents_of(self._seal.entries)
+        standing, contents = self._version.standing, self._seal.contents
+        workers = [worker for worker in self._here if self._entry_of(worker)]
         owned = owned_slices(self._spec, standing.basis, slices, len(workers))
         owners, step, basis = assign_owners(workers, owned), self.step, standing.basis
         self._owners.update(owners)
@@ -130,15 +134,14 @@ class HostSeal:
         if self._is_early:
             self._built_early = built
             return
-        standing = self._version.standing.after(self._seal.entries, built.outcome)
+        standing = self._version.standing.after(self._seal.entries, built.outcome, (), self._seal.contents)
         self.candidate, self._built = Version(standing, built.state), built
         if self._spec.exchange.late == "drop":
             # Owners repeat what took this host `took_s`, which the last inputs have also waited behind.
             wait_s = max(self._seal.patience_s, Timing.deadline_factor * built.took_s)
             self._deadline = self._ports.now() + wait_s
         self._go_ahead()
-        here = (worker for worker, machine in enumerate(self._begin.placement) if machine == self._machine)
-        self.inputs = self._storing.due(self._version.standing, standing, here)
+        self.inputs = self._storing.due(self._version.standing, standing, self._here)
         for answer in self._early:
             self.on_owner(*answer)
         self._advance()
@@ -230,24 +233,35 @@ class HostSeal:
         assert self._built
         return self._built.truth(index)
 
+    def _entry_of(self, worker: int) -> Admitted | None:
+        """Usually everyone is in."""
+        entries = self._seal.entries
+        if len(entries) == self._spec.workers:
+            return entries[worker]
+        index = bisect_left(entries, worker, key=attrgetter("worker"))
+        return entries[index] if index < len(entries) and entries[index].worker == worker else None
+
     def _start_audits(self) -> None:
         placement, standing = self._begin.placement, self._version.standing
-        entries = {entry.worker: entry for entry in self._seal.entries}
 
-        def parent_of(worker: int) -> bytes:
-            return standing.parent(self._spec, worker, entries[worker].reset)
+        def holds(machine: int, parent: bytes) -> bool:
+            """Workers may share one."""
+            sealed = filter(None, map(self._entry_of, _workers_on(placement, machine)))
+            return any(standing.parent(self._spec, each.worker, each.reset) == parent for each in sealed)
 
-        held = cache(lambda: {(placement[w], parent_of(w)) for w in entries})  # workers may share one
         for auditor, target in self._seal.peers:
-            parent, are_apart = parent_of(target), placement[auditor] != placement[target]
-            travels = are_apart and parent != NOTHING and (placement[auditor], parent) not in held()
+            if self._machine not in (placement[auditor], placement[target]):
+                continue
+            entry = self._entry_of(target)
+            assert entry
+            parent = standing.parent(self._spec, target, entry.reset)
+            are_apart = placement[auditor] != placement[target]
+            travels = are_apart and parent != NOTHING and not holds(placement[auditor], parent)
             if travels and placement[target] == self._machine:
                 self._ports.lend_parent(self.ticket, placement[auditor], target, parent)
             if placement[auditor] == self._machine:
                 self._peers.add(auditor)
-                claim = Statement(
-                    "audit", auditor, self.step, standing.basis, target, parent, entries[target].digest
-                )
+                claim = Statement("audit", auditor, self.step, standing.basis, target, parent, entry.digest)
                 self._ports.ask_peer(
                     self.ticket, self._version, claim, placement[target] if travels else None
                 )

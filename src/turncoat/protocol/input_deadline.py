@@ -12,6 +12,8 @@ No deadline holds while the lab is at work on an input, so its own slowness neve
 import math
 from collections import Counter
 from collections.abc import Collection
+from operator import add, attrgetter, sub
+from typing import NamedTuple
 
 from turncoat.protocol.audit import Subject
 from turncoat.protocol.messages import Arrived
@@ -20,6 +22,24 @@ from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import Spec
 
 MANY_SHARE = 0.01  # of the workers: more than this, not awaited but expected, get a short grace
+
+
+class _Counts(NamedTuple):
+    """As in `Arrived`, added up over each machine's latest."""
+
+    pending: int = 0
+    awaited: int = 0
+    expected: int = 0
+    held: int = 0
+    previewed: int = 0
+    cold: int = 0
+    returning: int = 0
+    recovering: int = 0
+    at_work: int = 0
+    withheld: int = 0
+
+
+_counts_of = attrgetter(*_Counts._fields)
 
 
 class InputDeadline:
@@ -33,11 +53,12 @@ class InputDeadline:
         self.patience_s = timing.floor_s
         self.took_s = 0.0  # until there were enough inputs
         self._latest: dict[int, Arrived] = {}
+        self._sums = _Counts()
         self._opened_at: dict[int, float] = {}
         self._counts: Counter[int] = Counter()  # of each machine's inputs
         self._halfway_s: dict[int, float] = {}
-        self._first_opened_at = now
-        self._last_opened_at = self._heard_at = now
+        self._first_opened_at = self._heard_at = now
+        self._last_opened_at = -math.inf
         self._deadline: float | None = None  # set once there are enough inputs
         self._grace_until: float | None = None
         self._extended = False
@@ -47,27 +68,19 @@ class InputDeadline:
     @property
     def held(self) -> int:
         """Those that a preview is still to release. One that is held after it needs a new attempt."""
-        return 0 if self._extended else self._all_held
-
-    @property
-    def _all_held(self) -> int:
-        return sum(arrived.held for arrived in self._latest.values())
+        return 0 if self._extended else self._sums.held
 
     @property
     def at_work(self) -> bool:
-        return any(arrived.at_work for arrived in self._latest.values())
+        return self._sums.at_work > 0
 
     @property
     def withheld(self) -> int:
-        return sum(arrived.withheld for arrived in self._latest.values())
+        return self._sums.withheld
 
     @property
     def recovering(self) -> int:
-        return sum(arrived.recovering for arrived in self._latest.values())
-
-    @property
-    def _pending(self) -> int:
-        return sum(arrived.pending for arrived in self._latest.values())
+        return self._sums.recovering
 
     @property
     def opened(self) -> bool:
@@ -98,19 +111,23 @@ class InputDeadline:
         out = self._late.union(barred)
         return [entry for worker, entry in self.entries.items() if worker not in out]
 
+    def count(self, barred: Collection[int]) -> int:
+        """Of those that are `admissible`."""
+        return len(self.entries) - len(self.entries.keys() & self._late.union(barred))
+
     def needs_the_late(self, barred: Collection[int], now: float) -> bool:
         """Whether there is a quorum only with inputs that missed the preview, which must then be redone."""
-        if not (self._late and self._extended) or (self._pending and self.is_about_to_close(now)):
+        if not (self._late and self._extended) or (self._sums.pending and self.is_about_to_close(now)):
             return False
         if self.at_work:
             return False
-        usable = len(self.entries.keys() - barred) + self._all_held
-        return len(self.admissible(barred)) < quorum(self._spec.drawn) <= usable
+        usable = len(self.entries.keys() - barred) + self._sums.held
+        return self.count(barred) < quorum(self._spec.drawn) <= usable
 
     def falls_short(self, barred: Collection[int]) -> bool:
         """Whether there would be too few inputs even if all that are still to come were sound."""
-        to_come = self.held + self._pending
-        return self.opened and len(self.admissible(barred)) + to_come < quorum(self._spec.drawn)
+        to_come = self.held + self._sums.pending
+        return self.opened and self.count(barred) + to_come < quorum(self._spec.drawn)
 
     def halfway_s(self) -> dict[int, float]:
         """How long each machine took for half of its inputs, or infinity. New workers are excused."""
@@ -119,16 +136,21 @@ class InputDeadline:
 
     def on_arrived(self, machine: int, arrived: Arrived, now: float) -> None:
         if machine not in self._latest:
-            self._last_opened_at = self._opened_at[machine] = now
-        self._latest[machine] = arrived
+            self._opened_at[machine] = opened_at = now - arrived.open_s
+            self._first_opened_at = min(self._first_opened_at, opened_at)
+            self._last_opened_at = max(self._last_opened_at, opened_at)
+        changes = map(sub, _counts_of(arrived), _counts_of(self._latest.get(machine) or _Counts()))
+        self._sums, self._latest[machine] = _Counts._make(map(add, self._sums, changes)), arrived
         if arrived.entries or self.with_lab:
             self._heard_at = now
         if machine not in self._halfway_s and not self.previewing:
             self._counts[machine] += len(arrived.entries)
             if self._counts[machine] >= arrived.pending:
                 self._halfway_s[machine] = now - self._opened_at[machine]
-        self.entries.update((entry.worker, entry) for entry in arrived.entries)
-        self.malformed.update((subject.worker, subject) for subject in arrived.malformed)
+        for entry in arrived.entries:
+            self.entries[entry.worker] = entry
+        for subject in arrived.malformed:
+            self.malformed[subject.worker] = subject
         if (
             self._deadline is None
             and self.opened
@@ -136,7 +158,7 @@ class InputDeadline:
         ):
             self._set_deadline(now)
         self._late.update(arrived.late)
-        if self.with_lab and all(latest.previewed for latest in self._latest.values()):
+        if self.with_lab and self._sums.previewed == len(self._latest):
             self._extended = True
             self._deadline, self._grace_until = now + self.patience_s, None
             self._released_until = now + self._timing.released_s
@@ -149,7 +171,7 @@ class InputDeadline:
             over = self._all_are_in(barred)
         else:
             over = now >= self._deadline or self._awaited_are_in(now)
-        return over and len(self.admissible(barred)) + self.held >= quorum(self._spec.drawn)
+        return over and self.count(barred) + self.held >= quorum(self._spec.drawn)
 
     def shortfall(self, barred: Collection[int], now: float, usual_s: float | None) -> int:
         """How many more workers to draw now. `usual_s` is what a quorum usually takes, if that is known.
@@ -159,7 +181,7 @@ class InputDeadline:
         if not self.opened or self.with_lab or self.at_work:
             return 0
         spec, timing = self._spec, self._timing
-        lacking = max(0, quorum(spec.drawn) - len(self.admissible(barred)) - self.held)
+        lacking = max(0, quorum(spec.drawn) - self.count(barred) - self.held)
         if spec.exchange.late == "wait":
             return lacking if self._all_are_in(barred) else 0
         took_s, floor_s = max(usual_s or 0, self._heard_at - self._first_opened_at), self._floor_s
@@ -168,16 +190,17 @@ class InputDeadline:
         load = max(1, (spec.workers - len(barred)) / spec.drawn)  # those who top up take cores too
         if now >= self._last_opened_at + load * max(floor_s, timing.deadline_factor * took_s):
             return lacking
-        return max(0, lacking - self._pending - self.recovering)
+        return max(0, lacking - self._sums.pending - self.recovering)
 
     def _all_are_in(self, barred: Collection[int]) -> bool:
+        if self._sums.pending:
+            return False
         answered = len((self.entries.keys() | self.malformed.keys()) - set(barred))
-        return not self._pending and answered + self.held + len(barred) >= self._spec.workers
+        return answered + self.held + len(barred) >= self._spec.workers
 
     @property
     def _floor_s(self) -> float:
-        is_cold = any(arrived.cold for arrived in self._latest.values())
-        return self._timing.cold_floor_s if is_cold else self._timing.floor_s
+        return self._timing.cold_floor_s if self._sums.cold else self._timing.floor_s
 
     def _set_deadline(self, now: float) -> None:
         timing, floor_s = self._timing, self._floor_s
@@ -187,12 +210,12 @@ class InputDeadline:
         self._deadline = min(deadline, now + timing.cap_s)
 
     def _awaited_are_in(self, now: float) -> bool:
-        if any(arrived.awaited for arrived in self._latest.values()):
+        if self._sums.awaited:
             return False
-        if now < self._released_until and self._pending:
+        if now < self._released_until and self._sums.pending:
             return False  # a held worker who is not awaited has only just been asked
-        many = sum(arrived.expected for arrived in self._latest.values()) > MANY_SHARE * self._spec.drawn
-        if not many and not any(arrived.returning for arrived in self._latest.values()):
+        many = self._sums.expected > MANY_SHARE * self._spec.drawn
+        if not many and not self._sums.returning:
             return True
         if self._grace_until is None:
             self._grace_until = now + self._timing.grace_share * self.patience_s

@@ -46,6 +46,7 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import admitted, quorum, stores_snapshot
+from turncoat.protocol.seal_relay import spread_seal
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.step_time import StepTime
 from turncoat.protocol.timing import Timing
@@ -268,7 +269,7 @@ class Leader:
 
     def _on_report(self, leader_seal: LeaderSeal, case: Case, machine: int, report: Report) -> None:
         leader_seal.on_report(machine, report)
-        if not leader_seal.unreported:  # a false slice can be proven only with every host's note
+        if leader_seal.is_reported:  # a false slice can be proven only with every host's note
             for each in leader_seal.reports:
                 case.notes.append(each.note)
                 for signed, truth in each.false_slices:
@@ -344,8 +345,8 @@ class Leader:
     def _preview(self, step: int, input_deadline: InputDeadline, barred: set[int]) -> None:
         input_deadline.previewing = True
         self._relief.on_inputs(input_deadline.halfway_s())
-        workers = sorted(entry.worker for entry in input_deadline.admissible(barred))
-        self._tell_members(Preview(self._next_ticket(), step, workers))
+        workers = [entry.worker for entry in input_deadline.admissible(barred)]
+        self._tell_members(Preview.of(self._next_ticket(), step, workers))
 
     def _advance(self) -> None:
         case, input_deadline = self._open_case(), self._input_deadline()
@@ -355,7 +356,7 @@ class Leader:
             (self._gather_ahead if self._proposals else self._gather)(case, input_deadline)
         self._audit(case)
         leader_seal = self._leader_seal
-        if leader_seal is None or leader_seal.unreported or not case.settled or leader_seal.awaits_snapshot:
+        if not (leader_seal and leader_seal.is_reported and case.settled) or leader_seal.awaits_snapshot:
             return
         if case.convictions and self._proposals:
             return
@@ -413,7 +414,7 @@ class Leader:
         topped_up = case.topped_up + min(lacking, len(case.undrawn))
         if case.topped_up and not input_deadline.previewing:
             others = case.expelled | undrawn(self._spec, case.step, case.standing.expelled(self._spec))
-            if len(input_deadline.admissible(others)) >= quorum(self._spec.drawn):
+            if input_deadline.count(others) >= quorum(self._spec.drawn):
                 topped_up = 0
         if topped_up == case.topped_up:
             return False
@@ -443,15 +444,16 @@ class Leader:
         ]
         draw = case.seal(input_deadline.admissible(case.barred), malformed)
         ticket = self._next_ticket()
-        self._tell_members(
-            Seal(ticket, case.step, admitted(case.entries), draw.peers, input_deadline.patience_s)
+        seal = Seal(
+            ticket, case.step, admitted(case.entries), draw.peers, input_deadline.patience_s, case.contents
         )
+        spread_seal(self._setting, self._ports, self._contacts.machine, self._begin, seal)
         return LeaderSeal(self._setting, self._begin, ticket, case, self._servers)
 
     def _reseal(self, case: Case, input_deadline: InputDeadline) -> None:
         self._leader_seal = None
         self._gatherings = {(case.step, case.standing.basis): input_deadline}
-        if len(input_deadline.admissible(case.barred)) >= quorum(self._spec.drawn):
+        if input_deadline.count(case.barred) >= quorum(self._spec.drawn):
             self._leader_seal = self._seal(case, input_deadline)
             self._audit(case)
         elif self._spec.exchange.late == "drop":  # a new attempt asks those who were left out again
@@ -479,9 +481,7 @@ class Leader:
         host_seal = self._host.host_seal_of(leader_seal.ticket)
         if host_seal and host_seal.candidate:
             leader_seal.awaits_snapshot = True
-            standing = case.standing.after(
-                case.entries, leader_seal.reports[0].outcome, list(case.convictions)
-            )
+            standing = case.standing_after(leader_seal.reports[0].outcome)
             self._ports.hash_snapshot(leader_seal.ticket, Version(standing, host_seal.candidate.state))
 
     def _propose(self, leader_seal: LeaderSeal, snapshot: bytes) -> None:

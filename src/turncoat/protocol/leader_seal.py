@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -59,11 +60,15 @@ class LeaderSeal:
         return [machine for machine in self._machines if machine not in self._reports]
 
     @property
+    def is_reported(self) -> bool:
+        return len(self._reports) == len(self._machines)
+
+    @property
     def reports(self) -> list[Report]:
         return [self._reports[machine] for machine in self._machines]
 
     def on_report(self, machine: int, report: Report) -> None:
-        for other, earlier in self._reports.items():
+        for other, earlier in islice(self._reports.items(), 1):
             if earlier.outcome != report.outcome:
                 raise NotRepeatable(
                     f"machines {other} and {machine} built different states at step {self._step}, so the "
@@ -85,7 +90,7 @@ class LeaderSeal:
             stored_inputs=[digest for report in reports for digest in report.stored_inputs],
         )
         record = replace(record, replay_from=self._replay_from())
-        data, after = encode_record(record), case.standing.after_record(record)
+        data, after = encode_record(record), case.standing_after(record.outcome)
         self.record_hash, self.after = hash_of(data), after
         brief = Propose(
             self.ticket, b"", b"", [], self.record_hash, after.basis, after.convicted, record.replay_from

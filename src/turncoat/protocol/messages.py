@@ -6,6 +6,7 @@ its attempt or ticket, and is dropped if that is no longer the receiver's.
 
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import Struct
 
 from turncoat.protocol.audit import Recheck, Subject
@@ -106,7 +107,16 @@ class Preview(Tagged, frozen=True):
 
     ticket: Ticket
     step: int
-    workers: list[int]
+    shown: bytes  # a bit for each worker
+
+    @classmethod
+    def of(cls, ticket: Ticket, step: int, workers: list[int]) -> "Preview":
+        return cls(ticket, step, np.packbits(np.bincount(np.array(workers, np.int64))).tobytes())
+
+    @property
+    def workers(self) -> list[int]:
+        """In ascending order."""
+        return list(np.flatnonzero(np.unpackbits(np.frombuffer(self.shown, np.uint8))).tolist())
 
 
 class Seal(Tagged, frozen=True):
@@ -114,9 +124,18 @@ class Seal(Tagged, frozen=True):
 
     ticket: Ticket
     step: int
-    entries: list[Admitted]
+    entries: list[Admitted]  # by ascending worker. Empty on the way, if they come as `Entries`
     peers: list[tuple[int, int]]
     patience_s: float  # how long to wait for owners and peers
+    contents: bytes  # `contents_of` the entries
+
+
+class Entries(Tagged, frozen=True):
+    """Those of a large seal, which hosts pass on to each other."""
+
+    ticket: Ticket
+    encoded: bytes
+    onward: list[int]  # the machines that are to get them through the receiver
 
 
 class Recompute(Tagged, frozen=True):
@@ -185,6 +204,7 @@ class Arrived(Tagged, frozen=True):
     recovering: int = 0  # workers who are not asked until their parent has been fetched or replayed
     at_work: bool = False  # see `Ports.is_at_work_on_inputs`. Also while a plug-in works on the preview
     withheld: int = 0  # see `Ports.withheld`. Counted only once the step has stalled
+    open_s: float = 0.0  # since this attempt asked for the inputs
 
 
 class AtWork(Tagged, frozen=True):
@@ -237,6 +257,6 @@ class Fail(Tagged, frozen=True):
     status: Status
 
 
-ToHost = Begin | Preview | Seal | Recompute | Propose | Serve | Finish | Committed
+ToHost = Begin | Preview | Seal | Entries | Recompute | Propose | Serve | Finish | Committed
 ToLeader = Arrived | AtWork | Heard | Recomputed | Report | Stored | Fail
 Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader

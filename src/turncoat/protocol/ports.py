@@ -28,6 +28,10 @@ class Setting:
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
     most_ahead: int = 0  # proposals that may lie under a host's candidate. Each holds a step's memory
+    fan: int = (
+        0  # machines to which each passes a seal's entries. This and the next follow the run's size if 0
+    )
+    report_s: float = 0.0  # between a host's reports on inputs that are still coming in
 
 
 class Version(NamedTuple):

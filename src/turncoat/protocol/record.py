@@ -174,16 +174,21 @@ class Standing(Struct, frozen=True, kw_only=True):
         return cls(step=0, basis=genesis, parents=[NOTHING] * manifest.spec.workers, convicted=[])
 
     def after(
-        self, entries: Sequence[Entry | Admitted], outcome: Outcome, convicted: Sequence[int] = ()
+        self,
+        entries: Sequence[Entry | Admitted],
+        outcome: Outcome,
+        convicted: Sequence[int] = (),
+        contents: bytes = b"",
     ) -> "Standing":
-        """The standing after the next step.
+        """The standing after the next step. The entries' `contents` need be given only to save time.
 
         The basis leaves out convictions, so the step after can start while audits are still running.
         """
         parents = list(self.parents)
         for entry in entries:
             parents[entry.worker] = entry.digest
-        basis = derive(self.basis, contents_of(entries), outcome.aggregate, outcome.model, outcome.optimizer)
+        contents = contents or contents_of(entries)
+        basis = derive(self.basis, contents, outcome.aggregate, outcome.model, outcome.optimizer)
         everyone = sorted({*self.convicted, *convicted})
         return Standing(step=self.step + 1, basis=basis, parents=parents, convicted=everyone)
 

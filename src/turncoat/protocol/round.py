@@ -20,7 +20,7 @@ class Round:
         self.owing: set[int] = set()  # workers who should answer and have not
         self.asked: dict[int, bytes] = {}  # those among them with a live request, and its parent
         self.shown_to: set[int] = set()  # those who were held back for this attempt's preview
-        self.held = 0  # how many of those who owe are held back, as last reported
+        self.held = 0  # how many of those who owe are held back, as last counted
         self.recovering = 0  # workers whose parent is not here
         self.newcomers: set[int] = set()  # those whose parent came only after the others were asked
         self._at_work, self._withheld = False, 0
@@ -37,6 +37,9 @@ class Round:
         self._unreported = [*self.entries, *self.malformed]
         self._has_preview = self.previewed = False
         self.changed = True
+        self._opened_at: float | None = None
+        self._open_s = 0.0
+        self._report_at: float | None = None  # at the latest, if anything has changed
 
     def on_preview(self, shown: Collection[int], ports: Ports) -> None:
         """An input that is neither shown nor held back cannot be in this attempt's seal."""
@@ -49,6 +52,7 @@ class Round:
         """Whoever's draft was not shown is late too, or the same inputs could give other bits."""
         self._late.update(undrafted)
         self.previewed = self.changed = True
+        self._report_at = None
 
     def look_at_lab(self, ports: Ports) -> None:
         now, before = ports.now(), (self._at_work, self._withheld)
@@ -80,6 +84,20 @@ class Round:
         self._unreported.append(worker)
         self.changed = True
 
+    def is_due(self, ports: Ports, attendance: Attendance, report_s: float) -> bool:
+        """Whether to report a change now. It can wait for `report_s` while the leader would wait anyway."""
+        now = ports.now()
+        if self._opened_at is None:
+            self._opened_at = now
+        if self._report_at is None:
+            self._report_at = now + report_s
+        if now < self._report_at:
+            owing, self.held = self.owing - self._late, ports.held(self.owing)
+            if len(regular := owing - attendance.irregular(owing)) > ports.held(regular):
+                return False
+        self._open_s, self._report_at = now - self._opened_at, now + report_s
+        return True
+
     def report(self, attempt: Attempt, ports: Ports, attendance: Attendance, cold: bool) -> Arrived:
         def count(test: Callable[[int, int], bool], wanted: bool) -> int:
             workers = [worker for worker in irregular if test(worker, self.step) == wanted]
@@ -106,4 +124,5 @@ class Round:
             recovering=self.recovering,
             at_work=self._at_work,
             withheld=self._withheld,
+            open_s=self._open_s,
         )
