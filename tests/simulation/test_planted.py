@@ -67,17 +67,17 @@ def a_refusal_counts_as_stored(patch):
     )
 
 
-@against("Durable")
+@against("Durable", 77)
 def incarnations_are_not_compared(patch):
     patch("tests.simulation.ledger.Ledger.still_incarnate", lambda self, acks: True)
 
 
-@against("Recomputable", 1007)
+@against("Recomputable", 56)
 def an_input_that_missed_the_preview_is_sealed(patch):
     after(patch, InputDeadline, "on_arrived", lambda self, *_: self._late.clear())
 
 
-@against("Recomputable")
+@against("Recomputable", 43)
 def a_crafted_input_outlives_its_preview(patch):
     after(patch, Round, "on_preview", lambda self, *_: self.shown_to.clear())
 
@@ -122,7 +122,7 @@ def one_referee_is_enough(patch):
     )
 
 
-@against("Fair", 373)
+@against("Fair", 551)
 def a_new_leader_forgets_convictions(patch):
     patch(Case, "restore", ignore)
 
@@ -160,7 +160,7 @@ def a_dead_leader_is_never_replaced(patch):
     patch(Agent, "_should_take_over", lambda self, lead, now: not lead.epoch and original(self, lead, now))
 
 
-@against("Live", 153)
+@against("Live", 190)
 def a_lost_message_goes_unnoticed(patch):
     after(patch, Agent, "on_link", lambda self, *_: setattr(self, "_broken", None))
 
@@ -170,13 +170,13 @@ def a_stall_is_not_reported(patch):
     patch(Leader, "_patience_for_status_s", lambda self: float("inf"))
 
 
-@against("Live", 5_000_369)
+@against("Live", 5_000_124)
 def an_overdue_proposal_is_awaited_for_ever(patch):
     original = Host.on_lead
     patch(Host, "on_lead", lambda self, lead, overdue: original(self, lead, 0))
 
 
-@against("Durable", TRAILING + 4)
+@against("Durable", 9_000_002)
 def a_proposal_counts_as_stored_with_the_one_under_it(patch):
     def pass_on(self, *_):
         for proposal in self._proposals:
