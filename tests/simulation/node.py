@@ -152,6 +152,8 @@ class Node:
             if self._world.ledger.within_reach(self.machine) and self._world.random.random() < REPLAY_SUCCESS:
                 for worker in workers:
                     self.inputs.add(worker, sent_step(worker), standing.parents[worker])
+            else:
+                self._world.failed_replays += 1
             self.agent.host.on_parents_recovered(workers)
 
         self.work(3, finish)

@@ -46,10 +46,10 @@ def commit_times(events):
 def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind, moment):
     for seed in SEEDS:
         fault = Fault(kind, FAULT_STEP, moment, 0, 2.0, "any" if seed else "leader")
-        world, events = run(seed, 45, [fault])
+        world, events = run(seed, 49, [fault])
         assert max(after - before for before, after in pairwise(commit_times(events))) < 1.5
-        assert any(record.left_out for record in world.records)
-        assert world.records[-1].left_out == []
+        last_short = max(record.step for record in world.records if record.left_out)
+        assert last_short < min(49, 45 + 3 * world.failed_replays)  # each takes up to 180 ms
 
 
 def test_an_election_in_etcd_does_not_delay_the_successor_of_a_leader_that_nobody_hears(monkeypatch):

@@ -36,6 +36,7 @@ class World:
         self.versions, self.records = [initial_version(self.spec)], []
         self.truths = {}  # the right result for every statement that a worker has signed
         self.recomputations = Counter()  # by their result
+        self.failed_replays = 0
         self.durable, self.ordered, self.fair = Durable(self), Ordered(self), Fair(self)
         self.recomputable, self.live = Recomputable(self), Live(self)
         for machine in machines:
