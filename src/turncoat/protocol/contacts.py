@@ -32,6 +32,7 @@ class Contacts:
         self._young_until: dict[int, float] = {}  # of hosts that have restarted
         self._reachable = {machine}
         self._gap_s = timing.silence_s / GAP_FACTOR
+        self._gaps_s: dict[int, float] = {}  # in the news of each machine. They count once it pings again
         self._heads: deque[tuple[float, int]] = deque(maxlen=MAX_HEADS)  # when each was first read
         self._read_at = self._reading_since = -math.inf  # this host's latest read of etcd, and their spell
         self._ready_at: dict[int, float] = {}  # when each machine last said so
@@ -40,6 +41,7 @@ class Contacts:
         if self.pings.get(machine, ping).boot != ping.boot:
             self._young_until[machine] = now + YOUNG_S
         self._on_alive(machine, now, now)
+        self._note_gap(self._gaps_s.pop(machine, 0.0))
         self.pings[machine] = ping
         self._heard_at[machine] = now
         if ping.ready:
@@ -53,7 +55,7 @@ class Contacts:
         if time > last:
             self._alive_at[machine] = time
             if machine != self.machine and self._is_punctual(machine, now):
-                self._note_gap(now - last)
+                self._gaps_s[machine] = max(now - last, self._gaps_s.get(machine, 0.0))
 
     def just_heard_ms(self, now: float) -> dict[int, int]:
         ages_s = ((m, now - time) for m, time in self._heard_at.items() if m != self.machine)
