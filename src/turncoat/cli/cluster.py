@@ -37,19 +37,39 @@ def node(
         int | None,
         typer.Option(metavar="K", help="Its place in the file, from 0. Default: the one with its address."),
     ] = None,
+    join: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ADDRESS[:PORT]", help="Its own address, to join a cluster whose file lacks it."
+        ),
+    ] = None,
+    cores: Annotated[float | None, typer.Option(metavar="N", help="With --join. Default: all.")] = None,
     keep_days: KeepDays = None,
 ) -> None:
     """Run one machine of a cluster, until SIGTERM or Ctrl-C."""
     from turncoat.ledger.cluster import FILE_NAME, load_cluster
-    from turncoat.server.node import machines_here, run_node
+    from turncoat.server.node import machines_here, refuse_others_files, run_node
 
     known = load_cluster(cluster / FILE_NAME if cluster.is_dir() else cluster)
+    sizes = {key: size for key, size in {"cores": cores}.items() if size is not None}
+    if join is None and sizes:
+        raise SpecError(f"--{min(sizes)}", "goes with --join. Otherwise the cluster file gives it.")
+    if join is not None:
+        from turncoat.server.joining import join_as
+
+        if machine is not None:
+            raise SpecError("--machine", "does not go with --join, which finds the number by itself.")
+        refuse_others_files(folder)
+        machine = join_as(known, join, sizes)
     here = machines_here(known)
     if machine is None and len(here) == 1:
         machine = here[0]
     if machine is None or machine not in here:
         accepted = ", ".join(map(str, here)) or "none"
-        raise SpecError("--machine", f"accepts the machines whose address is this computer's: {accepted}.")
+        raise SpecError(
+            "--machine",
+            f"accepts the machines whose address is this computer's: {accepted}. A new one needs --join.",
+        )
     run_node(known, machine, folder, keep_days)
 
 

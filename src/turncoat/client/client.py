@@ -238,6 +238,19 @@ class Client:
     def machines(self) -> list[MachineView]:
         return self._connection.machines()
 
+    def remove_machine(self, machine: int, watch: Callable[[list[str]], None] = lambda _: None) -> None:
+        """Returns once no job needs it. Until then `watch` is told each change of those that do."""
+        path, shown = f"/api/machines/{machine:d}/removal", None
+        jobs = self._connection.ask("PUT", path, dict[str, list[str]])["jobs"]
+        while jobs:
+            if jobs != shown:
+                watch(shown := jobs)
+            time.sleep(FOLLOW_WAIT_S)
+            jobs = self._connection.ask("GET", path, dict[str, list[str]])["jobs"]
+
+    def restore_machine(self, machine: int) -> None:
+        self._connection.ask("DELETE", f"/api/machines/{machine:d}/removal", dict)
+
     def tokens(self) -> list[Researcher]:
         return self._tokens().tokens
 

@@ -110,6 +110,7 @@ class Config:
     check_code: Callable[[], None]  # raises OSError if this machine's copy of a plug-in is damaged
     disks_beside: Sequence[Path] = ()  # of the keepers on this computer that have no host
     shelf: Sequence[int] = ()
+    leaving: Sequence[int] = ()  # as in `Setting`
 
 
 class RealPorts:
@@ -125,7 +126,9 @@ class RealPorts:
         spec, layout, cluster = manifest.spec, manifest.layout, config.cluster
         self.timing = Timing.for_size(manifest.size)
         capacities = [machine.cores for machine in cluster.machines]
-        setting = Setting(spec, layout.stripes, capacities, cluster.keepers, config.machines)
+        setting = Setting(
+            spec, layout.stripes, capacities, cluster.keepers, config.machines, leaving=config.leaving
+        )
         setting = with_room_ahead(setting, layout.input_bytes)
 
         self._arena, outboxes = Arena(layout), Outboxes(layout)

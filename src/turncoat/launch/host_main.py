@@ -33,6 +33,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=Path, required=True)
     parser.add_argument("--machine", type=int, required=True)
     parser.add_argument("--machines", type=json.loads, default=[], help="all of the run's, as a JSON list")
+    parser.add_argument("--leaving", type=json.loads, default=[], help="those that are home to no worker")
     parser.add_argument("--cores", type=float)
     parser.add_argument("--home", type=json.loads, default=[], help="processors for the host itself")
     parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/left_parents.py")
@@ -71,7 +72,9 @@ def _serve(arguments: argparse.Namespace) -> None:
     where = cluster, machine, hosts, bundle, disk, folder, cores, arguments.home
     disks = [disk_of(cluster.path, keeper) for keeper in cluster.keepers if keeper not in cluster.hosts]
     parts = briefing.worker_keys, lab, faults.at, fork_server, replay, check_code
-    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_parents else ()))
+    serve(
+        Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_parents else (), arguments.leaving)
+    )
 
 
 if __name__ == "__main__":

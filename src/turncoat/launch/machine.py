@@ -32,6 +32,7 @@ from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
 from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file
 from turncoat.launch.standby import Standby
+from turncoat.ledger.cluster import Machine as Listed
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.permit import permit_for
@@ -127,12 +128,14 @@ class Machine:
         edition: int = EDITION,
         standby: Standby | None = None,
         pause_s: float = math.inf,
+        listed: Sequence[Listed] = (),
+        leaving: Sequence[int] = (),
     ) -> None:
         """Does nothing unless the host is absent or stopped. Without `machines` the run has them all.
 
         The host keeps to the processors of its `home`, if it has one, and its workers do not. `check`
         makes the bundle sound before each start, or raises OSError. `edition` is a job's. A host that
-        stays paused for `pause_s` is replaced.
+        stays paused for `pause_s` is replaced. `listed` may have machines that the cluster file lacks.
         """
         with self._lock:
             if self.host_state(run_id) not in ("absent", "stopped"):
@@ -145,11 +148,12 @@ class Machine:
                 folder=folder,
                 cores=cores,
                 machines=list(machines),
+                leaving=list(leaving),
                 home=list(home),
                 shelf=standby and standby.shelf,
             )
             is_job = bool(machines)  # only the queue places a run
-            prepare = partial(self._prepare_host, run_id, check, is_job, edition)
+            prepare = partial(self._prepare_host, run_id, check, is_job, edition, listed)
             exited = partial(self._on_host_exit, run_id)
             child = Child(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
             self._hosts[run_id] = Host(
@@ -280,7 +284,9 @@ class Machine:
         )
         return [*keeper, *(("host", host.child, host.folder) for host in self._hosts.copy().values())]
 
-    def _prepare_host(self, run_id: str, check: Callable[[], None], is_job: bool, edition: int) -> Terms:
+    def _prepare_host(
+        self, run_id: str, check: Callable[[], None], is_job: bool, edition: int, listed: Sequence[Listed]
+    ) -> Terms:
         host, cluster_file, sandbox = self._hosts[run_id], self._cluster_file, None
         self._mark_disk()
         if host.crashes:  # or it would join its run, and leave it again
@@ -296,6 +302,7 @@ class Machine:
                 blobs = [(host.bundle / linked).resolve()] if linked else []
                 sandbox = for_a_job(self._cluster_link, self.folder, host.folder, edition, blobs)
             cluster = load_cluster(self._cluster_file)
+            cluster.take_in(listed)
             relay = relay_for(manifest.spec, self._cluster_file, self.folder) if is_job else ""
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
         except (ClusterError, FormatError) as error:

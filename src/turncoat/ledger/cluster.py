@@ -42,6 +42,7 @@ class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     cores: Annotated[float, Meta(gt=0, le=4096)] = 1.0  # its capacity
     replaced: Annotated[int, Meta(ge=0)] = 0  # how many machines have held this place before
     etcd_peer_port: Annotated[int, Meta(ge=1024, le=65535)] | msgspec.UnsetType = msgspec.UNSET
+    joined: bool | msgspec.UnsetType = msgspec.UNSET  # then etcd has it, whatever a file has in its place
     host: bool | msgspec.UnsetType = msgspec.UNSET  # false for a keeper beside the only host of `run`
 
     @property
@@ -93,6 +94,11 @@ class Cluster:
     run: str | None = None  # with a `Permit`: the one run that the secret is for
     tls: tuple[bytes, bytes] | None = field(default=None, repr=False)  # the authority; a certificate and key
     relay: str = ""  # in place of those: the name of the socket that leads to etcd
+    removed: list[int] = field(default_factory=list)  # as a node has read them from etcd
+
+    @property
+    def members(self) -> list[int]:
+        return [index for index in range(len(self.machines)) if index not in self.removed]
 
     @property
     def keepers(self) -> list[int]:
@@ -139,14 +145,23 @@ class Cluster:
         """The same machines, each as the file has it now, if it can be read."""
         with contextlib.suppress(ClusterError, OSError):
             listed = _machines_while(self.path, self.path.read_bytes())[: len(self.machines)]
+            listed = [old if old.joined else new for new, old in zip(listed, self.machines, strict=False)]
             return replace(self, machines=listed + self.machines[len(listed) :])
         return self
+
+    def take_in(self, listed: Sequence[Machine]) -> None:
+        """Add those of a longer list, and put any that has joined in its place."""
+        for index, machine in enumerate(listed):
+            if machine.joined or index >= len(self.machines):
+                self.machines[index : index + 1] = [machine]
 
     def take_in_added(self) -> None:
         """Add the machines with which the file now ends, for all that share this object. None is a keeper."""
         with contextlib.suppress(ClusterError, OSError):
-            added = _machines_while(self.path, self.path.read_bytes())[len(self.machines) :]
-            self.machines.extend(takewhile(lambda machine: not machine.keeper, added))
+            known = self.machines[:]
+            added = _machines_while(self.path, self.path.read_bytes())[len(known) :]
+            if added := list(takewhile(lambda machine: not machine.keeper, added)):
+                self.take_in(known + added)
 
 
 def hosts_among(machines: Sequence[Machine]) -> list[int]:

@@ -32,7 +32,8 @@ def place_workers(
     """
     workers = setting.spec.workers
     size = group_for(workers, setting.spec.flaws) or 1
-    placement = _share(setting, -(-workers // size), working_machines(setting))
+    homes = [machine for machine in working_machines(setting) if machine not in setting.leaving]
+    placement = _share(setting, -(-workers // size), homes)
     if before:
         pairs = zip(placement, before[::size], strict=True)
         placement = [last if home in gone else home for home, last in pairs]

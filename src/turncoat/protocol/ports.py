@@ -5,7 +5,7 @@ names, on `Agent`, `Agent.host` or the `HostSeal` of the ticket, unless it has b
 """
 
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
 from turncoat.protocol.audit import Recheck
@@ -25,6 +25,7 @@ class Setting:
     capacities: Sequence[float]  # of each machine of the cluster
     keepers: Sequence[int]  # which need not be among the run's machines
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
+    leaving: Sequence[int] = field(default=(), kw_only=True)  # those of them that are home to no worker
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
     most_ahead: int = 0  # proposals that may lie under a host's candidate. Each holds a step's memory

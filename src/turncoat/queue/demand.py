@@ -50,7 +50,7 @@ def demand_of(
     spec: Spec, size: int, gradient_s: float, cluster: Cluster, machines: int | None = None
 ) -> Demand:
     """`machines` is the owner's choice, if any. `Disks.fit` adds the disk."""
-    cores = sorted(machine.cores for machine in cluster.machines)
+    cores = sorted(cluster.machines[machine].cores for machine in cluster.members)
     mean_cores = statistics.fmean(cores)
     work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + gradient_s)
     wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S
@@ -86,6 +86,8 @@ def capacity_of(
     once all of them have it in their cluster files.
     """
     cores = [machine.cores for machine in cluster.machines]
+    removed = {machine: machine in healths and healths[machine].can_host for machine in cluster.removed}
+    healths = {machine: health for machine, health in healths.items() if machine not in removed}
     held: dict[int, float] = defaultdict(float)
     for job in holding:
         for machine, memory_bytes in memory_of(job.need, job.placed(len(cores)), cores).items():
@@ -106,7 +108,9 @@ def capacity_of(
         for machine, health in healths.items()
         if machine not in cluster.keepers
     }
-    return Capacity(cores, memory, disk_bytes, cluster.keepers, ailing, known, free_disks=free)
+    return Capacity(
+        cores, memory, disk_bytes, cluster.keepers, ailing, known, free_disks=free, removed=removed
+    )
 
 
 class Experience:

@@ -118,7 +118,8 @@ class Hosts:
 
     def _machines_of(self, job: Job) -> tuple[int, ...]:
         """Also any that this node's cluster file lacks, since all of a job's hosts must count alike."""
-        return job.machines or job.placed(len(self._cluster.machines))
+        machines = job.machines or job.placed(len(self._cluster.machines))
+        return (*machines, *job.leaving)
 
     def _start(self, job: Job) -> None:
         """A host gets the cores that it could use while it computes, which is more than its job's share."""
@@ -131,7 +132,16 @@ class Hosts:
                 self._ids[job.run], self._placed[job.run] = job.id, machines
                 bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._check_files, job)
                 self.problems.pop(job.run, None)
-                self._machine.start_host(job.run, bundle, cores, machines, check=check, edition=job.edition)
+                self._machine.start_host(
+                    job.run,
+                    bundle,
+                    cores,
+                    machines,
+                    check=check,
+                    edition=job.edition,
+                    listed=listed,
+                    leaving=job.leaving,
+                )
 
     def _check_files(self, job: Job) -> None:
         try:

@@ -54,6 +54,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     setbacks: int = 0  # how often that has happened since its last commit
     phase: Phase = "queued"
     machines: tuple[int, ...] = ()  # where it runs or last ran, in the order of their workers
+    leaving: tuple[int, ...] = ()  # removed ones, whose hosts stay until the others have their parents
     unfit: tuple[int, ...] = ()  # machines that it has turned away
     turns: int = 0  # how often it was started or resumed
     bundle: str | None = None  # the manifest's blob, set once a majority of keepers has the bundle
@@ -142,6 +143,7 @@ class MachineView(Health, frozen=True, kw_only=True):
     machine: int
     url: str
     up: bool
+    leaving: bool = False
     keeper: bool
     scheduler: bool
     cores: float

@@ -28,6 +28,7 @@ T = TypeVar("T")
 
 JOBS, GRANTS, PAGES = "queue/kept/jobs/", "queue/kept/grants/", "queue/pages/"
 LAST, CHANGE = "queue/now/last", "queue/now/change"
+HEALTH = "queue/now/health/"
 GRANTS_PAGE = f"{PAGES}grants"
 PAGE_JOBS = 64
 PAGES_AT_ONCE = 4

@@ -170,12 +170,14 @@ def view_machines(cluster: Cluster, table: Table) -> list[MachineView]:
             machine=index,
             url=url_of(listed, index),
             up=index in up,
+            leaving=index in cluster.removed,
             keeper=machine.keeper,
             scheduler=index == table.board.machine and index in up,
             cores=machine.cores,
             slow=[each for each in slow if each.machine == index],
         )
         for index, machine in enumerate(cluster.machines[: len(listed.machines)])  # more may be added
+        if index not in cluster.removed or table.jobs_on(index, len(cluster.machines))
     ]
 
 
@@ -218,6 +220,7 @@ def _view(job: Job, cluster: Cluster, table: Table, wait: str, wait_s: float | N
             needed = [
                 m for m in table.healths if m in (job.machines or table.healths) or m in cluster.keepers
             ]
+            needed = [machine for machine in needed if machine not in cluster.removed]
             reasons += [up[m].problem if m in up else f"machine {m} is down" for m in needed]
             reasons += [health.job_problems.get(job.id, "") for health in up.values()]
     elif job.outcome is None:

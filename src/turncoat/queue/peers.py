@@ -37,8 +37,7 @@ class Peers:
 
     def plain(self, count: int) -> list[int]:
         """The next machines after this one that are no keepers."""
-        machines = range(len(self._cluster.machines))
-        following = [*machines[self._index + 1 :], *machines[: self._index]]
+        following = sorted({*self._cluster.members} - {self._index}, key=lambda m: (m < self._index, m))
         return [machine for machine in following if machine not in self._cluster.keepers][:count]
 
     def upstream(self, machines: Sequence[int]) -> list[int]:

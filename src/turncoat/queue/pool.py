@@ -70,6 +70,7 @@ class Capacity:
     free_disks: Mapping[int, float] = field(default_factory=dict, kw_only=True)  # but for the keepers'
     ailing: Collection[int] = ()  # machines to use only if there is no other
     known: int | None = None  # how many machines every node knows, if not all
+    removed: Mapping[int, bool] = field(default_factory=dict, kw_only=True)  # with whether each still works
 
     def share(self, need: Room) -> float:
         """The share of the cluster that a need takes, by the scarcer of cores and memory."""
@@ -136,7 +137,10 @@ class Pool:
                 return max(lacks.values())
 
     def mend(self, task: Task, lost: Collection[int], barred: Collection[int] = ()) -> Task:
-        """Put spares, however busy, in the places of a running task's lost machines, and book the change."""
+        """Put spares, however busy, in the places of a running task's lost machines, and book the change.
+
+        A removed machine goes without one if the others have the memory, or run its workers already.
+        """
         self.add(task, -1)
         anyhow = dict.fromkeys(self._capacity.memory_bytes, float("inf"))
         for machine in lost:
@@ -145,6 +149,11 @@ class Pool:
                 if spare not in {*barred, *lost} and spare not in self._lacks(task.need, machines, anyhow):
                     task = replace(task, machines=machines)
                     break
+        removed = self._capacity.removed
+        rest = tuple(machine for machine in task.machines if machine not in removed)
+        may_stay = any(map(removed.get, task.machines)) and self._lacks(task.need, rest, anyhow)
+        if anyhow.keys() & rest and not may_stay:
+            task = replace(task, machines=rest)
         self.add(task)
         return task
 
@@ -172,9 +181,10 @@ class Pool:
     def _seat(self, task: Task, kept: Collection[int], added: Sequence[int]) -> tuple[int, ...]:
         if task.machines:
             spares = iter(added)
-            return tuple(machine if machine in kept else next(spares, machine) for machine in task.machines)
+            seats = (machine if machine in kept else next(spares, machine) for machine in task.machines)
+            return tuple(machine for machine in seats if machine not in self._capacity.removed)
         known = range(len(self._capacity.cores))[: self._capacity.known]
-        down = [m for m in known if m not in self._capacity.memory_bytes]
+        down = [m for m in known if m not in self._capacity.memory_bytes and m not in self._capacity.removed]
         lacking = max(0, task.width - len(added)) if task.exact or task.remaining_s >= LONG_S else 0
         return tuple(sorted([*added, *down[:lacking]]))
 

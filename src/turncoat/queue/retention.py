@@ -28,7 +28,8 @@ class Setting(Struct, frozen=True):
     told: dict[int, float]  # days, by machine. A keeper that is missing has KEEP_DAYS
 
     def days(self, cluster: Cluster) -> float:
-        return max((dict.fromkeys(cluster.keepers, KEEP_DAYS) | self.told).values())
+        told = dict.fromkeys(cluster.keepers, KEEP_DAYS) | self.told
+        return max(days for machine, days in told.items() if machine not in cluster.removed)
 
 
 def keep_for(cluster: Cluster, store: Etcd, days: float) -> None:

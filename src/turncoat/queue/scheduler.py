@@ -24,7 +24,7 @@ from turncoat.queue.errors import NotNow
 from turncoat.queue.job import Board, Health, Job, Pace
 from turncoat.queue.job_actions import JobActions
 from turncoat.queue.outlook import Outlook
-from turncoat.queue.spares import Absences, Swap
+from turncoat.queue.spares import STALLED_S, Absences, Leavers, Swap
 from turncoat.queue.table import SILENT_S, Table
 
 BOARD_EVERY_S = 0.5
@@ -92,7 +92,7 @@ class Scheduler:
         self._sent_at: dict[str, float] = {}  # by job
         self._bugs: Counter[str] = Counter()
         self._turns: dict[str, Turn] = {}
-        self._absences = Absences()
+        self._absences, self._leavers = Absences(), Leavers()
         self._boarded_at = self._ticked_at = self._watching_since = self._saved_at = time.monotonic()
 
     def tick(self) -> None:
@@ -187,7 +187,7 @@ class Scheduler:
         if job.bundle is None:
             if not job.plugins:
                 self._send(self._job_actions.prepare, job)
-        elif refusals and len({*refusals, *job.unfit}) == len(self._cluster.machines):
+        elif refusals and {*refusals, *job.unfit}.issuperset(self._cluster.members):
             self._table.end(job, "failed", f"every machine was turned away: {refusals[min(refusals)]}")
         elif self._has_lost_unlisted(job):
             self._table.change(job, machines=job.placed(len(self._cluster.machines)))
@@ -207,7 +207,7 @@ class Scheduler:
         }
 
     def _mend(self, outlook: Outlook, running: list[Job], paces: dict[str, Pace]) -> bool:
-        """Have spares replace machines that are lost, too slow or turned away. Returns whether any did."""
+        """Move jobs off machines that are lost, slow, turned away or removed. Returns whether any moved."""
         now = time.monotonic()
         up = self._table.up()
         silent = range(len(self._cluster.machines)) - up.keys()
@@ -219,12 +219,20 @@ class Scheduler:
         swaps = {}
         for job in running:
             swap = self._absences.swap(outlook.running[job.id], paces[job.id], outlook.capacity.ailing)
-            swaps[job.id] = Swap([*self._refusals(job), *swap.lost], {*swap.barred, *unable})
-        moves = outlook.mend(swaps)
+            removed = [m for m in outlook.running[job.id].machines if m in outlook.capacity.removed]
+            swaps[job.id] = Swap([*self._refusals(job), *removed, *swap.lost], {*swap.barred, *unable})
+        moves, handed_over = outlook.mend(swaps), self._leavers.done(running, paces, now)
+        givers = {machine for machine, works in outlook.capacity.removed.items() if works}
         for job in running:
             if machines := moves.get(job.id):
                 log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
-                self._table.change(job, machines=machines, unfit=tuple({*job.unfit, *self._refusals(job)}))
+                unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
+                leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
+                self._table.change(job, machines=machines, leaving=leaving, unfit=tuple(unfit))
+            elif job.leaving and (
+                job.id in handed_over or self._table.up(STALLED_S).keys().isdisjoint(job.leaving)
+            ):
+                self._table.change(job, leaving=())
         return bool(moves)
 
     def _share_out(self, outlook: Outlook, jobs: list[Job], paces: dict[str, Pace]) -> None:

@@ -4,6 +4,7 @@
     queue/receipts/HASH                   one for each submission
     queue/fence                           written by a keeper before it removes blobs that no job names
     queue/calendar                        the time that the cluster has seen pass
+    queue/roster                          the machines that have joined or were removed
 
 A refresh reads `now/`, and only after a change the jobs and tokens that it concerns (see `kept`), so
 its cost does not grow with the history. Whether a node is up is judged by when its key last changed on
@@ -39,6 +40,7 @@ from turncoat.queue.job import FORMAT, Board, Health, Job, Outcome
 from turncoat.queue.kept import (
     CHANGE,
     GRANTS_PAGE,
+    HEALTH,
     JOBS,
     LAST,
     Kept,
@@ -48,12 +50,13 @@ from turncoat.queue.kept import (
     grant_key,
     writes_of,
 )
+from turncoat.queue.roster import ROSTER, Roster, read_roster
 from turncoat.queue.seen_time import Calendar
 from turncoat.spec.errors import as_reason
 
 NOW, RECEIPTS, FENCE = "queue/now/", "queue/receipts/", "queue/fence"
 CALENDAR = "queue/calendar"
-BOARD, HEALTH = f"{NOW}board", f"{NOW}health/"
+BOARD = f"{NOW}board"
 
 SILENT_S = 3.5  # a node that writes nothing for this long is down
 BLIND_S = 1.0  # a longer gap between our own refreshes does not count against the others
@@ -73,6 +76,10 @@ class Replaced(Unavailable):
 
 class Rewound(Replaced):
     """The keepers were restored from a backup, so what this node knows is of a history that is gone."""
+
+
+class Removed(Replaced):
+    """This machine was taken out of the cluster, and no job needs it any more."""
 
 
 class Receipt(Struct, frozen=True):
@@ -110,13 +117,18 @@ class Table:
     A write `by` a token takes effect only while that token stands, and raises `NoToken` once it has ended.
     """
 
-    def __init__(self, store: Etcd, place: tuple[int, int] | None = None) -> None:
+    def __init__(
+        self,
+        store: Etcd,
+        place: tuple[int, int] | None = None,
+        on_roster: Callable[[Roster], None] = lambda _: None,
+    ) -> None:
         """A node's `place` is its machine's number and `replaced`. One that has lost it learns of no job."""
-        self._etcd, self._place = store, place
+        self._etcd, self._place, self._on_roster = store, place, on_roster
         self._lock = threading.Lock()
         self._submitting = threading.Lock()
         self._reader = KeptReader(store)
-        self._now_revision = 0
+        self._now_revision = self._roster_revision = 0
         self._revisions: dict[str, int] = {}  # of each key under now/
         self._written: dict[str, int] = {}  # the revision of each health that was written from here
         self._changed_at: dict[str, float] = {}  # of each key under now/
@@ -143,7 +155,13 @@ class Table:
         now = [etcd.get_prefix(NOW)] if healths else [etcd.get(BOARD), etcd.get(CHANGE)]
         written = dict(self._written)
         own = [etcd.get(key) for key in written]
-        result = self._etcd.read(*now, *heads[:KEYS_AT_ONCE], *holder, *own, timeout_s=READ_S)
+        roster = etcd.get_prefix(ROSTER, self._roster_revision + 1)
+        result = self._etcd.read(*now, *heads[:KEYS_AT_ONCE], *holder, *own, roster, timeout_s=READ_S)
+        for entry in result.found.pop().entries:
+            with self._lock:
+                if entry.mod_revision > self._roster_revision:
+                    self._on_roster(decode(entry, Roster))
+                    self._roster_revision = entry.mod_revision
         for key, revision in reversed(written.items()):
             if _entry_in(result.found.pop()).mod_revision < revision:  # or the member was paused
                 _check_history(_entry_in(self._etcd.read_surely(etcd.get(key)).found[0]), revision)
@@ -200,6 +218,18 @@ class Table:
         """A job with an id up to this one that is not among them has been deleted."""
         kept = self.kept
         return kept.jobs, kept.last_id
+
+    def jobs_on(self, machine: int, count: int) -> list[str]:
+        """The running ones that need it, in a cluster of so many machines."""
+        running = [job for job in self.kept.started if job.phase == "running"]
+        return [job.id for job in running if machine in (*job.placed(count), *job.leaving)]
+
+    def set_removed(self, machine: int, is_removed: bool, by: Grant | None) -> None:
+        while True:
+            roster, unchanged = read_roster(self._etcd)
+            removed = roster.removed | {machine} if is_removed else roster.removed - {machine}
+            if self._write([unchanged], [etcd.put(ROSTER, encode(replace(roster, removed=removed)))], by):
+                return
 
     def receipt(self, owner: str, key: str) -> Receipt | None:
         entry = self._etcd.get(_receipt_key(owner, key))
@@ -263,7 +293,9 @@ class Table:
     def start(self, job: Job, machines: tuple[int, ...]) -> bool:
         """Let a waiting job run, unless it has changed. If it has run before, that is a resume."""
         started, turns = job.started or time.time(), job.turns + 1
-        running = replace(job, phase="running", reason="", started=started, machines=machines, turns=turns)
+        running = replace(
+            job, phase="running", reason="", started=started, machines=machines, leaving=(), turns=turns
+        )
         when, writes = self._resume(job)
         return self._swap(job, running, *writes, when=when)
 

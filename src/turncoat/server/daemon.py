@@ -33,8 +33,9 @@ from turncoat.queue.job import NODE_FOLDER, Health
 from turncoat.queue.job_actions import JobActions
 from turncoat.queue.job_files import JobFiles
 from turncoat.queue.retention import Retention
+from turncoat.queue.roster import Roster
 from turncoat.queue.scheduler import Scheduler
-from turncoat.queue.table import Replaced, Table
+from turncoat.queue.table import Removed, Replaced, Table
 from turncoat.queue.upkeep import Upkeep
 from turncoat.server.http.context import Context
 from turncoat.server.http.server import serving
@@ -66,7 +67,7 @@ class Daemon:
         self._is_in_crowd = not self._keeper and len(cluster.machines) > FEW_CLIENTS
         store = OwnEtcd(cluster, self._index, owner)
         self._retention = Retention(cluster, store, self._index, keep_days)
-        self._table = Table(store, (self._index, cluster.machines[self._index].replaced))
+        self._table = Table(store, (self._index, cluster.machines[self._index].replaced), self._on_roster)
         self._job_files = JobFiles(cluster, self._index, machine.folder / NODE_FOLDER)
         self._hosts = Hosts(cluster, self._table, machine, self._job_files)
         self._job_actions = JobActions(cluster, self._index, self._table, self._job_files)
@@ -132,6 +133,11 @@ class Daemon:
     def _follow_queue(self) -> None:
         self._cluster.take_in_added()
         self._table.refresh(healths=not (self._is_in_crowd and self._has_read.is_set()))
+        if self._index in self._cluster.removed and not self._is_needed():
+            raise Removed(
+                f"machine {self._index} has been removed from the cluster. "
+                f"`turncoat machine restore {self._index}` takes it back"
+            )
         if not self._has_read.is_set():
             self._table.resume_if_stopped(self._cluster)
             self._retention.announce(self._table.healths)
@@ -142,6 +148,19 @@ class Daemon:
                 self._scheduler.tick()
         if not self._stopping.is_set():
             self._hosts.tick()
+
+    def _is_needed(self) -> bool:
+        return bool(self._hosts.hosted() or self._table.jobs_on(self._index, len(self._cluster.machines)))
+
+    def _on_roster(self, roster: Roster) -> None:
+        own = self._cluster.machines[self._index]
+        for other in roster.machines[self._index : self._index + 1]:
+            if other.joined and (other.address, other.port) != (own.address, own.port):
+                raise Replaced(
+                    f"{other.address}:{other.port} has joined as machine {self._index}. "
+                    "Take this one out of the cluster file, and start it with --join"
+                )
+        roster.apply(self._cluster)
 
     def _mind_disk(self) -> None:
         """Jobs go on without a machine whose disk does not work, as without any that is paused."""
@@ -175,7 +194,8 @@ class Daemon:
     def _health(self, hosted: list[str]) -> Health:
         """Machines that share an address share a computer, so each reports its part of it."""
         address = self._cluster.machines[self._index].address
-        neighbours = [machine for machine in self._cluster.machines if machine.address == address]
+        members = [self._cluster.machines[each] for each in {self._index, *self._cluster.members}]
+        neighbours = [machine for machine in members if machine.address == address]
         keepers = max(1, sum(machine.keeper for machine in neighbours))
         disk = shutil.disk_usage(self._machine.folder)
         free_bytes = 0 if self._fitness.is_full else disk.free // keepers

@@ -33,7 +33,7 @@ from turncoat.system.sandbox import landlock_version
 from turncoat.system.warm import keep_warm
 from turncoat.training.arithmetic import worker_environment
 
-EXIT_REPLACED = 2
+EXIT_REPLACED, EXIT_REMOVED = 2, 4
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +48,7 @@ def machines_here(cluster: Cluster) -> list[int]:
     return here
 
 
-def _refuse_others_files(folder: Path) -> None:
+def refuse_others_files(folder: Path) -> None:
     """A folder that no machine has marked must have nothing under the names that one uses.
 
     One that was wiped under a running node may have what that node has made since.
@@ -73,7 +73,7 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     return_freed_memory()
     if len(cluster.hosts) < len(cluster.machines):
         raise ClusterError(f"{cluster.path}: `host = false` is only for the file that `turncoat run` writes")
-    _refuse_others_files(folder)
+    refuse_others_files(folder)
     make_folder(folder)
     owner = DiskOwner(cluster, index, folder)
     os.environ.pop(TOKEN_VARIABLE, None)  # jobs get this environment
@@ -95,7 +95,7 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     if is_keeper := cluster.machines[index].keeper:
         check_etcd(len(cluster.keepers), [folder])
     with lock_folder(folder), Machine(cluster.path, index, folder, is_keeper, notify) as machine:
-        from turncoat.queue.table import Rewound
+        from turncoat.queue.table import Removed, Rewound
         from turncoat.server.daemon import Daemon
 
         reached("the node has loaded its code")
@@ -104,4 +104,4 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
         print("turncoat:", replaced.reason, file=sys.stderr, flush=True)
     if isinstance(replaced, Rewound):
         os.execv(sys.executable, sys.orig_argv)
-    os._exit(EXIT_REPLACED if replaced else 0)
+    os._exit(EXIT_REMOVED if isinstance(replaced, Removed) else EXIT_REPLACED if replaced else 0)

@@ -37,9 +37,10 @@ from turncoat.ledger.torn import StoppedCluster
 from turncoat.process.child import Child, module_command
 from turncoat.queue.access import admin_token, is_loopback, url_of
 from turncoat.queue.errors import BadRequest, NotNow
-from turncoat.queue.job import NODE_FOLDER
+from turncoat.queue.job import NODE_FOLDER, MachineView
 from turncoat.queue.retention import keep_for
 from turncoat.results.files import BUNDLE
+from turncoat.server.node import EXIT_REMOVED
 from turncoat.system.claims import Claims
 from turncoat.system.family import await_death, family, session
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, write_atomically
@@ -164,7 +165,8 @@ def supervise(folder: Path) -> None:
             f"--machine={index}",
             f"--folder={disk}",
         ]
-        nodes[disk] = Child([*module_command("turncoat"), "node", *flags], folder / f"node{index}.log")
+        command = [*module_command("turncoat"), "node", *flags]
+        nodes[disk] = Child(command, folder / f"node{index}.log", exited=lambda code: code == EXIT_REMOVED)
         nodes[disk].start()
     listed = None
     while not all(node.done for node in nodes.values()):
@@ -212,6 +214,12 @@ def _await_ready(folder: Path, keep_days: float | None) -> None:
     `keep_days` is stored as soon as etcd answers, before anything is deleted under an older setting.
     """
     cluster = load_cluster(folder / FILE_NAME)
+
+    def seen_by(index: int) -> list[MachineView]:
+        """Of those that `up` starts."""
+        machines = Client(url_of(cluster, index), admin_token(cluster), patience_s=0).machines()
+        return [each for each in machines if each.machine < len(cluster.machines)]
+
     deadline = time.monotonic() + READY_S
     while True:
         try:
@@ -219,8 +227,8 @@ def _await_ready(folder: Path, keep_days: float | None) -> None:
                 with closing(Etcd(cluster)) as store:
                     keep_for(cluster, store, keep_days)
                 keep_days = None
-            for index in range(len(cluster.machines)):
-                machines = Client(url_of(cluster, index), admin_token(cluster), patience_s=0).machines()
+            for each in seen_by(cluster.keepers[0]):
+                machines = seen_by(each.machine)
                 if not (
                     all(machine.up for machine in machines) and any(machine.scheduler for machine in machines)
                 ):

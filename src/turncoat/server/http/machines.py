@@ -14,10 +14,11 @@ from prometheus_client import CollectorRegistry, Gauge, generate_latest
 from prometheus_client.exposition import CONTENT_TYPE_LATEST
 
 from turncoat.protocol.lead import Part
+from turncoat.queue.errors import BadRequest, Forbidden, NotFound, WrongState
 from turncoat.queue.job import JobState, MachineView
 from turncoat.queue.outlook import view_machines
 from turncoat.queue.peers import Peers, Silent
-from turncoat.server.http.context import CONTEXT, Context
+from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer
 
 MACHINE_FIGURES = {
@@ -30,6 +31,7 @@ MACHINE_FIGURES = {
 JOB_FIGURES = {"step": "Last committed step", "steps": "Steps in the spec", "steps_per_s": "Recent speed"}
 CALLS_AT_ONCE = 64
 ROLL_FRESH_S = 1.0
+REMOVAL_PATH = "/api/machines/{machine:[0-9]{1,9}}/removal"
 
 routes = web.RouteTableDef()
 
@@ -40,22 +42,23 @@ class RollCall:
     def __init__(self, context: Context) -> None:
         self._context, self._peers = context, Peers(context.cluster, context.index)
         self._calling = asyncio.Lock()
-        self._present: list[bool] = []
+        self._present: dict[int, bool] = {}
         self._called_at = -ROLL_FRESH_S
 
     async def machines(self) -> list[MachineView]:
         machines = view_machines(self._context.cluster, self._context.table)
         if any(machine.up for machine in machines):
             return machines
+        numbers = {machine.machine for machine in machines}
         async with self._calling:
-            if time.monotonic() - self._called_at >= ROLL_FRESH_S or len(self._present) < len(machines):
-                self._present = await asyncio.to_thread(self._call, len(machines))
+            if time.monotonic() - self._called_at >= ROLL_FRESH_S or numbers - self._present.keys():
+                self._present = await asyncio.to_thread(self._call, numbers)
                 self._called_at = time.monotonic()
         return [replace(machine, up=self._present[machine.machine]) for machine in machines]
 
-    def _call(self, count: int) -> list[bool]:
+    def _call(self, numbers: set[int]) -> dict[int, bool]:
         with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
-            return list(pool.map(self._answers, range(count)))
+            return dict(zip(numbers, pool.map(self._answers, numbers), strict=True))
 
     def _answers(self, machine: int) -> bool:
         with suppress(Silent), self._peers.ask(machine, "GET", "present"):
@@ -75,6 +78,31 @@ async def answer_roll_call(_: web.Request) -> web.Response:
 async def list_machines(request: web.Request) -> web.Response:
     quorum = bool(request.app[CONTEXT].table.up())
     return answer({"machines": await request.app[ROLL_CALL].machines(), "quorum": quorum})
+
+
+@routes.get(REMOVAL_PATH)
+async def watch_removal(request: web.Request) -> web.Response:
+    context, machine = request.app[CONTEXT], int(request.match_info["machine"])
+    if machine not in context.cluster.removed:
+        raise WrongState(f"machine {machine} is not removed, or has been restored")
+    return answer({"jobs": context.table.jobs_on(machine, len(context.cluster.machines))})
+
+
+@routes.put(REMOVAL_PATH)
+@routes.delete(REMOVAL_PATH)
+async def remove_or_restore(request: web.Request) -> web.StreamResponse:
+    context, machine = request.app[CONTEXT], int(request.match_info["machine"])
+    if not request[CALLER].admin:
+        raise Forbidden("only an administrator can remove or restore a machine")
+    if machine >= len(context.cluster.machines):
+        raise NotFound(f"there is no machine {machine}")
+    if (removes := request.method == "PUT") and machine in context.cluster.keepers:
+        raise BadRequest(
+            f"machine {machine} is a keeper, and the number of keepers is fixed. "
+            "`turncoat replace-keeper` gives its place to another machine"
+        )
+    await asyncio.to_thread(context.table.set_removed, machine, removes, request[GRANT])
+    return await watch_removal(request) if removes else answer({})
 
 
 @routes.get("/metrics")

@@ -105,7 +105,8 @@ def _accept(
 
 def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> None:
     """Until every machine has reported its size once, such a job waits and says why."""
-    healths, count = context.table.healths, len(context.cluster.machines)
+    count = len(members := context.cluster.members)
+    healths = {machine: health for machine, health in context.table.healths.items() if machine in members}
     if (checked.machines or 0) > count:
         raise BadRequest(f"--machines: accepts 1 to {count}, which is how many the cluster has.")
     if len(healths) < count:

@@ -1,0 +1,54 @@
+"""The machines that have joined a running cluster, and those that were removed from it.
+
+The cluster file has the first machines, and no node writes it. What has changed since lies under one key of
+etcd, which every node reads with the queue. Jobs name their machines, so no number is ever given to another.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from turncoat.ledger import etcd
+from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_machines
+from turncoat.ledger.errors import ClusterError
+from turncoat.ledger.etcd import Condition, Etcd
+from turncoat.queue.job import FORMAT, Health
+from turncoat.queue.kept import HEALTH, decode, encode
+
+ROSTER = "queue/roster"
+
+
+class Roster(Struct, frozen=True):
+    format: int
+    machines: list[Machine] = []  # all, as of the last that joined
+    removed: frozenset[int] = frozenset()
+
+    def apply(self, cluster: Cluster) -> None:
+        cluster.take_in(self.machines)
+        cluster.removed[:] = sorted(self.removed)
+
+
+def read_roster(store: Etcd) -> tuple[Roster, Condition]:
+    """And the condition that it has not changed."""
+    entry = store.get(ROSTER)
+    unchanged = etcd.revision_is(ROSTER, entry.mod_revision if entry else 0)
+    return decode(entry, Roster) if entry else Roster(FORMAT), unchanged
+
+
+def join(cluster: Cluster, store: Etcd, machine: Machine) -> int:
+    """The number of the machine at that address and port, which is added if there is none."""
+    while True:
+        healths = {keeper: store.get(f"{HEALTH}{keeper}") for keeper in cluster.keepers}
+        roster, unchanged = read_roster(store)  # second, so that it has every joiner that they count
+        roster.apply(cluster)
+        for number, each in enumerate(cluster.machines):
+            if (each.address, each.port) == (machine.address, machine.port):
+                return number
+        for keeper, entry in healths.items():
+            if entry and decode(entry, Health).listed > len(cluster.machines):
+                raise ClusterError(f"{cluster.path} is out of date. Copy that of machine {keeper}")
+        if len(cluster.machines) >= MAX_MACHINES:
+            raise ClusterError(f"a cluster has at most {MAX_MACHINES} machines, with those that were removed")
+        check_machines(machines := [*cluster.machines, replace(machine, joined=True)], cluster.path)
+        store.txn(
+            [unchanged], [etcd.put(ROSTER, encode(replace(roster, machines=machines)))], repeatable=True
+        )

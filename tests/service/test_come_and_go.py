@@ -1,0 +1,166 @@
+"""Machines join a running cluster and are removed from it, with faults in the middle."""
+
+import signal
+import subprocess
+from contextlib import ExitStack, suppress
+from types import SimpleNamespace
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from tests.command import COMMAND
+from tests.service.lasting import ENDLESS, Lasting, lasting_cluster
+from tests.service.test_scheduler import RUNNING, table_of
+from tests.support import eventually
+from turncoat import Run
+from turncoat.ledger.cluster import load_cluster, reserve_ports, write_local_cluster
+from turncoat.queue import spares
+from turncoat.queue.errors import Forbidden
+from turncoat.queue.job import Pace
+from turncoat.queue.outlook import Outlook
+from turncoat.queue.pool import Room
+from turncoat.queue.scheduler import Scheduler
+from turncoat.results.files import read_steps
+from turncoat.system.processes import read_processes
+
+REMOVED = 4
+
+
+@pytest.fixture
+def without_3(tmp_path):
+    cluster = load_cluster(write_local_cluster(tmp_path, 4))
+    cluster.removed.append(3)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("placed", "gib", "is_up", "moves"),
+    [
+        ((3, 1), 1, True, [((0, 1), (3,))]),
+        ((3, 1), 1, False, [((0, 1), ())]),
+        ((0, 3, 1, 2), 1, True, [((0, 1, 2), (3,))]),
+        ((0, 3, 1, 2), 200, True, []),
+        ((0, 3, 1, 2), 200, False, [((0, 1, 2), ())]),
+        ((), 1, True, [((0, 1, 2), (3,))]),
+        ((0, 1), 1, True, []),
+    ],
+)
+def test_a_job_leaves_a_removed_machine_unless_only_that_has_the_memory(without_3, placed, gib, is_up, moves):
+    job, paces = replace(RUNNING, machines=placed, need=Room(1, gib << 30)), {"1": Pace(state="running")}
+    table = table_of([job])
+    if not is_up:
+        del table.healths[3]
+    office = Scheduler(without_3, table, SimpleNamespace(index=0), None)
+    office._mend(Outlook(without_3, table, [job], paces), [job], paces)
+    assert [(change["machines"], change["leaving"]) for change in table.changes] == moves
+
+
+@pytest.mark.parametrize("is_up", [True, False])
+@pytest.mark.parametrize("placed", [(), (0, 1, 2, 3)])
+def test_no_job_starts_or_resumes_with_a_place_for_a_removed_machine(without_3, placed, is_up):
+    job = replace(RUNNING, phase="paused", machines=placed, started=None, width=4, exact=True)
+    table = table_of([job])
+    if not is_up:
+        del table.healths[3]
+    assert Outlook(without_3, table, [job], {}).plan().start == {job.id: (0, 1, 2)}
+
+
+def test_a_hand_over_lasts_until_the_job_has_run_for_a_while_without_a_stall():
+    leavers, job = spares.Leavers(), replace(RUNNING, leaving=(2,), need=Room(1, 1e9))
+    looks = [(0, 9, "running"), (60, 10, "running"), (61, 10, "stalled"), (62, 20, "running")]
+    looks += [(70, 50, "running"), (73, 60, "running")]
+    done = [bool(leavers.done([job], {job.id: Pace(step, state)}, now)) for now, step, state in looks]
+    assert done == [False] * 5 + [True]
+
+
+@pytest.mark.cluster
+def test_machines_come_and_go_under_a_job_that_keeps_its_bits(tmp_path):
+    def flags(port, folder=None):
+        return ["node", "--join", f"127.0.0.1:{port}", "--folder", tmp_path / f"disks/{folder or port}"]
+
+    def join(port):
+        node = subprocess.Popen([*COMMAND, *flags(port), "--cores", "1", "--cluster", lab.out])
+        nodes.enter_context(node)
+        nodes.callback(node.kill)
+        return node
+
+    def up():
+        return {each.machine: int(each.url.split(":")[2]) - 3 for each in lab.admin.machines() if each.up}
+
+    def goes_on(machines):
+        step = lab.await_job(job, lambda job: job.machines == machines).step
+        lab.await_job(job, lambda job: job.step > step + 3)
+
+    def kill_node(machine):
+        psutil.Process(read_processes(lab.out / f"machines/{machine}/node")[0].pid).kill()
+
+    with lasting_cluster(tmp_path, "--machines", "4") as lab, ExitStack() as nodes:
+        before = (lab.out / "cluster.toml").read_bytes()
+        [job] = lab.admin.submit(lab.spec, [ENDLESS, "optimizer.worker_momentum=0.9"], machines=1)
+        goes_on([3])
+        joined = {port: join(port) for port in reserve_ports(2)}
+        ports = eventually(lambda: len(found := up()) == 6 and found)
+
+        assert "replace-keeper" in lab.on("machine", "remove", "1", code=2)
+        assert "no machine 6" in lab.on("machine", "remove", "6", code=1)
+        with pytest.raises(Forbidden):
+            lab.researcher("ann").remove_machine(3)
+
+        # The job's only machine leaves, and the scheduler dies meanwhile.
+        assert lab.request("PUT", "/api/machines/3/removal", token=lab.token)[0] == 200
+        lab.await_job(job, lambda job: job.machines == [4])
+        kill_node(lab.scheduler())
+        assert "is removed" in lab.on("machine", "remove", "3")
+        goes_on([4])
+        assert "replayed" not in next(tmp_path.glob(f"disks/{ports[4]}/runs/*/host.log")).read_text()
+
+        # The next one freezes as it leaves, and wakes when it has been removed.
+        lab.request("PUT", "/api/machines/4/removal", token=lab.token)
+        frozen = [node := psutil.Process(joined[ports[4]].pid), *node.children(recursive=True)]
+        signal_all(frozen, signal.SIGSTOP)
+        lab.admin.remove_machine(4)
+        goes_on([5])
+        signal_all(frozen, signal.SIGCONT)
+        assert joined[ports[4]].wait() == REMOVED
+        assert "machine restore 4" in lab.on(*flags(ports[4], "empty"), code=REMOVED)
+        assert "1 to 4" in lab.on("submit", lab.spec, "--machines", "5", code=2)
+
+        # Everything restarts, the joined machine first.
+        joined[ports[5]].kill()
+        lab.on("down")
+        join(ports[5])
+        lab.on("up")
+        eventually(lambda: list(up()) == [0, 1, 2, 5])
+        assert len(lab.on("machine", "list").splitlines()) == 4
+        lab.on("machine", "restore", "4")
+        join(ports[4])
+        eventually(lambda: list(up()) == [0, 1, 2, 4, 5])
+        step = lab.admin.job(job).step
+        lab.await_job(job, lambda job: job.step > step)
+
+        lab.admin.cancel(job)
+        last = read_steps(fetched := lab.admin.fetch(job, tmp_path / "out"))[-1]
+        assert Run(fetched).verify([last.step]) and {line.inputs for line in read_steps(fetched)} == {6}
+        assert (lab.out / "cluster.toml").read_bytes() == before
+
+
+def signal_all(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+@pytest.mark.parametrize(
+    ("flags", "said"),
+    [
+        (["--join", "127.0.0.1:http"], "port"),
+        (["--join", "127.0.0.2"], "127.0.0.1 reaches"),
+        (["--join", "127.0.0.1", "--cores", "0"], "cores"),
+        (["--cores", "2"], "goes with --join"),
+    ],
+)
+def test_a_bad_join_is_refused_before_any_keeper_is_asked(tmp_path, flags, said):
+    lab = Lasting(tmp_path)
+    write_local_cluster(lab.out, 1)
+    assert said in lab.on("node", "--folder", tmp_path / "disk", *flags, code=2)
