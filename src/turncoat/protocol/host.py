@@ -62,6 +62,7 @@ class Host:
         ticks = (len(working_machines(setting)) - 1) // REPORTS_A_TICK
         self._report_s = setting.report_s or min(2 * ticks * Timing.tick_s, MOST_REPORT_S)
         self._place(place_workers(setting))
+        self.nearly_back.update(self._workers if setting.leaving else ())
 
     @property
     def step(self) -> int:
