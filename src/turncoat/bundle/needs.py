@@ -11,6 +11,7 @@ from turncoat.bundle.disk import disk_of, mark_bytes, with_storage_that_fits
 from turncoat.lab.attacks.tuning import copies_inputs
 from turncoat.lab.company import copies_company
 from turncoat.ledger.cluster import local_keepers
+from turncoat.protocol.model_turns import kept_bytes, shifts_for
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import layout_of
 from turncoat.system.processes import raise_open_files_limit
@@ -52,6 +53,7 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keeper
     memory_bytes = INPUTS_PER_WORKER * inputs_bytes + spec.workers * WORKER_BYTES
     memory_bytes += _tried_bytes(spec, size) + spec.workers * _dense_vectors(spec) * vector_bytes
     memory_bytes += machines * (MACHINE_BYTES + STATES_PER_MACHINE * state_bytes)
+    memory_bytes += machines * kept_bytes(layout, shifts_for(spec, layout, machines))
     memory_bytes += keepers_apart * KEEPER_BYTES
 
     beside = 0 if keepers_apart else local_keepers(machines)  # hosts that share a machine with a keeper

@@ -32,7 +32,7 @@ def _has_hung_up(sock: socket.socket) -> bool:
     return bool(hung_up.poll(0))
 
 
-def _open_process(pid: int, sock: socket.socket) -> int | None:
+def open_process(pid: int, sock: socket.socket) -> int | None:
     """A pidfd of the process at the other end of `sock`, unless it has died.
 
     The fork server reaps its children, so a dead one's pid may already be another process's.
@@ -60,7 +60,7 @@ class ForkServer:
             )
         send_whole(self._socket, encode(plan))
         self.changes = 0  # how often one of its children has started or been stopped
-        self._births: deque[socket.socket] = deque()
+        self._births: deque[tuple[bytes, socket.socket]] = deque()
         self._loop.add_reader(self._socket, self._on_readable)
 
     @property
@@ -68,10 +68,10 @@ class ForkServer:
         """Once it is lost: whether it was ended from outside, as against by itself."""
         return was_killed(self._process.pid)
 
-    def fork(self) -> socket.socket:
+    def fork(self, kind: bytes = b"f") -> socket.socket:
         """The socket of a new process, which takes frames at once and answers when it has started."""
         ours, theirs = _socket_pair()
-        self._births.append(theirs)
+        self._births.append((kind, theirs))
         self._flush()
         return ours
 
@@ -79,8 +79,9 @@ class ForkServer:
         self._loop.remove_writer(self._socket)
         try:
             while self._births:
-                socket.send_fds(self._socket, [b"f"], [self._births[0].fileno()])
-                self._births.popleft().close()
+                kind, theirs = self._births[0]
+                socket.send_fds(self._socket, [kind], [theirs.fileno()])
+                self._births.popleft()[1].close()
         except BlockingIOError:
             self._loop.add_writer(self._socket, self._flush)
         except ConnectionError:
@@ -171,7 +172,7 @@ class Child:
             return
         except ConnectionError:
             frame = b""
-        if not frame or (pidfd := _open_process(int(frame), sock)) is None:
+        if not frame or (pidfd := open_process(int(frame), sock)) is None:
             self.restart()
             return
         self._loop.remove_reader(sock)

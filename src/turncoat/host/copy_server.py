@@ -8,22 +8,27 @@ from collections.abc import Callable, Collection, Mapping
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from turncoat.exchange.mesh import Directory
 from turncoat.exchange.threads import Inbox, start_thread
+from turncoat.host.gauges import RecoveryWork
 from turncoat.host.inputs import Inputs
 from turncoat.host.parent_copies import (
     PATIENCE_S,
+    Advance,
     Copy,
     CopyFolder,
     Failure,
     Get,
     Look,
+    Newest,
     Put,
     Rebuild,
     Reply,
     decode_call,
 )
+from turncoat.host.quick_replay import QuickReplay
 from turncoat.ledger.wire import Channel
 from turncoat.process.clean_process import Crashed, Killed
 from turncoat.protocol.audit import NotRepeatable
@@ -63,7 +68,10 @@ class CopyServer:
         directory: Callable[[], Directory],
         fail: Callable[[str], None],
         scale: float = 1.0,
+        quick: QuickReplay | None = None,
+        work: RecoveryWork | None = None,
     ) -> None:
+        self._quick, self._work = quick, work or RecoveryWork()
         self._inputs, self._folder, self._inbox = inputs, folder, inbox
         self._replay, self._directory, self._fail, self._scale = replay, directory, fail, scale
         self._changed = threading.Condition()  # guards these:
@@ -80,12 +88,17 @@ class CopyServer:
         header, payload = channel.receive()
         reply = Reply()
         data: bytes | Bytes | None = None
-        match decode_call(header):
+        call, quick = decode_call(header), self._quick
+        if not isinstance(call, Put | Look):
+            self._work.note()
+        match call:
             case Put(copy):
                 try:
                     self._folder.write(copy, payload)
                 except OSError as error:
                     reply = Reply(error=str(error))
+            case Get(copy) if quick and (held := quick.understudies.held(copy.worker)) and held[0] == copy:
+                data = held[1]
             case Get(copy):
                 data = self._folder.read(copy)
                 if data is None:
@@ -95,6 +108,13 @@ class CopyServer:
                     rebuilding = list(self._rebuilding)
                 copies = [*self._inbox.ask(self._inputs.copies), *self._folder.copies()]
                 reply = Reply(copies=copies, rebuilding=rebuilding)
+                if quick:
+                    copies += quick.understudies.copies()
+                    reply = replace(reply, models=quick.recent.steps(), awaited=list(quick.awaited))
+            case Advance() if quick:
+                reply = quick.serve(call)
+            case Newest(worker) if quick and (held := self._inbox.ask(quick.newest, worker)):
+                reply, data = Reply(copies=[held[0]]), held[1]
             case Rebuild(step, parents):
                 with self._changed:
                     rebuilding = self._rebuild(step, parents)
@@ -130,6 +150,7 @@ class CopyServer:
                 self._changed.notify_all()
 
         def is_useful() -> bool:
+            self._work.note(reads_history=True)
             with self._changed:
                 asked_at = max((self._rebuilding.get(d, 0.0) for d in parents.values()), default=math.inf)
             now, has_news = time.monotonic(), self._directory().ports.keys() - directory.ports.keys()

@@ -1,6 +1,7 @@
 """Reads how busy and how robbed this machine's cores are, and how long its disk takes to sync."""
 
 import contextlib
+import math
 import os
 import time
 from collections.abc import Sequence
@@ -17,10 +18,27 @@ from turncoat.system.disk import sync_block
 PROBE_FILE = "sync-probe"
 
 
+class RecoveryWork:
+    """Whether this machine has just worked for a recovery, which must not make it seem slow."""
+
+    def __init__(self, scale: float = 1.0) -> None:
+        self._lasts_s = 2 * Timing.vitals_s * scale
+        self._until = self._reads_until = -math.inf
+
+    def note(self, reads_history: bool = False) -> None:
+        self._until = time.monotonic() + self._lasts_s
+        if reads_history:
+            self._reads_until = self._until
+
+    def read(self) -> tuple[bool, bool]:
+        return time.monotonic() < self._until, time.monotonic() < self._reads_until
+
+
 class Gauges:
     """Its thread does all that can block."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, scale: float = 1.0) -> None:
+        self.recovery = RecoveryWork(scale)
         self._probe = folder / PROBE_FILE
         self._busy = self._stolen = self._sync_s = 0.0
         self._syncing_since: float | None = None
@@ -29,7 +47,7 @@ class Gauges:
     def read(self) -> Readings:
         since = self._syncing_since
         sync_s = max(self._sync_s, time.monotonic() - since if since else 0.0)
-        return Readings(self._busy, sync_s, self._stolen)
+        return Readings(self._busy, sync_s, self._stolen, *self.recovery.read())
 
     def _measure(self) -> None:
         while True:

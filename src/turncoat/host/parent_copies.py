@@ -146,6 +146,20 @@ class Rebuild(Call, frozen=True):
     parents: dict[int, bytes]
 
 
+class Advance(Call, frozen=True):
+    """Get this parent from a machine, and take it on towards step `last`. The reply names any result."""
+
+    copy: Copy
+    source: int
+    last: int
+
+
+class Newest(Call, frozen=True):
+    """Send this worker's parent as it now stands."""
+
+    worker: int
+
+
 class Failure(NamedTuple):
     """Of a replay."""
 
@@ -158,9 +172,11 @@ class Reply(Struct, frozen=True, array_like=True):
     copies: list[Copy] = []
     rebuilding: list[bytes] = []  # digests
     failures: dict[bytes, Failure] = {}  # by digest
+    models: list[int] = []  # the steps of those in its memory
+    awaited: list[int] = []  # workers whose parents it is getting back
 
 
-decode_call = msgspec.msgpack.Decoder(Put | Get | Look | Rebuild).decode
+decode_call = msgspec.msgpack.Decoder(Put | Get | Look | Rebuild | Advance | Newest).decode
 _decode_reply = msgspec.msgpack.Decoder(Reply).decode
 
 
@@ -176,6 +192,8 @@ class Holders:
         self.answered: list[int] = []
         self.copies: dict[bytes, list[tuple[Copy, int]]] = {}  # by digest, each with its machine
         self.rebuilding: dict[bytes, int] = {}  # likewise, the machine
+        self.models: dict[int, set[int]] = {}  # by machine
+        self.awaited: set[int] = set()
 
     def call(self, machine: int, call: Call, *parts: Any) -> tuple[Reply, Any] | None:
         """The reply and its payload, or None if there is none or the host's disk failed."""
@@ -215,6 +233,8 @@ class Holders:
         self._silent.difference_update(replies)
         self.answered, self.copies = list(replies), dict(copies)
         self.rebuilding = {digest: m for m, reply in replies.items() for digest in reply.rebuilding}
+        self.models = {machine: set(reply.models) for machine, reply in replies.items()}
+        self.awaited = {worker for reply in replies.values() for worker in reply.awaited}
 
     def fetch(self, digest: bytes) -> tuple[Copy, Any] | None:
         for copy, machine in self.copies.get(digest, ()):

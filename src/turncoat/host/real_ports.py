@@ -5,7 +5,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -24,6 +24,7 @@ from turncoat.host.copy_server import CopyServer, Replay
 from turncoat.host.crash_loop import CrashLoop
 from turncoat.host.gauges import Gauges
 from turncoat.host.handover import Handed, Handover, Wanted
+from turncoat.host.homecoming import Homecoming
 from turncoat.host.inputs import Inputs
 from turncoat.host.intake import Intake, Outboxes
 from turncoat.host.jobs import Jobs
@@ -34,6 +35,8 @@ from turncoat.host.lost_marks import LostMarks
 from turncoat.host.parent_copies import CopyFolder, Holders
 from turncoat.host.phase_sharing import PhaseSharing
 from turncoat.host.phases import Phases
+from turncoat.host.quick_replay import QuickReplay
+from turncoat.host.recent_models import RecentModels
 from turncoat.host.recovery import Recovery
 from turncoat.host.referees import Referees
 from turncoat.host.restoring import ArithmeticDiffers, Restoring
@@ -43,6 +46,7 @@ from turncoat.host.services import Services
 from turncoat.host.teamwork import Teamwork
 from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
 from turncoat.host.window_copy import Confirmer, WindowCopy
+from turncoat.host.understudies import Understudies
 from turncoat.host.workers import Workers
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.ledger.client import Ledger
@@ -72,6 +76,7 @@ from turncoat.protocol.messages import (
     Trial,
     Vitals,
 )
+from turncoat.protocol.model_turns import shifts_for
 from turncoat.protocol.placement import most_stripes, place_workers, working_machines
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Conviction, Standing
@@ -84,6 +89,7 @@ from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, 
 from turncoat.worker.arena import Arena, free_outbox
 from turncoat.worker.frames import Plan, Start
 from turncoat.worker.hooks import Lab, Phase, PhaseHook, Roles, Sent
+from turncoat.worker.understudy import BIRTH
 
 AWAKE_PER_CORE = 2  # workers
 
@@ -130,6 +136,9 @@ class RealPorts:
             spec, layout.stripes, capacities, cluster.keepers, config.machines, leaving=config.leaving
         )
         setting = with_room_ahead(setting, layout.input_bytes)
+        machines = working_machines(setting)
+        shifts = shifts_for(spec, layout, len(machines)) if self._machine in machines else 0
+        setting = replace(setting, keeps_models=bool(shifts))
 
         self._arena, outboxes = Arena(layout), Outboxes(layout)
         public = msgspec.structs.replace(without_secrets(spec), attack=[], fault=[])
@@ -170,7 +179,8 @@ class RealPorts:
         referees = min(config.cores, max(2, spec.workers // 8))
         self.referees = Referees(fork_server, spec, referees, self.timing.scale, on_started, self._fail)
         self.inputs = Inputs(self._arena, config.folder)
-        self.gauges = Gauges(config.folder).read
+        gauges = Gauges(config.folder, self.timing.scale)
+        self.gauges, self._recovery_work = gauges.read, gauges.recovery
         self._troubles = Troubles(config.folder)
         self._timeline = Timeline()
         self.phases = Phases(config.folder, self._timeline)
@@ -178,7 +188,7 @@ class RealPorts:
         self._inbox = Inbox(asyncio.get_running_loop())
         services = Services(manifest, self._lab, self._arena, self.inputs, self.host_workers, self._inbox)
         # A host that has yet to hear of the run's move to other machines must not reach those that have.
-        placed = f"{manifest.run} on {list(working_machines(setting))}"
+        placed = f"{manifest.run} on {list(machines)}"
         self._mesh = Mesh(cluster, placed, self._machine, self._peers(setting))
         self.take_segments = self._mesh.take_segments
         self._intake = Intake(services, outboxes, lambda *answer: self.agent.host.on_input(*answer))
@@ -212,8 +222,15 @@ class RealPorts:
         self._rolling = rolling(
             spec, self._machine, self.inputs, self.copies, holders(), self._inbox, not distant
         )
+        self._quick: QuickReplay | None = None
+        if shifts:
+            recent = RecentModels(self._arena, machines.index(self._machine), shifts)
+            fork = partial(self._inbox.ask, fork_server.fork, BIRTH)
+            understudies = Understudies(recent, self._arena, fork, config.cores, scale)
+            self._quick = QuickReplay(understudies, self.inputs, holders)
+        helpers = self._quick, gauges.recovery
         self._copy_server = CopyServer(
-            self.inputs, self.copies, self._inbox, config.replay, self._directory, self._fail, scale
+            self.inputs, self.copies, self._inbox, config.replay, self._directory, self._fail, scale, *helpers
         )
         homes = place_workers(setting)
         self._recovery = Recovery(
@@ -228,10 +245,14 @@ class RealPorts:
             scale,
             self._troubles,
             LeftParents(config.shelf, self._arena, self.inputs, self._ledger.history()),
+            *helpers,
         )
         self._marks = LostMarks(spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed)
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
+        if self._quick:
+            home = [worker for worker, machine in enumerate(homes) if machine == self._machine]
+            Homecoming(self.agent, home, self._quick, holders(), self._inbox, scale)
         has_peers = bool(self._peers(setting))
         self._handover = Handover(
             self._mesh, self._arena, self._inbox, self.timing, self.agent.donors, has_peers
@@ -358,6 +379,7 @@ class RealPorts:
             case Probe() as probe:
                 self._inbox.post(self._on_message, machine, probe)
             case Wanted():
+                self._recovery_work.note()
                 self._inbox.post(lambda: self._handover.on_wanted(machine, self.agent.host.version))
             case Handed() as handed:
                 self._handover.on_handed(machine, handed, payload)
@@ -451,6 +473,8 @@ class RealPorts:
         if self.agent.host.begin:
             self._at(step, "apply")
         self.host_workers.adopt(version)
+        if self._quick:
+            self._quick.on_adopted(version)
         self.inputs.prune(version.standing, self.agent.host.storing.owed)
         self.referees.forget(step)
         self.phases.close(step, self._mesh.bytes_sent)

@@ -1,8 +1,9 @@
 """Gets back the parents that a host lacks.
 
-A parent that some host has is fetched, unless its link is slow. Any other is replayed from an older copy:
-by its worker's home machine, or else by the next one that answers. So however many hosts share out the
-workers of a lost machine, only one fetches the models that their replay needs.
+A parent that some host has is fetched, unless its link is slow. Any other is replayed from an older copy,
+where the hosts keep the models since if that can be. Otherwise the full replay falls to the worker's home
+machine, or to the next one that answers. So however many hosts share out the workers of a lost machine, only
+one fetches the models that their replay needs.
 
 A replay that fails goes to the next machine. One that fails in the code wherever it runs ends the run.
 """
@@ -17,9 +18,11 @@ from functools import partial
 from itertools import chain, compress
 
 from turncoat.exchange.threads import Inbox, start_thread
+from turncoat.host.gauges import RecoveryWork
 from turncoat.host.inputs import Inputs
 from turncoat.host.left_parents import LeftParents
 from turncoat.host.parent_copies import Failure, Holders, Rebuild
+from turncoat.host.quick_replay import AT_ONCE, QuickReplay
 from turncoat.host.troubles import RECOVER, Troubles
 from turncoat.protocol.messages import Begin
 from turncoat.protocol.record import Standing, last_mark
@@ -50,8 +53,11 @@ class Recovery:
         scale: float = 1.0,
         troubles: Troubles | None = None,
         left: LeftParents | None = None,
+        quick: QuickReplay | None = None,
+        work: RecoveryWork | None = None,
     ) -> None:
         """`homes` has each worker's machine while all are well."""
+        self._quick, self._work = quick, work or RecoveryWork()
         self._spec, self._machine, self._homes = spec, machine, homes
         self._inputs, self._inbox, self._make_holders = inputs, inbox, make_holders
         self._fail, self._scale, self._troubles, self._left = fail, scale, troubles, left
@@ -63,6 +69,8 @@ class Recovery:
 
     def start(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         """`then` is called once some of their parents are here, or after a failure."""
+        if self._quick:
+            self._quick.awaited.update(workers)
         start_thread("recover", self._recover, standing, workers, then)
 
     def on_committed(self, standing: Standing, begin: Begin) -> None:
@@ -87,12 +95,28 @@ class Recovery:
     def _recover(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         wanted = {w: standing.parents[w] for w in workers}
         found = left.take(standing.step, wanted) if (left := self._left) else []
-        if found := found or self.obtain(standing.step, wanted, is_past=False):
+        if found := found or self._obtain_current(standing.step, wanted):
             reached("the host has lost parents back")
         self._tell_trouble(self._current(standing.step, wanted).values())
         for sent_step, sent in found:
             self._inbox.post(self._inputs.add, sent_step, sent)
+        if self._quick:
+            self._inbox.post(self._quick.awaited.difference_update, workers)
         self._inbox.post(then)
+
+    def _obtain_current(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
+        def take_followed(worker: int) -> tuple[int, Sent] | None:
+            assert quick
+            if not (held := quick.advance_here(worker, step)) or held[0].digest != wanted[worker]:
+                return None
+            return min(held[0].sent_step, step), self._inputs.take(worker, wanted[worker], held[1])
+
+        if not (quick := self._quick):
+            return self.obtain(step, wanted, is_past=False)
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            found = list(filter(None, pool.map(take_followed, filter(quick.understudies.held, wanted))))
+        rest = wanted.keys() - {sent.worker for _, sent in found}
+        return found + self.obtain(step, {w: wanted[w] for w in rest}, is_past=False) if rest else found
 
     def _tell_trouble(self, digests: Collection[bytes]) -> None:
         """A replay that fails for want of memory or of a file is tried for ever, since that may pass."""
@@ -122,6 +146,7 @@ class Recovery:
         return [(min(sent_step, step), sent) for sent_step, sent in found]
 
     def _fetch(self, holders: Holders, digest: bytes, workers: Collection[int]) -> list[tuple[int, Sent]]:
+        self._work.note()
         if not (fetched := holders.fetch(digest)):
             return []
         self._failures.pop(digest, None)
@@ -154,7 +179,10 @@ class Recovery:
                     self._inbox.post(self._fail, reason)
             return len(answer[0].rebuilding) == len(orders[machine])
 
-        orders = self._orders(holders, step, lost())
+        if (missing := lost()) and self._quick and not is_past:
+            self._quick.replay(holders, step, missing)
+            missing = lost()
+        orders = self._orders(holders, step, missing)
         while orders:
             with ThreadPoolExecutor(len(orders)) as pool:
                 awaited = list(compress(orders, pool.map(has_none_yet, orders)))

@@ -82,11 +82,15 @@ class Agent:
 
     @property
     def ready(self) -> bool:
-        """Whether this host could join an attempt: its workers run, it reads etcd, and it has caught up."""
+        """Whether this host could join an attempt."""
+        return self.is_set and not self.is_fetching_parents
+
+    @property
+    def is_set(self) -> bool:
+        """Whether its workers run, it reads etcd, and it has caught up."""
         oldest = self._ports.now() - self._timing.blind_s
         caught_up = any(time > oldest and self.host.step >= step for time, step in self._reads)
-        has_workers = self._workers_started and not self.is_fetching_parents
-        return has_workers and caught_up and self._machine in self._machines
+        return self._workers_started and caught_up and self._machine in self._machines
 
     def donors(self, step: int) -> list[int]:
         """The machines that could hand over this step or a later one, the least burdened first."""

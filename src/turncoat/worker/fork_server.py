@@ -27,6 +27,7 @@ from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import die_with_parent
 from turncoat.training import arithmetic
+from turncoat.worker import understudy
 from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.arena import ArenaView
 from turncoat.worker.frames import Plan, receive_whole
@@ -90,10 +91,10 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
     if plan.spec.workers >= MANY_WORKERS:
         _become_several()
     fork_server = os.getpid()
-    for descriptor in _births(host):
+    for kind, descriptor in _births(host):
         if os.fork() == 0:
             host.close()
-            _run_child(kit, fork_server, descriptor)
+            _run_child(kit, fork_server, kind, descriptor)
         os.close(descriptor)
 
 
@@ -105,17 +106,18 @@ def _become_several() -> None:
             return die_with_parent(first)
 
 
-def _births(host: socket.socket) -> Iterator[int]:
-    """The socket of each process to fork, until the host has gone. The dead are reaped meanwhile."""
+def _births(host: socket.socket) -> Iterator[tuple[bytes, int]]:
+    """The kind and socket of each process to fork, until the host has gone. The dead are reaped meanwhile."""
     waiting = select.poll()
     waiting.register(host, select.POLLIN)
     while True:
         reap_at = time.monotonic() + REAP_S
         while (left_s := reap_at - time.monotonic()) > 0 and waiting.poll(1000 * left_s):
             with suppress(BlockingIOError):  # another has taken it
-                if not (descriptors := socket.recv_fds(host, 1, 1)[1]):
+                kind, descriptors, _, _ = socket.recv_fds(host, 1, 1)
+                if not descriptors:
                     return
-                yield descriptors[0]
+                yield kind, descriptors[0]
         with suppress(ChildProcessError):
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass
@@ -143,10 +145,13 @@ def _why_refused(plan: Plan, task: "Task") -> str:
     return ""
 
 
-def _run_child(kit: Kit, fork_server: int, descriptor: int) -> NoReturn:
+def _run_child(kit: Kit, fork_server: int, kind: bytes, descriptor: int) -> NoReturn:
     try:
         die_with_parent(fork_server)
-        Worker(kit, socket.socket(fileno=descriptor)).serve()
+        if kind == understudy.BIRTH:
+            understudy.serve(kit.task, kit.arena, socket.socket(fileno=descriptor))
+        else:
+            Worker(kit, socket.socket(fileno=descriptor)).serve()
     except ConnectionError:
         pass  # the host stopped it while it was starting
     except BaseException:

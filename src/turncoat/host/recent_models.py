@@ -1,0 +1,62 @@
+"""The models of recent steps that this host keeps, and every worker's parent's digest after each step."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from turncoat.exchange.threads import Pool
+from turncoat.protocol.model_turns import KEPT_STEPS, is_turn_of
+from turncoat.protocol.ports import Version
+from turncoat.protocol.record import Standing
+from turncoat.spec.layout import Floats
+from turncoat.worker.arena import Arena
+
+FOLLOWED_STEPS = 8
+
+
+class Stride(NamedTuple):
+    """From a worker's parent before a step to that after it."""
+
+    digest: bytes
+    model: Floats | None  # None if the step left its parent as it was
+
+
+class RecentModels:
+    """Any thread may read it."""
+
+    def __init__(self, arena: Arena, rank: int, shifts: int) -> None:
+        self._arena, self._rank, self._shifts = arena, rank, shifts
+        self.latest: Standing | None = None
+        self.is_following = False  # then it keeps the last few models, whoever's turn it is
+        self._parents: dict[int, Sequence[bytes]] = {}  # this and the next are by step
+        self._models: dict[int, list[Floats]] = {}  # a row of the state, until its copy takes its place
+        self._copier = Pool("models", 1)
+
+    def on_adopted(self, version: Version) -> None:
+        step = version.standing.step
+        self._parents[step] = version.standing.parents
+        self._parents = {at: each for at, each in self._parents.items() if at > step - KEPT_STEPS}
+        models = self._models | {step: [version.state[1]]}
+        self._models = {at: each for at, each in models.items() if self._keeps(at, step)}
+        if step in self._models:
+            self._copier.submit(self._copy, models[step])
+        self.latest = version.standing
+
+    def steps(self) -> list[int]:
+        return list(self._models)
+
+    def stride(self, worker: int, step: int, digest: bytes) -> Stride | None:
+        """The one that follows `step`, if it is known here and begins with this parent."""
+        before, after, model = self._parents.get(step), self._parents.get(step + 1), self._models.get(step)
+        if not (before and after and before[worker] == digest):
+            return None
+        if after[worker] == digest:
+            return Stride(digest, None)
+        return Stride(after[worker], model[0]) if model else None
+
+    def _keeps(self, step: int, head: int) -> bool:
+        if self.is_following and step > head - FOLLOWED_STEPS:
+            return True
+        return step > head - KEPT_STEPS and is_turn_of(self._rank, step, self._shifts)
+
+    def _copy(self, model: list[Floats]) -> None:
+        model[0] = self._arena.share(model[0])
