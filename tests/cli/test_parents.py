@@ -187,6 +187,34 @@ def test_a_window_that_only_hosts_hold_outlives_a_crash_of_all_and_two_lost_disk
     experiment.turncoat("verify", experiment.out)
 
 
+def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_full(experiment, monkeypatch):
+    def await_everyone():
+        after = len(experiment.lines("steps"))
+        eventually(lambda: any(line["inputs"] == 15 for line in experiment.lines("steps")[after + 5 :]))
+
+    def lose(machine):
+        (host := experiment.listed(role="host", machine=machine)[0]).suspend()
+        eventually(lambda: len(experiment.listed(role="worker", worker=3 * machine)) == 2)
+        await_everyone()
+        host.kill()
+        eventually(lambda: all(len(experiment.listed(role="worker", machine=m)) == 3 for m in range(5)))
+        await_everyone()
+
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    experiment.add(ATTACKS + '[[attack]]\nname = "sign_flip"\nids = [8]\n')
+    launcher = experiment.launch(*FLAGS, "--set", "workers=15", "--machines", 5)
+    experiment.await_step(2 * COPY_PERIOD - 2)  # so that the models since the copies are in two shifts
+    lose(3)
+    assert re.search(r"replayed \d+ parents over \d+ steps after \S+ s\n", host_logs(experiment))
+    assert "has fetched its workers' parents" in host_logs(experiment)
+    lose(2)
+    launcher.terminate()
+    launcher.wait()
+
+    assert "planned after" in host_logs(experiment) and "failed" not in host_logs(experiment)
+    assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)
+
+
 def test_an_attack_that_dies_of_a_shortcuts_made_up_state_is_replayed_in_full(experiment):
     experiment.spec.with_name("cautious.py").write_text(CAUTIOUS)
     experiment.add(CAUTIOUS_TABLES)

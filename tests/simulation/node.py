@@ -3,6 +3,7 @@
 It assumes of the state machines all that `turncoat.host` does, and fails where that would crash.
 """
 
+import math
 from functools import partial
 
 import msgspec
@@ -15,7 +16,7 @@ from tests.simulation.workers import Request, Workers
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
-from turncoat.protocol.placement import working_machines
+from turncoat.protocol.placement import place_workers, working_machines
 from turncoat.protocol.ports import Built, Readings
 from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
@@ -58,6 +59,14 @@ class Node:
         self.process.later(random.uniform(0.05, 0.4), self.agent.on_workers_started)
         self.process.later(random.uniform(0, scenario.tick_s), self._tick, source="tick")
         ledger_calls.watch()
+        if scenario.setting.keeps_models and world.records:
+            self.agent.is_fetching_parents = True
+            self.process.later(random.uniform(0.05, 0.6), self._on_parents_fetched)
+
+    def _on_parents_fetched(self):
+        self.agent.is_fetching_parents = False
+        homes = place_workers(self._world.scenario.setting)
+        self.agent.host.nearly_back.update(w for w, machine in enumerate(homes) if machine == self.machine)
 
     def now(self):
         return self._world.clock.now
@@ -71,6 +80,11 @@ class Node:
 
     def take_segments(self):
         return {}
+
+    def unacknowledged_s(self, machine):
+        """It is asked only about one that has been silent for `Timing.dead_s`."""
+        world = self._world
+        return 0.0 if machine in world.nodes and world.network.joins(self.machine, machine) else math.inf
 
     def work_s(self, size):
         """How long something takes here that is `size` times the work of one gradient."""

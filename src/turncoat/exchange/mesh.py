@@ -124,6 +124,10 @@ class Mesh:
         with self._lock:
             return {peer: segments.take() for peer, segments in self._segments.items()}
 
+    def unacknowledged_s(self, machine: int) -> float:
+        with self._lock:
+            return self._segments[machine].unacknowledged_s() if machine in self._segments else 0.0
+
     def _listen(self) -> tuple[socket.socket, int]:
         machine = self._cluster.machines[self._machine]
         for port in machine.host_ports:

@@ -81,6 +81,7 @@ class CopyServer:
 
     def serve(self, channel: Channel) -> None:
         """Raises OSError when the caller has gone."""
+        channel.is_urgent = True  # steps leave a worker out until it has what is asked for here
         while True:
             self._serve_one(channel)
 

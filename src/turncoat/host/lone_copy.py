@@ -54,7 +54,7 @@ class LoneCopy(RollingCopy):
         super()._on_copied(worker, step)
         self._steps[worker].append(step)
 
-    def _send(self, holders: Sequence[int], due: Sequence[tuple[Copy, Bytes]]) -> None:
+    def _send(self, holder: int, due: Sequence[tuple[Copy, Bytes]]) -> None:
         synced = [copy for copy, data in due if self._write(copy, data)]
         self._inbox.post(self._on_sent, synced, len(due) - len(synced))
 

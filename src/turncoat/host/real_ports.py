@@ -45,8 +45,8 @@ from turncoat.host.room_ahead import with_room_ahead
 from turncoat.host.services import Services
 from turncoat.host.teamwork import Teamwork
 from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
-from turncoat.host.window_copy import Confirmer, WindowCopy
 from turncoat.host.understudies import Understudies
+from turncoat.host.window_copy import Confirmer, WindowCopy
 from turncoat.host.workers import Workers
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.ledger.client import Ledger
@@ -191,6 +191,7 @@ class RealPorts:
         placed = f"{manifest.run} on {list(machines)}"
         self._mesh = Mesh(cluster, placed, self._machine, self._peers(setting))
         self.take_segments = self._mesh.take_segments
+        self.unacknowledged_s = self._mesh.unacknowledged_s
         self._intake = Intake(services, outboxes, lambda *answer: self.agent.host.on_input(*answer))
         self._audit_requests = AuditRequests(services, self.referees, self._mesh)
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)

@@ -25,7 +25,7 @@ from turncoat.spec.schema import Spec
 
 MAX_CRAFTED = 4  # vectors of one step; with more, they cost more to keep than to craft again
 CRAFTED_COPIES = 2
-HOLDERS = 4  # of a machine's copies, so that a replay does not draw all through one link
+HOLDERS = 4  # of a machine's copies in a large run, so that a replay does not draw all through one link
 COPY_STEPS, LOCAL_COPY_STEPS = 12, 45  # of a period
 LEAST_SHARING, LEAST_AGGREGATE_BYTES = (
     5,
@@ -145,13 +145,13 @@ class RollingCopy:
             after = members.index(self._machine) + 1
             others = [*members[after:], *members[: after - 1]] or members
             self._is_sending = True
-            holders = [others[(period + self._failures + turn) % len(others)] for turn in range(HOLDERS)]
-            self._sender.submit(self._send, holders, due)
+            turn = due[0][0].worker // LARGEST_GROUP % HOLDERS if len(others) >= 2 * HOLDERS else 0
+            self._sender.submit(self._send, others[(period + self._failures + 2 * turn) % len(others)], due)
 
-    def _send(self, holders: Sequence[int], due: Sequence[tuple[Copy, Bytes]]) -> None:
+    def _send(self, holder: int, due: Sequence[tuple[Copy, Bytes]]) -> None:
         synced = []
         for copy, data in due:
-            if not self._holders.call(holders[copy.worker // LARGEST_GROUP % HOLDERS], Put(copy), data):
+            if not self._holders.call(holder, Put(copy), data):
                 break
             synced.append(copy)
         self._inbox.post(self._on_sent, synced, len(due) - len(synced))

@@ -42,7 +42,7 @@ class _Held(NamedTuple):
 
 class _Process:
     def __init__(self, sock: socket.socket, input_bytes: int) -> None:
-        self._socket, self.used_at = sock, 0.0
+        self._socket, self._has_started, self.used_at = sock, False, 0.0
         self._pidfd: int | None = None
         with os.fdopen(shared_file("turncoat-understudy", 2 * input_bytes), "rb") as file:
             self.inputs = np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8).reshape(2, -1)
@@ -50,7 +50,8 @@ class _Process:
 
     def redo(self, redo: Redo) -> bytes:
         self._socket.send(encode(redo))
-        if self._pidfd is None:
+        if not self._has_started:
+            self._has_started = True
             self._pidfd = open_process(int(self._receive()), self._socket)
         return self._receive()
 

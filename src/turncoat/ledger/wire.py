@@ -60,6 +60,7 @@ class Channel:
         self._sent = self._received = 0
         self._buffer = memoryview(bytearray(READ_AHEAD_BYTES))
         self._ahead = self._buffer[:0]  # read from the socket, and not yet used
+        self.is_urgent = False  # then it does not yield
         self._is_distant, timeout_s = False, sock.gettimeout()
         try:
             if sock.family != socket.AF_UNIX:
@@ -140,7 +141,7 @@ class Channel:
     def _write(self, views: list[memoryview]) -> None:
         is_background, written = self._is_distant and sum(map(len, views)) > SMALL_BYTES, 0
         while views:
-            if is_background:
+            if is_background and not self.is_urgent:
                 await_link(written)
             written = sent = self.socket.sendmsg(views)
             while views and sent >= len(views[0]):

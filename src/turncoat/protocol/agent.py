@@ -121,6 +121,8 @@ class Agent:
         if gap_s > PAUSE_S:
             self._contacts.excuse(gap_s)
             self._present_at.update([(machine, time + gap_s) for machine, time in self._present_at.items()])
+        if self._timing.least_silence_s > self._timing.dead_s:
+            self._contacts.look_for_dead(now, self._ports.unacknowledged_s)
         self._ping()
         self._plan_read(now)
         if (lead := self.lead) and lead.leader is not None and self._contacts.is_lost(lead.leader, now):

@@ -31,6 +31,7 @@ class Contacts:
         self._alive_at: dict[int, float] = {}  # when any host last heard each
         self._young_until: dict[int, float] = {}  # of hosts that have restarted
         self._reachable = {machine}
+        self._dead: set[int] = set()  # until their next ping
         self._gap_s = timing.silence_s / GAP_FACTOR
         self._gaps_s: dict[int, float] = {}  # in the news of each machine. They count once it pings again
         self._heads: deque[tuple[float, int]] = deque(maxlen=MAX_HEADS)  # when each was first read
@@ -42,6 +43,7 @@ class Contacts:
             self._young_until[machine] = now + YOUNG_S
         self._on_alive(machine, now, now)
         self._note_gap(self._gaps_s.pop(machine, 0.0))
+        self._dead.discard(machine)
         self.pings[machine] = ping
         self._heard_at[machine] = now
         if ping.ready:
@@ -67,6 +69,13 @@ class Contacts:
         self._gap_s *= 0.5 ** (gap_s / GAP_HALF_LIFE_S)
         self._note_gap(gap_s + 2 * self._timing.ping_s / GAP_FACTOR)
 
+    def look_for_dead(self, now: float, unacknowledged_s: Callable[[int], float]) -> None:
+        """A large model's host may stand still for seconds. Its kernel does not."""
+        dead_s = self._timing.dead_s
+        quiet = (m for m, time in self._alive_at.items() if now - time > dead_s and m != self.machine)
+        pinged = (m for m in quiet if self._pings_often(m) and not self._is_congested(m))
+        self._dead.update(m for m in pinged if unacknowledged_s(m) > dead_s)
+
     def _note_gap(self, gap_s: float) -> None:
         """A longer one was a fault, and says nothing of how punctual pings are."""
         if gap_s < self._timing.silence_s:
@@ -89,7 +98,7 @@ class Contacts:
         self._heads = deque(((time + paused_s, step) for time, step in self._heads), MAX_HEADS)
 
     def hears(self, machine: int, now: float) -> bool:
-        if machine not in self._reachable or machine not in self._heard_at:
+        if machine not in self._reachable or machine not in self._heard_at or machine in self._dead:
             return False
         timing, silent_s = self._timing, now - self._heard_at[machine]
         if machine == self.machine or silent_s < timing.least_silence_s:

@@ -70,6 +70,9 @@ class Ports(Protocol):
     def take_segments(self) -> dict[int, tuple[int, int]]:
         """By peer: the packets sent to it since the last call, and how many of those were sent again."""
 
+    def unacknowledged_s(self, machine: int) -> float:
+        """Since that machine last acknowledged a packet, which it does even while its host stands still."""
+
     def send(self, machine: int, message: Message) -> None:
         """Calls `Agent.on_message` there, which may be here. After a loss, `Agent.on_link` follows."""
 

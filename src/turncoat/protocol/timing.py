@@ -14,6 +14,7 @@ class Timing:
     poll_s = 0.12  # between reads of etcd
     beat_s = 0.15
     retry_s = 0.1
+    dead_s = 0.3  # without a ping or a sign from its kernel, before a machine counts as unheard at any size
 
     deadline_factor = 2.5  # times the time that two thirds of the inputs took
     floor_s = 0.2

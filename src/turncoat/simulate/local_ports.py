@@ -97,6 +97,9 @@ class LocalPorts:
     def now(self) -> float:
         return self._now
 
+    def unacknowledged_s(self, machine: int) -> float:
+        return 0.0
+
     def take_segments(self) -> dict[int, tuple[int, int]]:
         return {}
 

@@ -5,6 +5,7 @@ import struct
 from collections.abc import Iterable
 
 _COUNTS = struct.Struct("=100xI16xQ8xI76xI")  # tcpi_total_retrans, _bytes_acked, _segs_out and _dsack_dups
+_LAST_ACK = struct.Struct("=56xI")  # tcpi_last_ack_recv, in ms ago
 _WRAP = 1 << 32
 
 
@@ -39,6 +40,12 @@ class Segments:
         """
         sent, resent = map(sum, zip(*(each.take() for each in self._connections), strict=True))
         return sent, resent
+
+    def unacknowledged_s(self) -> float:
+        """Since the other end's kernel last answered on any of them."""
+        sockets = (each.socket for each in self._connections)
+        infos = (each.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_ACK.size) for each in sockets)
+        return float(min(_LAST_ACK.unpack(info)[0] for info in infos) / 1000)
 
     def close(self) -> None:
         for each in self._connections:
