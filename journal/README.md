@@ -58,6 +58,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [keeper-files](keeper-files.md) | How do keepers store a step? |
 | [keeper-memory](keeper-memory.md) | Why did keepers grow, what do they keep cached, and how is a run fetched without a node's disk? |
 | [parents](parents.md) | How does a worker get its momentum back after a crash? |
+| [quick-recovery](quick-recovery.md) | How can a lost machine cost one step, and its workers only a few? |
 | [storing-inputs](storing-inputs.md) | What does a step that stores all inputs cost, and what bounds a replay? |
 | [etcd-client](etcd-client.md) | How do commits go on when an etcd member falls silent? |
 | [many-machines](many-machines.md) | What grew with the square of the machines, and what do 64 and 128 real ones show? |

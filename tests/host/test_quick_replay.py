@@ -145,11 +145,11 @@ def test_a_lie_and_a_copy_that_is_too_old_are_left_to_the_full_replay(tmp_path):
 
 def test_every_model_is_on_two_machines_or_none_is_kept():
     for workers, size, machines in product([16, 512, 4096], [10**4, 2 * 10**6, 6 * 10**7], range(1, 70)):
-        if shifts := shifts_for(Spec(workers=workers), layout := Layout(workers, size), machines):
+        if shifts := shifts_for(Spec(workers=workers, steps=1), layout := Layout(workers, size), machines):
             assert (
                 min(sum(is_turn_of(rank, step, shifts) for rank in range(machines)) for step in range(200))
                 >= 2
             )
             assert kept_bytes(layout, shifts) <= max(1 << 28, 2.25 * workers / machines * layout.input_bytes)
     sizes = 2 * 10**6, 6 * 10**7
-    assert [shifts_for(Spec(workers=512), Layout(512, size), 16) for size in sizes] == [4, 4]
+    assert [shifts_for(Spec(workers=512, steps=1), Layout(512, size), 16) for size in sizes] == [4, 4]

@@ -64,3 +64,14 @@ def test_a_slow_sync_with_nothing_to_compare_names_no_disk():
     relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 5, [0, 1, 2]), Timing(), known, 0.0)
     relief.on_vitals(0, Vitals(Timing.vitals_s, 0.0, 0.008, 0.012, 0.03, 0.5, 9.0), 0.0, 0.2, 0.2)
     assert list(relief.slow) == known and not relief.suspicion(0)
+
+
+@pytest.mark.parametrize("burden", [1.0, 2.0])
+def test_a_machine_is_not_blamed_for_the_time_of_workers_that_it_has_taken_over(burden):
+    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 5, [0, 1, 2]), Timing(), [], 0.0)
+    relief.burdens = {4: burden}
+    relief.on_inputs({0: 1.0, 1: 1.0, 2: 1.0, 3: 1.0, 4: 2.0})
+    for report, machine in itertools.product(range(10), range(5)):
+        vitals = Vitals(Timing.vitals_s, 0.0, 0.002, 0.002, 0.0, 1.0 if machine == 4 else 0.5, 0.001)
+        relief.on_vitals(machine, vitals, report * Timing.vitals_s, 4.0, 4.0)
+    assert bool(relief.slow) == (burden == 1)

@@ -1,6 +1,7 @@
 """The leader's choice of who takes part in an attempt, with which stripes and which workers."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 
 from turncoat.protocol.contacts import Contacts
@@ -80,6 +81,8 @@ class Membership:
         gone = self._gone(boots)
         placement = place_workers(self._setting, list(boots), gone, before)
         self.moves.on_gone(gone, before, self._ports.now())
+        own, run = Counter(place_workers(self._setting)), Counter(placement)
+        self.relief.burdens = {machine: run[machine] / max(1, own[machine]) for machine in run - own}
         self._spared = self.relief.without("stripes")
         members = assign_stripes(self._setting, boots, self._spared)
         self.begin = Begin(attempt, step, record_hash, members, placement, topped_up)

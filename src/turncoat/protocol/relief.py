@@ -83,6 +83,7 @@ class Relief:
                 self._charts[slow.machine] = _Chart(now, slow=slow, score_s=self._slow_s, times=1)
         self._trials = LinkTrials(timing, self._charts)
         self._losses = LinkLosses(timing)
+        self.burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
         self._usual: Usual | None = None
         self._usual_at = now - timing.vitals_s
         self._publish()
@@ -110,7 +111,7 @@ class Relief:
 
     def on_inputs(self, halfway_s: Mapping[int, float]) -> None:
         for machine, chart in self._charts.items():
-            took_s = halfway_s.get(machine, 0.0)
+            took_s = halfway_s.get(machine, 0.0) / self.burdens.get(machine, 1.0)
             chart.input_s, chart.last_input_s = min(took_s, chart.last_input_s or took_s), took_s
 
     def on_vitals(
