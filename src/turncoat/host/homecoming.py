@@ -75,7 +75,8 @@ class Homecoming:
 
     def _sources(self) -> list[tuple[int, int]]:
         """Workers, and the machines that run them. Those who share a parent sent what the lab crafted."""
-        if not self._latest.step:
+        lacking = self._inbox.ask(lambda: [w for w in self._workers if not self._quick.newest(w)])
+        if not (self._latest.step and lacking):
             return []
         until = time.monotonic() + FOLLOWING_S * self._scale
         self._holders.look()
@@ -83,7 +84,7 @@ class Homecoming:
             time.sleep(Timing.poll_s * self._scale)
             self._holders.look()
         senders = Counter(parents := self._latest.parents)
-        alone = {worker for worker in self._workers if senders[parents[worker]] == 1}
+        alone = {worker for worker in lacking if senders[parents[worker]] == 1}
         newest = {copy.worker: machine for copy, machine in sorted(chain(*self._holders.copies.values()))}
         return [(worker, newest.get(worker, -1)) for worker in sorted(alone)]
 

@@ -251,7 +251,7 @@ class RealPorts:
         self._marks = LostMarks(spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed)
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
-        if self._quick:
+        if self._quick and not config.leaving:
             home = [worker for worker, machine in enumerate(homes) if machine == self._machine]
             Homecoming(self.agent, home, self._quick, holders(), self._inbox, scale)
         has_peers = bool(self._peers(setting))

@@ -203,7 +203,8 @@ class Agent:
         if (succession := self._succession) and succession.ticket == ticket:
             self._succession = None  # if the outcome is unknown, the next read of etcd settles who leads
             if committed:
-                self._lead_from(succession.after)
+                self.host.on_committed(Committed((after := succession.after).step, after.record_hash))
+                self._succeed(after)
         elif self.leader:
             self.leader.on_commit(ticket, committed)
             if self.leader.deposed:
@@ -231,11 +232,14 @@ class Agent:
         self._taking_over = False
         if won and seen.epoch + 1 >= self._epoch:
             self._epoch = seen.epoch + 1
-            if has_proposal(self.host, seen):
-                self._succession = Succession(self._setting, self._timing, self._ports, self.host, seen)
-                self._ping()
-            else:
-                self._lead_from(seen)
+            self._succeed(seen)
+
+    def _succeed(self, seen: Lead) -> None:
+        if has_proposal(self.host, seen):
+            self._succession = Succession(self._setting, self._timing, self._ports, self.host, seen)
+            self._ping()
+        else:
+            self._lead_from(seen)
 
     def _lead_from(self, seen: Lead) -> None:
         known = self.host, self._contacts, self._present_at, self._placement, seen

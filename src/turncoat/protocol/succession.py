@@ -1,6 +1,6 @@
-"""A new leader's first act: to commit the record that the leader before had proposed, if there is one.
+"""A new leader's first act: to commit the records that the leader before had proposed, one by one.
 
-That record has every verdict, and the keepers have it or soon will. So its step is not made again, and the
+Such a record has every verdict, and the keepers have it or soon will. So its step is not made again, and the
 next step's inputs, which were computed on top of it, still count.
 """
 
