@@ -15,7 +15,6 @@ from tests.service.test_scheduler import RUNNING, table_of
 from tests.support import eventually
 from turncoat import Run
 from turncoat.ledger.cluster import load_cluster, reserve_ports, write_local_cluster
-from turncoat.queue import spares
 from turncoat.queue.errors import Forbidden
 from turncoat.queue.job import Pace
 from turncoat.queue.outlook import Outlook
@@ -34,6 +33,15 @@ def without_3(tmp_path):
     return cluster
 
 
+def changes_to(job, cluster, is_up, step=0):
+    table, paces = table_of([job]), {job.id: Pace(step, "running")}
+    if not is_up:
+        del table.healths[3]
+    office = Scheduler(cluster, table, SimpleNamespace(index=0), None)
+    office._mend(Outlook(cluster, table, [job], paces), [job], paces)
+    return table.changes
+
+
 @pytest.mark.parametrize(
     ("placed", "gib", "is_up", "moves"),
     [
@@ -47,13 +55,8 @@ def without_3(tmp_path):
     ],
 )
 def test_a_job_leaves_a_removed_machine_unless_only_that_has_the_memory(without_3, placed, gib, is_up, moves):
-    job, paces = replace(RUNNING, machines=placed, need=Room(1, gib << 30)), {"1": Pace(state="running")}
-    table = table_of([job])
-    if not is_up:
-        del table.healths[3]
-    office = Scheduler(without_3, table, SimpleNamespace(index=0), None)
-    office._mend(Outlook(without_3, table, [job], paces), [job], paces)
-    assert [(change["machines"], change["leaving"]) for change in table.changes] == moves
+    changes = changes_to(replace(RUNNING, machines=placed, need=Room(1, gib << 30)), without_3, is_up)
+    assert [(change["machines"], change["leaving"]) for change in changes] == moves
 
 
 @pytest.mark.parametrize("is_up", [True, False])
@@ -66,12 +69,12 @@ def test_no_job_starts_or_resumes_with_a_place_for_a_removed_machine(without_3, 
     assert Outlook(without_3, table, [job], {}).plan().start == {job.id: (0, 1, 2)}
 
 
-def test_a_hand_over_lasts_until_the_job_has_run_for_a_while_without_a_stall():
-    leavers, job = spares.Leavers(), replace(RUNNING, leaving=(2,), need=Room(1, 1e9))
-    looks = [(0, 9, "running"), (60, 10, "running"), (61, 10, "stalled"), (62, 20, "running")]
-    looks += [(70, 50, "running"), (73, 60, "running")]
-    done = [bool(leavers.done([job], {job.id: Pace(step, state)}, now)) for now, step, state in looks]
-    assert done == [False] * 5 + [True]
+@pytest.mark.parametrize(
+    ("step", "is_up", "goes"), [(199, True, False), (200, True, True), (60, False, True)]
+)
+def test_a_leaving_host_stays_until_its_copies_are_outdated_or_it_dies(without_3, step, is_up, goes):
+    job = replace(RUNNING, machines=(0, 1), leaving=(3,), left_at=200)
+    assert changes_to(job, without_3, is_up, step) == [{"leaving": ()}] * goes
 
 
 @pytest.mark.cluster

@@ -490,11 +490,16 @@ class RealPorts:
         self._recovery.start(standing, workers, partial(self.agent.host.on_parents_recovered, workers))
 
     def copy_parents(self, begin: Begin, version: Version, replay_from: int) -> None:
-        members = [member.machine for member in begin.members]
+        members = self._holders_in(begin)
         self._rolling.on_version(version, members)
         self._rolling.on_committed(version.standing, replay_from, members)
         self._marks.on_committed(version.standing)
         self._recovery.on_committed(version.standing, begin)
+
+    def _holders_in(self, begin: Begin) -> list[int]:
+        """A machine that is leaving gets no new copies."""
+        leaving = set(self._config.leaving) - {self._machine}
+        return [member.machine for member in begin.members if member.machine not in leaving]
 
     def oldest_copy(self, standing: Standing) -> int:
         owes = bool(self.agent.host.storing.owed)
@@ -536,7 +541,7 @@ class RealPorts:
 
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:
         def on_previewed(undrafted: Collection[int]) -> None:
-            self._rolling.on_crafted(preview.step, self._intake.crafted, [m.machine for m in begin.members])
+            self._rolling.on_crafted(preview.step, self._intake.crafted, self._holders_in(begin))
             self.agent.host.on_previewed(undrafted)
 
         if self._may_work():

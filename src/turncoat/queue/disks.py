@@ -47,10 +47,7 @@ class Disks:
             return max(0.0, min(free, health.disk_bytes) - DISK_RESERVE_BYTES)
 
         self._keeper = sorted(map(room_of, cluster.keepers))[-cluster.majority]
-        hosts = (
-            float("inf") if each in cluster.keepers else room_of(each)
-            for each in range(len(cluster.machines))
-        )
+        hosts = (float("inf") if each in cluster.keepers else room_of(each) for each in cluster.members)
         self._hosts = sorted(hosts, reverse=True)
 
     def fit(self, job: Checked, demand_for: Callable[[int | None], Demand]) -> Demand:

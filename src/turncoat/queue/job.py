@@ -31,6 +31,22 @@ class Segment(Struct, frozen=True, array_like=True):
     measured: int  # and of metrics.jsonl
 
 
+class Speed(Struct, frozen=True, array_like=True):
+    """What an ended job's steps took."""
+
+    width: int
+    step_s: float
+    inputs_s: float  # of that, until the median machine had its own inputs
+
+
+class Measure(Struct, frozen=True):
+    """The figure that a job is ranked by."""
+
+    name: str
+    value: float
+    is_share: bool
+
+
 class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     format: int
     id: str
@@ -49,12 +65,15 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     width: int = 0  # how many machines it wants. Jobs queued by 0.3.3 or before want all
     exact: bool = False  # whether its owner chose that
     step_s: float  # estimated at first, measured once it has run
+    kind: str = ""  # as in `widths.py`
+    speed: Speed | None = None
     submitted: float
     behind: int = 0  # the newest job's id when this one was last sent to the back of its owner's line
     setbacks: int = 0  # how often that has happened since its last commit
     phase: Phase = "queued"
     machines: tuple[int, ...] = ()  # where it runs or last ran, in the order of their workers
-    leaving: tuple[int, ...] = ()  # removed ones, whose hosts stay until the others have their parents
+    leaving: tuple[int, ...] = ()  # removed ones, whose hosts stay to hand over parents and copies
+    left_at: int = 0  # the step after which no replay needs those
     unfit: tuple[int, ...] = ()  # machines that it has turned away
     turns: int = 0  # how often it was started or resumed
     bundle: str | None = None  # the manifest's blob, set once a majority of keepers has the bundle
@@ -64,6 +83,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     started: float | None = None
     ended: float | None = None
     accuracy: float | None = None
+    measure: Measure | None = None  # if that is not its accuracy
     results: dict[str, str] = {}  # file name: blob
     logs: tuple[Segment, ...] = ()  # what a majority of keepers has of them, until it closes
     closed: float = 0.0  # by the latest of the keepers' clocks
@@ -111,6 +131,7 @@ class JobView(Struct, frozen=True, kw_only=True):
     started: float | None
     ended: float | None
     accuracy: float | None
+    measure: Measure | None = None
 
     @property
     def over(self) -> bool:

@@ -18,13 +18,14 @@ from itertools import islice
 from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.window import WINDOW_STEPS
 from turncoat.queue import fair
 from turncoat.queue.demand import is_full, starts_allowed
 from turncoat.queue.errors import NotNow
 from turncoat.queue.job import Board, Health, Job, Pace
 from turncoat.queue.job_actions import JobActions
 from turncoat.queue.outlook import Outlook
-from turncoat.queue.spares import STALLED_S, Absences, Leavers, Swap
+from turncoat.queue.spares import STALLED_S, Absences, Swap
 from turncoat.queue.table import SILENT_S, Table
 
 BOARD_EVERY_S = 0.5
@@ -92,7 +93,7 @@ class Scheduler:
         self._sent_at: dict[str, float] = {}  # by job
         self._bugs: Counter[str] = Counter()
         self._turns: dict[str, Turn] = {}
-        self._absences, self._leavers = Absences(), Leavers()
+        self._absences = Absences()
         self._boarded_at = self._ticked_at = self._watching_since = self._saved_at = time.monotonic()
 
     def tick(self) -> None:
@@ -221,17 +222,16 @@ class Scheduler:
             swap = self._absences.swap(outlook.running[job.id], paces[job.id], outlook.capacity.ailing)
             removed = [m for m in outlook.running[job.id].machines if m in outlook.capacity.removed]
             swaps[job.id] = Swap([*self._refusals(job), *removed, *swap.lost], {*swap.barred, *unable})
-        moves, handed_over = outlook.mend(swaps), self._leavers.done(running, paces, now)
+        moves, heard = outlook.mend(swaps), self._table.up(STALLED_S).keys()
         givers = {machine for machine, works in outlook.capacity.removed.items() if works}
         for job in running:
             if machines := moves.get(job.id):
                 log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
                 unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
                 leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
-                self._table.change(job, machines=machines, leaving=leaving, unfit=tuple(unfit))
-            elif job.leaving and (
-                job.id in handed_over or self._table.up(STALLED_S).keys().isdisjoint(job.leaving)
-            ):
+                step = paces[job.id].step + WINDOW_STEPS
+                self._table.change(job, machines=machines, leaving=leaving, left_at=step, unfit=tuple(unfit))
+            elif job.leaving and (paces[job.id].step >= job.left_at or heard.isdisjoint(job.leaving)):
                 self._table.change(job, leaving=())
         return bool(moves)
 

@@ -7,12 +7,12 @@ Never while machines are coming back, as they do one by one after a partition or
 """
 
 import math
-from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from turncoat.protocol.timing import Timing
 from turncoat.queue.demand import START_S
-from turncoat.queue.job import Job, Pace
+from turncoat.queue.job import Pace
 from turncoat.queue.pool import PAYBACK, Task
 
 STEADY_S = 8.0  # since a machine came back, by when any that were away with it have reported too
@@ -25,31 +25,11 @@ QUICK_RESTART_S = 4.0  # as estimated, which is sure to stay under the 10 s that
 LONGEST_RESTART_S = 7.0  # for a job that the next lost machine would stall
 RESTART_STEPS = 12  # what a restart takes beyond a bare start, in steps at the job's present speed
 SAFE_WIDTH = 4  # the fewest machines of which any one has under a third of the workers
-HAND_OVER_STEPS, HAND_OVER_S = 3, 5.0
-HAND_OVER_BYTES_PER_S = 200e6  # of a machine's share of the job's memory, of which parents are a small part
 
 
 class Swap(NamedTuple):
     lost: Sequence[int] = ()  # those first that most need a spare
     barred: Collection[int] = ()  # from being spares
-
-
-class Leavers:
-    """For how long a removed machine's host stays in a job, so that the others can fetch its parents."""
-
-    def __init__(self) -> None:
-        self._since: dict[Hashable, tuple[int, float]] = {}  # the step and time from which a job has run so
-
-    def done(self, jobs: Iterable[Job], paces: Mapping[str, Pace], now: float) -> set[str]:
-        before, self._since, done = self._since, {}, set()
-        for job in jobs:
-            if job.leaving and (pace := paces[job.id]).state == "running":
-                key = job.id, job.machines, job.leaving
-                step, since = self._since[key] = before.get(key, (pace.step, now))
-                wait_s = HAND_OVER_S + job.need.memory_bytes / len(job.machines) / HAND_OVER_BYTES_PER_S
-                if pace.step >= step + HAND_OVER_STEPS and now - since >= wait_s:
-                    done.add(job.id)
-        return done
 
 
 class Absences:
