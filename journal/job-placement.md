@@ -128,3 +128,40 @@ That this was the first run's cause too is likely, and not shown.
 
 The whole check, with 200 jobs and about 20 nodes killed, then passed twice at loads of 70 to 290. A light user's worst first commit came after 25.9 and 20.2 s.
 What is left of the worst waits is mostly a killed node: a job that starts waits up to 8 s for it, and others wait for that job.
+
+## The width by measurement
+
+The estimate takes a step's waiting to be the same on any number of machines. It is not: on [real ones](many-machines.md#where-does-todays-step-spend-its-time-on-real-links)
+an empty round took 1 ms among 4 and 7 among 16, and the headline took 200 ms on 4, 190 on 8 and 190 to 240 on 16. For that job the estimate of 4 is right.
+For 8,192 workers it is over 30, on any links.
+
+| Option | |
+| --- | --- |
+| A cost for each machine in the estimate | Right for one network on one day: the empty round went from 2 to 7 ms in ten minutes. Not built |
+| Nodes probe their links | Says nothing of a defense's rounds, or of the worst machine. Not built |
+| A running job tries widths | It would help the first long job too. But each trial is two restarts in the middle of a measurement. Not built |
+| Ended jobs leave their median step and their gradients' time, and the next of their kind goes by those | Chosen: `queue/widths.py` |
+
+If a step is W/k + a + c·k on k machines, it is past its best only where gradients take under half of it. Halving at a share of s costs at most s.
+We first tried half only under 15%, and a pool of that form then settled on 12 machines where 7 were 10% faster. Under a third, at most 6% is left. The rule was tried on such
+formulas alone, and not on real machines. It chooses at submission, so the jobs of one sweep do not learn from each other.
+
+## Machines that come and go
+
+Adding one took a new file on every node. Taking one out of the middle renumbered the rest.
+
+| Where the list lies | |
+| --- | --- |
+| Nodes rewrite the cluster file | It may be read-only, shared, or somebody's to edit. Not built |
+| All of it in etcd | The keepers must be found first, and a restore at new addresses needs the file to win. Not built |
+| The file has the first machines, and one key of etcd what has changed since | Chosen. It is one more range in a read that every node makes anyway |
+
+A removal has one state. The node ends once no running job names it, so a new scheduler has nothing to finish. A removed address stays barred,
+or a service with `--join` would bring a dead machine back by itself.
+
+To treat the machine as lost would replay its parents, from the last mark if it was the job's only one. So its host stays in the job as home to no worker.
+At first it stayed for a time, by the bytes of its parents. But it also holds the others' copies, and three that leave together may hold every copy of a step.
+Now it gets no new ones and stays for 150 steps, which took less code.
+
+With 64 workers on 4 of 7 machines in network namespaces, all on three busy cores, the first step after each of three removals lacked the 16 workers that moved: a seal does not
+wait for lost parents. Now it awaits those, and none was left out. The two restarts were gaps of 2 to 6 s.

@@ -181,8 +181,8 @@ def note_on(job: JobView) -> str:
         notes.append(
             f"{job.steps_per_s:.1f} steps/s, about {_roughly((job.steps - job.step) / job.steps_per_s)} left"
         )
-    if job.accuracy is not None:
-        notes.append(f"accuracy {job.accuracy:.1%}")
+    if measure := job.measure:
+        notes.append(f"{measure.name} {measure.value:{'.1%' if measure.is_share else '.4g'}}")
     return "; ".join(filter(None, notes))
 
 

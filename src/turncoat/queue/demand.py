@@ -50,20 +50,27 @@ def demand_of(
     spec: Spec, size: int, gradient_s: float, cluster: Cluster, machines: int | None = None
 ) -> Demand:
     """`machines` is the owner's choice, if any. `Disks.fit` adds the disk."""
-    cores = sorted(cluster.machines[machine].cores for machine in cluster.members)
-    mean_cores = statistics.fmean(cores)
+    mean_cores = statistics.fmean(cluster.machines[machine].cores for machine in cluster.members)
     work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + gradient_s)
     wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S
-    most = min(len(cores), spec.workers, stripes_for(spec.workers))
+    most = (widths := widths_for(spec, cluster))[-1]
     if machines:
         width = min(machines, most)
     else:
-        useful = range(math.ceil(work_s / (mean_cores * wait_s)), most)
-        width = next((k for k in useful if _outlives_a_machine(spec.workers, cores, k)), most)
+        width = min(max(math.ceil(work_s / (mean_cores * wait_s)), widths[0]), most)
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
     return Demand(Room(work_s / step_s, memory_bytes), width, step_s)
+
+
+def widths_for(spec: Spec, cluster: Cluster) -> range:
+    """Those that the scheduler may choose."""
+    cores = sorted(cluster.machines[machine].cores for machine in cluster.members)
+    most = min(len(cores), spec.workers, stripes_for(spec.workers))
+    return range(
+        next((k for k in range(1, most) if _outlives_a_machine(spec.workers, cores, k)), most), most + 1
+    )
 
 
 def _outlives_a_machine(workers: int, cores: Sequence[float], width: int) -> bool:

@@ -29,11 +29,13 @@ from turncoat.queue import job_logs
 from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.disks import disk_of_job
 from turncoat.queue.errors import NotNow
-from turncoat.queue.job import Job, Outcome, Pace
+from turncoat.queue.job import Job, Measure, Outcome, Pace, Speed
 from turncoat.queue.job_files import JobFiles
 from turncoat.queue.retention import latest_time
 from turncoat.queue.scorer import Scorer, write_ending
 from turncoat.queue.table import Table
+from turncoat.queue.widths import TIMED_STEPS
+from turncoat.results.events import read_events
 from turncoat.results.files import (
     STATUS_FILE,
     SUMMARY_FILE,
@@ -176,13 +178,12 @@ class JobActions:
 
     def weigh(self, job: Job) -> None:
         """Set more disk aside if its steps are larger than foreseen, as with a plug-in's `state`."""
-        assert job.bundle is not None
         with suppress(Unavailable), self._ledger(job) as ledger:
             history = ledger.history()
             step = history.head()[0]
             if not step or (logged := history.aggregate(step)) is None:
                 return
-            manifest = msgspec.json.decode(self._job_files.need(job.bundle).read_bytes(), type=Manifest)
+            manifest = self._manifest(job)
             cluster, width = self._cluster, len(job.placed(len(self._cluster.machines)))
             disk = disk_of_job(manifest.spec, manifest.size, 0, cluster, width, memoryview(logged).nbytes)
             disk_bytes = len(cluster.keepers) * (disk.keeper - 4 * manifest.size) + job.need.bundle_bytes
@@ -226,6 +227,10 @@ class JobActions:
 
     def _ledger(self, job: Job) -> closing[Ledger]:
         return closing(Ledger(self._cluster, job.run, self._index))
+
+    def _manifest(self, job: Job) -> Manifest:
+        assert job.bundle is not None
+        return msgspec.json.decode(self._job_files.need(job.bundle).read_bytes(), type=Manifest)
 
     def _unprepared(self, job: Job) -> Job | None:
         """The job as it is now, if it still waits for the bundle of this run."""
@@ -273,15 +278,16 @@ class JobActions:
                     except FileNotFoundError:
                         self._stop_scorer(job.run)
                         raise
-        accuracy = summary.accuracy if summary else None
+        figures = {}
+        if summary:
+            measure = _measure_of(summary, self._manifest(job))
+            figures = {
+                "accuracy": summary.accuracy,
+                "measure": measure,
+                "speed": _speed_of(job, summary, folder),
+            }
         self._close(
-            job,
-            results.values(),
-            step=step,
-            results=results,
-            accuracy=accuracy,
-            outcome=outcome,
-            reason=reason,
+            job, results.values(), step=step, results=results, outcome=outcome, reason=reason, **figures
         )
 
     def _close(self, job: Job, names: Collection[str] = (), **fields: Any) -> None:
@@ -290,6 +296,22 @@ class JobActions:
             self._table.name_blobs(job, partial(self._job_files.share, set(names)), **fields)
         else:
             self._table.change(job, **fields)
+
+
+def _measure_of(summary: Summary, manifest: Manifest) -> Measure | None:
+    """As in a report: the metric that ranks, or else the loss if there is no accuracy."""
+    name, value, is_share = "loss", summary.loss if summary.accuracy is None else None, False
+    if column := next((each for each in manifest.columns if each.ranks), None):
+        name, value, is_share = column.name, summary.figures.get(column.name), column.is_share
+    return None if value is None else Measure(name, value, is_share)
+
+
+def _speed_of(job: Job, summary: Summary, folder: Path) -> Speed | None:
+    timings = [event.timing for event in read_events(folder) if event.timing]
+    if summary.steps < TIMED_STEPS or not (summary.median_step_s and timings):
+        return None
+    speed = Speed(len(job.machines), summary.median_step_s, timings[-1].median_inputs_ms / 1000)
+    return speed if timings[-1].machines == speed.width else None  # or else it has moved
 
 
 def _ending(job: Job, summary: Summary | None, trouble: str) -> tuple[Outcome, str]:

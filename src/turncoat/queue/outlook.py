@@ -19,7 +19,7 @@ from turncoat.queue import fair
 from turncoat.queue.access import url_of
 from turncoat.queue.demand import Experience, capacity_of, starts_with_memory, task_of
 from turncoat.queue.forecast import forecast
-from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Pace
+from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Measure, Pace
 from turncoat.queue.pool import Pool, Task
 from turncoat.queue.spares import Swap
 from turncoat.queue.table import Sighting, Table
@@ -248,4 +248,5 @@ def _view(job: Job, cluster: Cluster, table: Table, wait: str, wait_s: float | N
         started=job.started,
         ended=job.ended,
         accuracy=job.accuracy,
+        measure=job.measure or (None if job.accuracy is None else Measure("accuracy", job.accuracy, True)),
     )

@@ -15,13 +15,14 @@ from aiohttp import web
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
 from turncoat.queue.bundle_builder import Checked
-from turncoat.queue.demand import Demand, demand_of, most_memory
+from turncoat.queue.demand import Demand, demand_of, most_memory, widths_for
 from turncoat.queue.disks import Disks
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.places import Asker
 from turncoat.queue.retention import latest_time
 from turncoat.queue.table import Receipt
+from turncoat.queue.widths import Widths, kind_of
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer, off_loop, receive
@@ -58,10 +59,8 @@ def _accept(
     if receipt is None:
         checked = check(context, asker, package)
         disks = Disks(context.cluster, context.table.healths, context.table.live_jobs())
-        demands = [
-            disks.fit(each, partial(demand_of, each.spec, each.size, each.gradient_s, context.cluster))
-            for each in checked
-        ]
+        widths = Widths(context.table.jobs.values())
+        demands = [disks.fit(each, partial(_demand, context, widths, each)) for each in checked]
         for each, demand in zip(checked, demands, strict=True):
             _refuse_if_too_large(context, each, demand)
         note = disks.note_on(checked, demands) if len(checked) > 1 else ""
@@ -91,6 +90,7 @@ def _accept(
                     width=demand.width,
                     exact=each.machines is not None,
                     step_s=demand.step_s,
+                    kind=kind_of(each.spec, each.size),
                     submitted=now,
                 )
                 for job_id, (each, demand) in enumerate(zip(checked, demands, strict=True), first)
@@ -101,6 +101,12 @@ def _accept(
     if receipt.package != name:
         raise WrongState(f"the key {key!r} was used for another submission, which became job {receipt.first}")
     return receipt, note
+
+
+def _demand(context: Context, widths: Widths, job: Checked, machines: int | None) -> Demand:
+    demand_on = partial(demand_of, job.spec, job.size, job.gradient_s, context.cluster)
+    kind, allowed = kind_of(job.spec, job.size), widths_for(job.spec, context.cluster)
+    return demand_on(machines or widths.choose(kind, demand_on(None).width, allowed))
 
 
 def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> None:

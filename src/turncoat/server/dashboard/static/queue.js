@@ -55,8 +55,11 @@ const identity = (job) => [
   badge(job.state),
   progress(job),
 ];
-const accuracy = (job) =>
-  percent(job.accuracy) + (job.accuracy != null && job.state !== "finished" ? ` at step ${count(job.step)}` : "");
+function result({ measure, state, step }) {
+  if (!measure) return MISSING;
+  const figure = `${measure.name} ${(measure.is_share ? percent : number)(measure.value)}`;
+  return state === "finished" ? figure : `${figure} at step ${count(step)}`;
+}
 const reason = (job) => el("span", { class: "reason", title: job.cause }, job.cause);
 
 const LISTS = {
@@ -72,8 +75,8 @@ const LISTS = {
   },
   ended: {
     title: "Ended",
-    heads: ["Accuracy", "Ended", "Reason"],
-    cells: (job) => [accuracy(job), moment(job.ended), reason(job)],
+    heads: ["Result", "Ended", "Reason"],
+    cells: (job) => [result(job), moment(job.ended), reason(job)],
   },
 };
 
