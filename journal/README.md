@@ -22,6 +22,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [one-host](one-host.md) | How many hosts does one computer need, and what does a fault cost with one? |
 | [one-computer](one-computer.md) | What lies in series on one computer, and what shortens it? |
 | [group-sums](group-sums.md) | How can sums be short, within 0.1% and checked by algebra? |
+| [four-rounds](four-rounds.md) | How few rounds and bytes can a step take between machines? |
 | [switchboard](switchboard.md) | What do a step's requests cost a host and its workers, and how is a flood kept from slowing it? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
 | [participation](participation.md) | How are a few workers drawn for a step, and what if they yield no quorum? |

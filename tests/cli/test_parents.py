@@ -117,13 +117,14 @@ def model_hash_without_a_crash(run: Path) -> str:
     history = FolderHistory(run)
     with Engine(read_manifest(run / "bundle")[0], run / "bundle", 1) as engine:
         for step in range(1, history.head()[0] + 1):
-            admitted = [entry.worker for entry in decode_record(history.record(step)).entries]
+            entries = decode_record(history.record(step)).entries
+            admitted = [entry.worker for entry in entries]
             held = set(engine.lab.held(step))
             plain = [worker for worker in admitted if worker not in held]
             engine.run([engine.order(worker) for worker in plain])
             crafted = engine.craft(engine.lab.roster.visible(step, plain), ())
             engine.run([engine.order(worker, crafted=crafted) for worker in held.intersection(admitted)])
-            engine.advance(engine.combine(admitted).aggregate)
+            engine.advance(engine.combine(entries).aggregate)
             engine.admit(admitted)
         return outcome_of(engine.state).model.hex()
 

@@ -8,8 +8,8 @@ from blake3 import blake3
 
 from tests.defenses import plain
 from tests.defenses.made import defense_of, padded, pieces_of
-from turncoat.defenses import LocalPieces, combine
-from turncoat.defenses.rounding import ERROR, Rounding
+from turncoat.defenses import Context, LocalPieces, combine
+from turncoat.defenses.rounding import ERROR, Rounding, twins_of
 from turncoat.kernels import isa
 from turncoat.kernels.combine import finish_sum
 from turncoat.kernels.packing import pack
@@ -18,9 +18,9 @@ from turncoat.spec.layout import Layout
 MOMENTS = Rounding("grid", of_moments=True)
 
 
-def uneven_rows(count):
+def uneven_rows(count, width=8192):
     random = np.random.default_rng(count)
-    return random.normal(size=(count, 8192)) * random.uniform(0.5, 2, (count, 1))
+    return random.normal(size=(count, width)) * random.uniform(0.5, 2, (count, 1))
 
 
 def on_grid(pieces, start=None, **table):
@@ -95,7 +95,7 @@ def test_a_machines_sums_take_fourteen_bits_even_of_noise():
     pieces, _ = pieces_of(uneven_rows(512), "int8", slices=2, group=8)
     variances = ERROR**2 * (pieces.mean() ** 2).mean(axis=1, dtype=float) / 16
     rounding, weights = Rounding("grid", variances=variances), np.full((1, 32), 1 / 512)
-    partial_sums, _ = pieces.select(np.arange(32)).integer_sums(weights, "whole", 1, rounding)
+    partial_sums, *_ = pieces.select(np.arange(32)).integer_sums(weights, "whole", 1, rounding)
     assert 8 * pack(partial_sums).nbytes < 14.2 * partial_sums.size
 
 
@@ -153,10 +153,28 @@ def test_each_rounding_has_the_bits_that_stored_runs_were_made_with(rounding, di
     )
 
 
-@pytest.mark.xfail(strict=True, reason="weights have 20 bits of the largest")
-def test_the_mean_is_within_a_thousandth_if_far_larger_inputs_cancel():
-    rows = uneven_rows(512)
-    rows[[0, -1]] = np.sign(rows[0]) * [[1e5], [-1e5]]
+@pytest.mark.parametrize("table", [{}, {"name": "norm_clip", "radius": 1e38, "scope": "whole"}])
+@pytest.mark.parametrize("ratio", [1e3, 1e5, 1e12, 1e30])
+@pytest.mark.parametrize(("count", "group"), [(4, 1), (512, 8), (8192, 8)])
+def test_the_mean_is_within_a_thousandth_if_far_larger_inputs_cancel(count, group, ratio, table):
+    rows = uneven_rows(count, 512)
+    rows[[0, -1]] = np.sign(rows[0]) * [[ratio], [-ratio]]
+    pieces, values = pieces_of(rows, "int8", slices=4, group=group)
+    true = (values[1:-1].sum(axis=0) + (values[0] + values[-1])) / count
+    for start in 0 * true, true:
+        found = on_grid(pieces, padded(pieces.layout, start), **table).ravel()
+        assert np.linalg.norm(found - true) < 1e-3 * np.linalg.norm(true)
+
+
+@pytest.mark.parametrize("are_twins", [False, True])
+@pytest.mark.parametrize("factor", [-3, -2, 1e6])
+def test_the_mean_of_thousands_is_within_a_thousandth_if_a_quarter_send_one_vector(factor, are_twins):
+    rows = uneven_rows(8192, 512)
+    rows[0] = factor * rows[2048:].mean(axis=0)
     pieces, values = pieces_of(rows, "int8", slices=4, group=8)
-    true = values.mean(axis=0)
-    assert np.linalg.norm(on_grid(pieces).ravel() - true) < 1e-3 * np.linalg.norm(true)
+    sources = np.where(np.arange(8192) < 2048, 0, np.arange(8192))
+    (pieces := pieces.select(sources)).workers = np.arange(8192)
+    true, context = values[sources].mean(axis=0), Context(twins=twins_of(sources, 8 * are_twins))
+    defense = replace(defense_of(8192, name="mean"), precision="grid")
+    found = combine(defense, pieces, padded(pieces.layout, true), context).aggregate.ravel()
+    assert np.linalg.norm(found - true) < 1e-3 * np.linalg.norm(true)

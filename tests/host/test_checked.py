@@ -4,6 +4,7 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import product
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,16 +12,19 @@ import pytest
 
 from tests.defenses.made import all_of
 from tests.host.test_stripes import MEMBERS, WORKERS, Hosts, new_input
-from turncoat.defenses import Pieces, combine
-from turncoat.defenses.defense import defense_for
+from turncoat.defenses import Context, Pieces, combine
+from turncoat.defenses.defense import defense_for, grid_of
 from turncoat.defenses.rounding import Rounding
 from turncoat.defenses.rules.centered_clip import CenteredClip
+from turncoat.exchange import summing, sums
 from turncoat.exchange.balance import Miscomputed
+from turncoat.exchange.cargo import Join
+from turncoat.exchange.foresight import Foresight
 from turncoat.exchange.group import Group
 from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.kernels.combine import Block
 from turncoat.kernels.notebook import Notebook, Pages
-from turncoat.kernels.sums import Adding, Rows
+from turncoat.kernels.sums import Adding, Rows, ffi
 from turncoat.protocol.messages import Attempt, Ticket
 from turncoat.spec.layout import Layout
 from turncoat.spec.schema import DefenseSpec
@@ -34,39 +38,84 @@ KRUM = DefenseSpec(name="multi_krum", scope="whole")
 here = threading.local()
 
 
+TWINS = (0, 1, 2, 3)  # who lie on two hosts
 INPUTS = np.stack([new_input(LAYOUT, np.random.default_rng(worker)) for worker in range(WORKERS)])
 START = np.ones((WORKERS, LAYOUT.width), np.float32)
 
 
-def step_on(pieces, defense, start):
-    moments = pieces.select(np.arange(4, WORKERS)).moments(defense.lab_rounding)
-    return np.stack((*moments, combine(defense, pieces, start).aggregate), axis=1)
+def step_on(pieces, defense, start, then=lambda pieces: pieces, twins=()):
+    moments = pieces.select(np.flatnonzero(pieces.workers >= 4)).moments(defense.lab_rounding)
+    return np.stack((*moments, combine(defense, then(pieces), start, Context(twins=twins)).aggregate), axis=1)
 
 
-def outcomes(path, defense, last=START):
-    """The results and complaints of three hosts, the last of which has no inputs."""
-    hosts, ticket = Hosts(LAYOUT), Ticket(Attempt(1, 1), 1)
+def step_on_a_guess(exchange, group, inputs, defense, start):
+    pieces = exchange.gather(group, {w: data for w, data in inputs.items() if w not in TWINS})
+    if (grid := grid_of(defense, pieces, start)) and not defense.by_slices:
+        pieces.foresee(len(TWINS), defense.rule.first_weights, grid)
+    inputs["crafted"] = crafted = exchange.arena.take_input("crafted")
+    crafted[:] = inputs_on("guess")[0]
+    copies = {worker: (worker // LAYOUT.group % 2, crafted) for worker in TWINS}
+    return step_on(pieces, defense, start, lambda pieces: pieces.with_copies(copies), (TWINS,))
+
+
+def outcomes(path, defense, last=START, packs=False):
+    """The results and complaints of three hosts, the last of which has no inputs.
+
+    The paths "twins" and "guess" are those of sums, for hosts who know which inputs are equal.
+    """
+    hosts, ticket = Hosts(LAYOUT, packs), Ticket(Attempt(1, 1), 1)
 
     def on(rank):
-        here.rank, arena = rank, Arena(LAYOUT)
+        here.rank, arena, result = rank, Arena(LAYOUT), None
         os.close(arena.read_only_descriptor)
         inputs = {w: arena.take_input(w) for w in range(WORKERS) if w // LAYOUT.group % 2 == rank}
         for worker, data in inputs.items():
-            data[:] = INPUTS[worker]
+            data[:] = inputs_on(path)[worker]
         start = arena.share(last)
-        hosts.mailboxes[rank].open(ticket)
+        hosts.mailboxes[rank].open(ticket, step=7)
         begin = SimpleNamespace(members=MEMBERS)
         group = Group(hosts.mesh(rank), hosts.mailboxes[rank], LAYOUT, rank, begin, ticket)
-        notebook = Notebook(Pages(LAYOUT, arena.slots), start, has_squares=False)
-        exchange = Sums(arena, start, notebook) if path == "sums" else hosts.stripes[rank]
-        result = step_on(exchange.gather(group, inputs), defense, start[group.cuts[rank]])
+        notebook, part = (
+            Notebook(Pages(LAYOUT, arena.slots), start, has_squares=False),
+            start[group.cuts[rank]],
+        )
+        exchange = hosts.stripes[rank] if path == "stripes" else Sums(arena, start, notebook)
         try:
-            return result, group.begin_settling(7)()
+            if path == "guess":
+                result = step_on_a_guess(exchange, group, inputs, defense, part)
+            else:
+                result = step_on(exchange.gather(group, inputs), defense, part, twins=twins_on(path))
+            return result, group.settle(7)
         except Miscomputed as error:
             return result, str(error)
 
     with ThreadPoolExecutor(len(MEMBERS)) as pool:
-        return zip(*pool.map(on, range(len(MEMBERS)), timeout=60), strict=True)
+        try:
+            return zip(*pool.map(on, range(len(MEMBERS)), timeout=60), strict=True)
+        finally:
+            for mailbox in hosts.mailboxes:
+                mailbox.close(ticket)
+
+
+def inputs_on(path):
+    inputs = INPUTS.copy()
+    for twins in map(list, twins_on(path)):
+        inputs[twins] = INPUTS[0]
+        LAYOUT.scales(inputs)[twins] /= 4
+    return inputs
+
+
+def twins_on(path):
+    return (TWINS,) if path in ("twins", "guess") else ()
+
+
+WRITTEN = {  # what a call makes, from its arguments and its result
+    "add_up": lambda addings, *_: np.frombuffer(ffi.buffer(addings[-1]._job.sums, 8), np.int32),
+    "trade": lambda group, summings, *_: summings[-1].parts,
+    "fill": lambda join, wholes, _: wholes[0],
+    "limits": lambda *given: given[-1][1],
+    "terms_of": lambda *given: given[-1].factors,
+}
 
 
 def plant(monkeypatch, owner, name, calls):
@@ -77,7 +126,7 @@ def plant(monkeypatch, owner, name, calls):
         result = sound(*arguments, **named)
         if here.rank == 1 and next(count) in calls:
             array = result[0] if isinstance(result, tuple) else result
-            array = arguments[3] if name == "add_up" else arguments[2] if array is None else array
+            array = WRITTEN[name](*arguments, result) if name in WRITTEN else array
             array.flat[1] += 2 if array.dtype.kind == "i" else 1e-6 * array.flat[1]
         return result
 
@@ -90,30 +139,60 @@ OTHERS = [DefenseSpec(name="mean"), *(DefenseSpec(name="norm_clip", scope=s) for
 @pytest.mark.parametrize(("precision", "length"), [("exact", 1), ("short", 1), ("grid", 1), ("grid", 1e4)])
 @pytest.mark.parametrize(
     ("path", "table"),
-    [*(("sums", table) for table in (CLIP, BY_SLICE, LONG, *OTHERS)), ("stripes", CLIP), ("stripes", KRUM)],
+    [
+        *product(("sums", "twins", "guess"), (CLIP, BY_SLICE, LONG, *OTHERS)),
+        ("stripes", CLIP),
+        ("stripes", KRUM),
+    ],
 )
-def test_sound_hosts_balance_and_get_the_bits_of_one_who_has_all(path, table, precision, length, tmp_path):
+@pytest.mark.parametrize("packs", [False, True])
+def test_sound_hosts_balance_and_get_the_bits_of_one_who_has_all(
+    packs, path, table, precision, length, tmp_path
+):
     """After a long aggregate the grid is too coarse, and they combine again."""
     defense, last = replace(defense_for(table, WORKERS, tmp_path), precision=precision), length * START
-    results, complaints = outcomes(path, defense, last)
+    results, complaints = outcomes(path, defense, last, packs)
     assert complaints == (None,) * 3
-    assert np.concatenate(results).tobytes() == step_on(all_of(LAYOUT, INPUTS), defense, last).tobytes()
+    alone = step_on(all_of(LAYOUT, inputs_on(path)), defense, last, twins=twins_on(path))
+    assert np.concatenate(results).tobytes() == alone.tobytes()
+
+
+@pytest.mark.parametrize("path", ["sums", "guess", "stripes"])
+def test_they_do_so_too_where_huge_inputs_cancel(path, monkeypatch, tmp_path):
+    monkeypatch.setitem(globals(), "INPUTS", inputs := INPUTS.copy())
+    LAYOUT.scales(inputs)[[6, 9]], LAYOUT.pieces(inputs)[6] = 1e9, -LAYOUT.pieces(inputs)[9]
+    defense = replace(defense_for(OTHERS[0], WORKERS, tmp_path), precision="grid")
+    results, complaints = outcomes(path, defense, packs=True)
+    inputs = inputs_on(path)
+    assert complaints == (None,) * 3
+    assert np.concatenate(results).tobytes() == step_on(all_of(LAYOUT, inputs), defense, START).tobytes()
+    rest = np.delete(LAYOUT.pieces(inputs) * LAYOUT.scales(inputs)[..., None], [6, 9], axis=0)
+    np.testing.assert_allclose(np.concatenate(results)[:, 2], rest.sum(axis=0) / WORKERS, atol=1e-3)
 
 
 ALWAYS = range(1000)
 FAULTS = {
-    "a kernel's sums": ("sums", CLIP, Adding, "add_up", ALWAYS),
-    "the lab's sums": ("sums", CLIP, SpreadPieces, "_exchange_sums", [0]),
-    "a part that arrives": ("sums", CLIP, SpreadPieces, "_exchange_sums", [2]),
+    "a kernel's sums": ("sums", CLIP, summing, "add_up", ALWAYS),
+    "the lab's sums": ("sums", CLIP, sums, "trade", [0]),
+    "a part that arrives": ("sums", CLIP, sums, "trade", [2]),
     "weights that arrive": ("sums", BY_SLICE, SpreadPieces, "_weights_here", [1]),
-    "the largest weight": ("sums", CLIP, Adding, "largest", [2]),
-    "a weight's rounding": ("sums", CLIP, Rounding, "coarsest", [2]),
+    "the largest weight": ("sums", BY_SLICE, Adding, "largest", [2]),
+    "the largest scale": ("sums", CLIP, Rows, "summarise_scales", [0]),
+    "a foreseen sum": ("guess", CLIP, summing, "add_up", [0]),
+    "a foreseen part that arrives": ("guess", CLIP, sums, "trade", [0]),
+    "every decision on a guess": ("guess", CLIP, CenteredClip, "_weigh", ALWAYS),
+    "whether a foreseen sum serves": ("guess", CLIP, Foresight, "to_make", [0]),
+    "the twins' piece": ("twins", CLIP, SpreadPieces, "pieces_of", [0]),
+    "the twins' piece on a guess": ("guess", CLIP, SpreadPieces, "pieces_of", [0]),
+    "the twins' weight": ("guess", CLIP, Pieces, "terms_of", [0]),
+    "the twins' distance": ("guess", CLIP, Sums, "totals", [1]),
+    "a weight's rounding": ("sums", CLIP, Rounding, "limits", [2]),
     "the last aggregate's length": ("sums", CLIP, Pieces, "squared_lengths", [0]),
     "a distance": ("sums", CLIP, Rows, "distances", ALWAYS),
     "a noted distance": ("sums", CLIP, Notebook, "distances", ALWAYS),
     "a total distance": ("sums", CLIP, Sums, "totals", [2]),
     "a slice's distance": ("sums", BY_SLICE, SpreadPieces, "_by_worker", [1]),
-    "a point that arrives": ("sums", CLIP, Group, "join", [0]),
+    "a point that arrives": ("sums", CLIP, Join, "fill", [0]),
     "one decision": ("sums", BY_SLICE, CenteredClip, "_weigh", [0]),
     "every decision": ("sums", CLIP, CenteredClip, "_weigh", ALWAYS),
     "an early iteration": ("sums", LONG, Pieces, "finish_sum", [4]),
@@ -158,3 +237,17 @@ def test_every_host_finds_one_that_adds_soundly_in_other_units(monkeypatch, tmp_
     plant(monkeypatch, SpreadPieces, "_limits", [1])
     [complaint] = set([*outcomes("sums", defense_for(CLIP, WORKERS, tmp_path))][1])
     assert "slice 1 at step 7" in complaint
+
+
+@pytest.mark.parametrize(("rank", "index"), [(0, 1), (0, 20), (1, 5), (2, 20)])
+def test_every_host_finds_a_crafted_vector_that_changes_after_the_notes(rank, index, monkeypatch, tmp_path):
+    def with_copies(pieces, copies, sound=SpreadPieces.with_copies):
+        joined = sound(pieces, copies)
+        LAYOUT.pieces(copies[0][1])[index, 5] ^= here.rank == rank
+        return joined
+
+    monkeypatch.setattr(SpreadPieces, "with_copies", with_copies)
+    [complaint] = set(
+        [*outcomes("guess", replace(defense_for(CLIP, WORKERS, tmp_path), precision="grid"))][1]
+    )
+    assert f"slice {index} at step 7" in complaint

@@ -1,4 +1,4 @@
-"""A combine that begins before its seal changes no bit, whether the guess is right or wrong."""
+"""Work that begins before its preview or seal changes no bit, whether the guess is right or wrong."""
 
 from collections import Counter
 
@@ -6,7 +6,8 @@ import pytest
 
 pytestmark = pytest.mark.cluster
 
-# The lab's forecast lacks a worker in step 5, and has the wrong vector in step 9.
+# The guess of the preview lacks a worker in step 3. The lab's forecast lacks one in step 5, and has the wrong
+# vector in step 9.
 WATCHED = """
 from turncoat.host.guess import Guess
 from turncoat.lab.adversary import Adversary
@@ -14,24 +15,34 @@ from turncoat.lab.adversary import Adversary
 def copies(self, step, sound=Adversary.copies):
     return {{5: {{1: 0}}, 9: {{1: 0, 6: 0}}}}.get(step) or sound(self, step)
 
-def is_right(self, basis, seal, sound=Guess.is_right):
-    verdict = sound(self, basis, seal)
+def is_right(self, standing, seal, sound=Guess.is_right):
+    verdict = sound(self, standing, seal)
     if self.sealed:
         with open({log!r}, "a") as file:
             file.write(f"{{verdict}}\\n")
     return {answer}
 
-Adversary.copies, Guess.is_right = copies, is_right
+def is_shown(self, standing, preview, sound=Guess.is_shown):
+    shown = sound(self, standing, preview)
+    with open({log!r}, "a") as file:
+        file.write(f"shown-{{shown}}\\n")
+    return {shown}
+
+def begin(self, begin, version, shown, *more, sound=Guess.__init__):
+    is_early = version.standing.step == 2 and not version.record_hash
+    sound(self, begin, version, shown[is_early:], *more)
+
+Adversary.copies, Guess.is_right, Guess.is_shown, Guess.__init__ = copies, is_right, is_shown, begin
 """
 ATTACKS = "attack=[{name='alie', ids=[1]}, {name='ipm', ids=[6]}]"
 SETS = "workers=9", "steps=12", "exchange.late=wait", "audit.expel=false", "audit.key=k"
 FLAGS = [f"--set={each}" for each in (*SETS, ATTACKS)]
 
 
-def verdicts_of_run(experiment, monkeypatch, *flags, answer="verdict", code=0):
+def verdicts_of_run(experiment, monkeypatch, *flags, answer="verdict", shown="shown", code=0):
     planted, log = experiment.spec.parent / "planted", experiment.spec.parent / "guesses"
     planted.mkdir()
-    (planted / "sitecustomize.py").write_text(WATCHED.format(log=str(log), answer=answer))
+    (planted / "sitecustomize.py").write_text(WATCHED.format(log=str(log), answer=answer, shown=shown))
     monkeypatch.setitem(experiment._environment, "PYTHONPATH", str(planted))
     experiment.run(*FLAGS, *flags, code=code)
     return Counter(log.read_text().split())
@@ -42,9 +53,36 @@ def test_right_and_wrong_guesses_give_the_bits_of_a_simulation(experiment, monke
     flag = f"--set=defense={{name='{defense}'}}"
     verdicts = verdicts_of_run(experiment, monkeypatch, flag, f"--machines={machines}")
     assert verdicts["True"] and verdicts["False"] > machines
+    assert verdicts["shown-True"] and verdicts["shown-False"]
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*FLAGS, flag)
 
 
 def test_a_host_that_trusted_every_guess_would_get_other_bits(experiment, monkeypatch):
     assert verdicts_of_run(experiment, monkeypatch, "--machines=1", answer="True")["False"]
     assert experiment.read("summary")["model_hash"] != experiment.simulated_hash(*FLAGS)
+
+
+def test_so_would_one_that_trusted_every_guess_of_a_preview(experiment, monkeypatch):
+    assert verdicts_of_run(experiment, monkeypatch, "--machines=1", shown="True")["shown-False"]
+    assert experiment.read("summary")["model_hash"] != experiment.simulated_hash(*FLAGS)
+
+
+@pytest.mark.parametrize(
+    "attacks",
+    [
+        "[{name='alie', count=20}, {name='ipm', count=12, factor=50.0, from_step=6}]",
+        "[{name='silent', count=3, chance=0.3}, {name='sign_flip', count=9, to_step=4}]",
+    ],
+)
+def test_guesses_among_expulsions_and_twins_leave_a_run_that_verifies(experiment, attacks):
+    sets = (
+        "workers=160",
+        "steps=14",
+        "audit.peers=4",
+        "audit.spot=1",
+        "audit.escalate=false",
+        "audit.outliers=0",
+    )
+    experiment.run(*(f"--set={each}" for each in (*sets, f"attack={attacks}")), "--machines=3")
+    assert experiment.read("summary")["steps"] == 14
+    experiment.turncoat("verify", experiment.out, "--steps=1-14")

@@ -9,7 +9,8 @@ import pytest
 from tests.host.test_stripes import new_input
 from turncoat.defenses import Context
 from turncoat.defenses.rules.centered_clip import MAX_ITERATIONS, CenteredClip
-from turncoat.exchange.group import Group, Mailbox
+from turncoat.exchange.group import Group
+from turncoat.exchange.mailbox import Mailbox
 from turncoat.exchange.sums import Sums
 from turncoat.host.owner_work import hand_out_sums
 from turncoat.kernels.combine import SliceAdder

@@ -22,19 +22,14 @@ def finish_sum(self, *given, sound=SpreadPieces.finish_sum):
 SpreadPieces.finish_sum = finish_sum
 """
 WRONG_PART = f"""
-from turncoat.exchange.group import Group
+from turncoat.exchange import sums
 
-def expect_packed(self, call, targets, like=None, sound=Group.expect_packed):
-    receive, slices = sound(self, call, targets, like), self.held[self.rank]
+def trade(group, summings, *given, sound=sums.trade):
+    sound(group, summings, *given)
+    if {SLICE} in (slices := group.held[group.rank]):
+        summings[-1].parts[-1, {SLICE} - slices.start, 0, 0] += 1 << 24  # as if another machine had sent that
 
-    def spoilt():
-        receive()
-        if {SLICE} in slices and targets[-1].dtype == "int32":
-            targets[-1][{SLICE} - slices.start, 0, 0] += 1 << 24  # as if another machine had sent that
-
-    return spoilt
-
-Group.expect_packed = expect_packed
+sums.trade = trade
 """
 UNBALANCED = """
 from turncoat.exchange import group

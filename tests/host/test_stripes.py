@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 from turncoat.exchange import stripes
-from turncoat.exchange.group import Group, Mailbox, Part
+from turncoat.exchange.group import Group
+from turncoat.exchange.mailbox import Mailbox, Part
 from turncoat.protocol.messages import Attempt, Member, Ticket
 from turncoat.spec.layout import Layout
 
@@ -20,8 +21,8 @@ PLAIN_MEMORY = SimpleNamespace(take=lambda shape, dtype, at_least: np.empty(shap
 class Hosts:
     """Three hosts on threads, whose frames go straight into each other's mailboxes."""
 
-    def __init__(self, layout):
-        self.layout, self.tickets, self.pieces_sent = layout, 0, 0
+    def __init__(self, layout, packs=False):
+        self.layout, self.tickets, self.pieces_sent, self.packs = layout, 0, 0, packs
         self.mailboxes = [Mailbox() for _ in MEMBERS]
         self.stripes = [
             stripes.Stripes(layout, PLAIN_MEMORY, layout.slices_of(each.first_stripe, each.end_stripe))
@@ -32,11 +33,17 @@ class Hosts:
         def send_bulk(machine, header, parts):
             part = msgspec.msgpack.decode(header, type=Part)
             target = self.mailboxes[machine].allocate(sender, part)
-            target[...] = np.reshape(parts, part.shape)
+            target[...] = np.concatenate(parts, axis=None).reshape(part.shape)
             self.pieces_sent += len(part.shape) == 3 and (sender, machine) == (0, 1) and len(parts)
             self.mailboxes[machine].put(sender, part, target)
 
-        return SimpleNamespace(send_bulk=send_bulk, is_on_one_computer=True)
+        def send_to_each(machines, header, parts):
+            for machine in machines:
+                send_bulk(machine, header, parts)
+
+        return SimpleNamespace(
+            send_bulk=send_bulk, send_to_each=send_to_each, is_on_one_computer=not self.packs
+        )
 
     def gather(self, inputs):
         self.tickets += 1

@@ -7,7 +7,7 @@ from tests.kernels.test_combine import SLICES, block_of, instruction_set, random
 from turncoat.kernels import isa
 from turncoat.kernels.combine import add_runs
 from turncoat.kernels.notebook import Notebook, Pages
-from turncoat.kernels.sums import Adding, Rows, checksums
+from turncoat.kernels.sums import Adding, Rows, add_up, checksums
 from turncoat.spec.layout import Layout
 
 SHAPES = [(0, 64), (1, 64), (9, 576), (70, 4096 + 192)]
@@ -34,7 +34,8 @@ class Noted:
         adding = Adding(rows, np.arange(len(slots)) // 8, weights, sets, len(slots))
         given, is_wrong = adding.check_with(self.notebook.struct)
         sums, largest = np.empty((rows.slices, sets, rows.width), np.int32), adding.largest()
-        units = adding.add_up(largest, share * largest, sums)
+        units = adding.aim(largest, share * largest, sums)
+        add_up([adding], range(rows.slices))
         assert np.array_equal(given, checksums(sums.reshape(len(sums), -1)))
         return sums, units.T[..., None], is_wrong
 

@@ -95,7 +95,7 @@ def _commit(engine, store, standing, sending, late=None, reset=None, unseen=None
         entries.append(Entry(worker, digest, signature, results[worker].norm, worker == reset))
     case, workers = Case(spec, standing), [entry.worker for entry in entries]
     case.seal(entries)
-    aggregate = engine.combine(workers).aggregate
+    aggregate = engine.combine(entries).aggregate
     engine.advance(aggregate)
     engine.admit(workers)
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from turncoat.defenses.rounding import EXACT, Rounding
+from turncoat.defenses.rounding import EXACT, Rounding, Twins
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Buffer, Memory
 
@@ -25,6 +25,7 @@ class Context:
     flaws: Collection[str] = ()  # the spec's. `combine` sets them
     seed: bytes | int = 0  # for what a plug-in draws. `combine` sets it
     has_true_slices: bool = True  # not so an attack's tries, whose numbers depend on the host
+    twins: Twins = ()
 
     @property
     def fine_pairs(self) -> bool:

@@ -10,8 +10,8 @@ from msgspec import Meta, structs
 from turncoat.defenses.context import Context
 from turncoat.defenses.hook import ROWS, Hook
 from turncoat.defenses.local import LocalPieces, local
-from turncoat.defenses.pieces import Doubles, Pieces, Scope
-from turncoat.defenses.rounding import ERROR, LEAST_SHARE, Rounding
+from turncoat.defenses.pieces import Doubles, Pieces, Scope, add_in_order
+from turncoat.defenses.rounding import ERROR, MOST_ERROR, Rounding, Twins
 from turncoat.defenses.rule import Combined, Rule, Stage
 from turncoat.defenses.rules.bulyan import Bulyan
 from turncoat.defenses.rules.caf import CovarianceFilter
@@ -64,6 +64,7 @@ STAGES: dict[str, type[Stage]] = {
 }
 DEFAULT_SCOPE: Scope = "whole"  # of a new run
 MAX_STAGES = 8
+DIGITS = (0, 1, 4, 16)  # the last spans the range of float32
 STORED_AT_ONCE_BYTES = 1 << 25  # by one thread. With fewer, Python's share of the work sets the pace
 
 
@@ -267,19 +268,45 @@ def combine(defense: Defense, pieces: Pieces, start: Floats, context: Context | 
     )
 
 
-def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: Context) -> Combined:
-    """The rule alone, on the grid if its result is long enough for that. Few workers gain nothing by it."""
+def grid_of(defense: Defense, pieces: Pieces, start: Floats) -> Rounding | None:
+    """How the rule's sums are rounded at first, if on the grid. Few workers gain nothing by it."""
+    if defense.precision != "grid" or pieces.layout.group < 2:
+        return None
+    variances = ERROR**2 / (defense.weighted_sums * pieces.layout.width) * pieces.lengths_of_start(start)
+    return Rounding("grid", False, defense.flaws, variances)
 
-    def apply(variances: Doubles | None) -> Combined:
-        rounding = Rounding(defense.precision, False, defense.flaws, variances)
+
+def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: Context) -> Combined:
+    """The rule alone. A weighted mean is made again more finely until its error is small beside it."""
+
+    def apply(rounding: Rounding) -> Combined:
         return defense.rule.apply(pieces, start, f, defense.scope, replace(context, rounding=rounding))
 
-    if defense.precision != "grid" or pieces.layout.group < 2 or not context.has_true_slices:
-        return apply(None)
-    last = pieces.squared_lengths(start)
-    combined = apply(ERROR**2 / (defense.weighted_sums * pieces.layout.width) * last)
-    lengths = pieces.whole(np.column_stack((pieces.squared_lengths(combined.aggregate), last)))
-    return combined if lengths[0] >= LEAST_SHARE**2 * lengths[1] else apply(None)
+    layout, plain = pieces.layout, Rounding(defense.precision, False, defense.flaws)
+    if not (defense.weighted_mean and layout.encoding == "int8" and layout.group and context.has_true_slices):
+        return apply(plain)
+    roundings = [plain._replace(digits=digits) for digits in DIGITS]
+    if grid := grid_of(defense, pieces, start):
+        roundings.insert(0, grid._replace(twins=_as_told(pieces, context.twins)))
+    for rounding in roundings:
+        errors: list[Doubles] = []
+        combined = apply(rounding._replace(errors=errors))
+        measured = pieces.squared_lengths(combined.aggregate), layout.width * add_in_order(errors)
+        length, error = pieces.judge(combined.aggregate, np.column_stack(measured))
+        if not error > MOST_ERROR**2 * length:
+            break
+    return combined
+
+
+def _as_told(pieces: Pieces, twins: Twins) -> Twins:
+    """An owner cannot see from one slice which inputs are equal."""
+    if pieces.link is None:
+        return twins
+    labels = np.zeros(len(pieces), np.int64)
+    for label, each in enumerate(twins, 1):
+        labels.put(each, label)
+    labels = pieces.link.tell(labels)
+    return tuple(tuple(np.flatnonzero(labels == label + 1).tolist()) for label in range(labels.max()))
 
 
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context: Context) -> Combined:

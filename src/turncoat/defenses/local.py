@@ -6,19 +6,19 @@ new inputs made from them. Nothing is copied unless a method says so.
 
 import copy
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 from typing import Self, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.defenses import old_sums
-from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope
-from turncoat.defenses.rounding import EXACT, Rounding
+from turncoat.defenses.pieces import Array, Doubles, Link, Pieces, Scope, Summed
+from turncoat.defenses.rounding import EXACT, Rounding, Scales
 from turncoat.defenses.store import Store
 from turncoat.kernels.combine import Block, add_runs, unfold
 from turncoat.kernels.parallel import parallel
-from turncoat.kernels.sums import Adding, Integers, Rows
+from turncoat.kernels.sums import Adding, Rows, add_up
 from turncoat.spec.layout import Bytes, Floats, Layout
 
 T = TypeVar("T")
@@ -151,13 +151,19 @@ class LocalPieces(Pieces):
     def identity(self) -> object:
         return (self.part(0).distances(None) if self._block.is_float else self.scales).tobytes()
 
-    def integer_sums(
-        self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
-    ) -> tuple[Integers, Doubles]:
+    def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summed:
         rows = Rows(self._block.values, self._block.slots, self.scales, np.arange(len(self)))
         adding = Adding(rows, self.workers // self.layout.group, weights, sets, len(self))
-        sums, largest = np.empty((rows.slices, sets, rows.width), np.int32), adding.largest()
-        return sums[None], adding.add_up(largest, rounding.coarsest(largest, self.groups), sums)
+        scales = cache(lambda: Scales(rows.summarise_scales(), len(self)))
+        known = weights if scope == "whole" else None
+        limits = rounding.limits(known, sets, self.groups, scales, adding.largest)
+        sums = np.empty((rows.slices, sets, rows.width), np.int32)
+        units, largest = rounding.aim(adding, limits, sums)
+        add_up([adding], range(rows.slices))
+        return Summed(sums[None], units, largest)
+
+    def pieces_of(self, rows: Sequence[int]) -> tuple[Array, Floats]:
+        return self._block.values.swapaxes(0, 1)[self._block.slots[rows]], self.scales.T[rows]
 
     def weighted_sum(
         self,
@@ -172,7 +178,7 @@ class LocalPieces(Pieces):
         if not self.layout.group:
             scaled = np.multiply(weights, self.scales, dtype=np.float64)
             return old_sums.weighted_sum(self._block, scaled, point, keep, rounding)
-        return super().weighted_sum(weights, point, keep, rounding)
+        return super().weighted_sum(weights, point, keep, rounding, scope)
 
     def moments(self, rounding: Rounding = EXACT) -> tuple[Floats, Floats]:
         if self._block.is_float:

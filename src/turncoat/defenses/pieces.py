@@ -9,12 +9,12 @@ import operator
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
 from functools import reduce
-from typing import Any, Literal, NoReturn, Protocol, Self
+from typing import Any, Literal, NamedTuple, NoReturn, Protocol, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat.defenses.rounding import EXACT, Rounding
+from turncoat.defenses.rounding import EXACT, Rounding, Twins
 from turncoat.kernels import combine as kernels
 from turncoat.spec.layout import Floats, Layout
 
@@ -46,6 +46,14 @@ def squared_distance(one: Floats, other: Floats | None) -> Doubles:
     return kernels.Block(one[:, None], np.zeros(1, np.int64), np.ones((len(one), 1))).distances(other)[:, 0]
 
 
+class Summed(NamedTuple):
+    """Sums of 8-bit pieces. A second set is that of the values' squares."""
+
+    parts: NDArray[np.int32]  # (parts, S, sets, width), which add up
+    units: Doubles  # (sets, S)
+    largest: Doubles  # likewise, as in `Rounding.limits`
+
+
 class Link(Protocol):
     """Joins the slices here with those held elsewhere."""
 
@@ -61,6 +69,9 @@ class Link(Protocol):
 
         That is done `copies` times, by different holders as far as there are any. The functions are as above.
         """
+
+    def tell(self, known: Array) -> Array:
+        """Return what every holder knows alike. Only an owner gets another answer: theirs."""
 
 
 class Pieces(ABC):
@@ -83,13 +94,15 @@ class Pieces(ABC):
         """
 
     @abstractmethod
-    def integer_sums(
-        self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
-    ) -> tuple[NDArray[np.int32], Doubles]:
-        """Sums of 8-bit pieces, in (parts, S, sets, width) that add up, and their (sets, S) units.
+    def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summed: ...
 
-        A second set is that of the values' squares.
-        """
+    def pieces_of(self, rows: Sequence[int]) -> tuple[Array, Floats]:
+        """The (rows, S, width) values and (rows, S) scales of the few inputs at these positions."""
+        self.lack_values()
+
+    def terms_of(self, twins: Twins, weights: Doubles) -> kernels.Terms:
+        values, scales = self.pieces_of([each[0] for each in twins])
+        return kernels.Terms(values, np.array([total(weights.take(each, axis=1)) for each in twins]) * scales)
 
     @property
     def identity(self) -> object:
@@ -120,8 +133,17 @@ class Pieces(ABC):
 
         The `rounding` applies to 8-bit pieces only. The sums exchange must be told the weights' `scope`.
         """
-        parts, [units] = self.integer_sums(weights, scope, 1, rounding)
-        return self.finish_sum(parts, units, point, keep, rounding.least_units(len(units)))
+        pieces, terms = self, None
+        if rounding.twins:
+            terms = self.terms_of(rounding.twins, weights)
+            rest = np.delete(np.arange(len(self)), np.concatenate(rounding.twins))
+            pieces, weights = self.select(rest), weights[:, rest]
+        for digit in range(rounding.digits + 1):
+            parts, [units], [largest] = pieces.integer_sums(weights, scope, 1, rounding._replace(digit=digit))
+            if digit < rounding.digits:
+                point, keep = self.finish_sum(parts, units, point, keep, None, None), np.ones(1)
+        rounding.note_error(units, largest, len(pieces), groups := pieces.groups)
+        return self.finish_sum(parts, units, point, keep, rounding.result_units(units, groups), terms)
 
     def finish_sum(
         self,
@@ -130,8 +152,9 @@ class Pieces(ABC):
         point: Floats | None,
         keep: Doubles | None,
         least_units: Doubles | None,
+        terms: kernels.Terms | None,
     ) -> Floats:
-        return kernels.finish_sum(parts, units, point, keep, least_units)
+        return kernels.finish_sum(parts, units, point, keep, least_units, terms)
 
     def mean(self, rounding: Rounding = EXACT) -> Floats:
         return self.weighted_sum(np.full((1, len(self)), 1 / len(self)), rounding=rounding)
@@ -139,12 +162,20 @@ class Pieces(ABC):
     def moments(self, rounding: Rounding = EXACT) -> tuple[Floats, Floats]:
         """Each coordinate's mean, with the bits of `mean`, and its sample deviation (divisor m - 1)."""
         weights = np.full((1, len(self)), 1 / len(self))
-        parts, (units, square_units) = self.integer_sums(weights, "whole", 2, rounding)
+        parts, (units, square_units), _ = self.integer_sums(weights, "whole", 2, rounding)
         return kernels.finish_moments(parts, units, square_units, len(self))
 
     def squared_lengths(self, vector: Floats) -> Doubles:
         """(S,) for (S, width), to decide by."""
         return squared_distance(vector, None)
+
+    def lengths_of_start(self, start: Floats) -> Doubles:
+        """Its `squared_lengths`, for each slice in which inputs are added here."""
+        return self.squared_lengths(start)
+
+    def judge(self, result: Floats, measured: Doubles) -> Doubles:
+        """`whole`, of what tells whether a result stands. Most do, so it may set out at the same time."""
+        return self.whole(measured)
 
     def decide(self, scope: Scope, measured: Doubles, choose: Callable[[Doubles], Array]) -> Array:
         """`choose` of (S, ...) measurements that add up over slices, such as squared distances.

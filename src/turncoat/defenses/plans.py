@@ -26,6 +26,10 @@ class Planning:
         self.plans.append(plans[0])
         return plans
 
+    def tell(self, known: Array) -> Array:
+        self.plans.append(known)
+        return known
+
 
 class _Agreed:
     def __init__(self, plans: Iterable[Array]) -> None:
@@ -36,6 +40,9 @@ class _Agreed:
 
     def collect(self, part: Callable[[], Array], choose: Chooser, copies: int) -> list[Array]:
         return [next(self._plans)] * copies
+
+    def tell(self, known: Array) -> Array:
+        return next(self._plans)
 
 
 def redo_slice(

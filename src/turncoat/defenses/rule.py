@@ -88,6 +88,10 @@ class Rule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         raise NotImplementedError
 
+    def first_weights(self, distances: Doubles) -> Doubles | None:
+        """Those of its first sum, if the (1, m) squared distances from the start are enough to tell."""
+        return None
+
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         raise NotImplementedError
 

@@ -4,89 +4,26 @@ Every member makes the same calls in the same order, so a count of the calls pai
 A call blocks until the others' frames are in, or until the ticket's work is abandoned.
 """
 
-import threading
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
-from typing import Any
+from itertools import accumulate, chain, pairwise
 
 import msgspec
 import numpy as np
-from msgspec import Struct
 
 from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
 from turncoat.exchange.balance import Balance, insist_on_balance
+from turncoat.exchange.mailbox import Mailbox, Part
 from turncoat.exchange.mesh import Mesh
-from turncoat.kernels.combine import copy
-from turncoat.kernels.packing import pack, unpack
-from turncoat.kernels.parallel import parallel
+from turncoat.kernels.sums import Checksums
 from turncoat.protocol.messages import Begin, Ticket
-from turncoat.spec.layout import Floats, Layout
+from turncoat.spec.layout import Bytes, Layout
 
 SMALL_PARTIAL_BYTES = 1 << 16
+MOST_IN_ONE_LEVEL = 24  # members. With more, a gather takes two hops over far fewer links
 
-
-class Abandoned(BaseException):
-    """The ticket is over. Not an Exception, so that it is never taken for a plug-in's failure."""
-
-
-class Part(Struct, frozen=True, tag=True, array_like=True):
-    """The header of one member's array in one exchange."""
-
-    ticket: Ticket
-    call: int
-    dtype: str
-    shape: tuple[int, ...]
-
-
-class Mailbox:
-    """Holds frames until their call is made. They may arrive before the ticket does."""
-
-    def __init__(self) -> None:
-        self._changed = threading.Condition()
-        self._arrays: dict[tuple[Ticket, int, int], Array] = {}
-        self._targets: dict[tuple[Ticket, int, int], Array] = {}
-        self._open: Ticket | None = None
-        self._missing: set[tuple[Ticket, int, int]] = set()  # for the call that is waiting
-
-    def open(self, ticket: Ticket | None) -> None:
-        """Serve this ticket alone. None abandons the current one."""
-        with self._changed:
-            over = ticket or self._open
-            self._open = ticket
-            self._targets = {}
-            if over:
-                keep = self._arrays.items()
-                self._arrays = {key: array for key, array in keep if key[0] > over or key[0] == ticket}
-            self._changed.notify_all()
-
-    def expect(self, ticket: Ticket, call: int, machine: int, target: Array) -> None:
-        """Have a frame that is not yet under way read straight into `target`."""
-        with self._changed:
-            if ticket == self._open:
-                self._targets[ticket, call, machine] = target
-
-    def allocate(self, machine: int, part: Part) -> Array:
-        with self._changed:
-            target = self._targets.pop((part.ticket, part.call, machine), None)
-        return np.empty(part.shape, part.dtype) if target is None else target
-
-    def put(self, machine: int, part: Part, payload: Any) -> None:
-        array = payload if isinstance(payload, np.ndarray) else np.empty(part.shape, part.dtype)
-        with self._changed:
-            self._arrays[part.ticket, part.call, machine] = array
-            self._missing.discard((part.ticket, part.call, machine))
-            if not self._missing:
-                self._changed.notify_all()
-
-    def get(self, ticket: Ticket, call: int, machines: Sequence[int]) -> list[Array]:
-        keys = [(ticket, call, machine) for machine in machines]
-        with self._changed:
-            if self._open == ticket:
-                self._missing = set(keys) - self._arrays.keys()
-            self._changed.wait_for(lambda: self._open != ticket or not self._missing)
-            if self._open != ticket:
-                raise Abandoned
-            return [self._arrays.pop(key) for key in keys]
+Sections = list[Bytes]
 
 
 class Group:
@@ -106,7 +43,7 @@ class Group:
         self.cuts = [slice(slices.start, slices.stop) for slices in self.held]
         self.plans: list[Array] = []  # every answer of `agree` and `collect`, for the owners
         self._new_balance = partial(Balance, layout.slices, self.cuts[self.rank], self.size)
-        self.balance = self._new_balance()
+        self.balance = self._closed = self._new_balance()
         self._calls = 0
 
     def next_call(self, count: int = 1) -> int:
@@ -114,16 +51,27 @@ class Group:
         self._calls += count
         return self._calls - count
 
-    def send(self, rank: int, call: int, parts: Sequence[Array], shape: tuple[int, ...]) -> None:
+    def close(self) -> None:
+        self._mailbox.close(self._ticket)
+
+    def send(
+        self, rank: int, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str = ""
+    ) -> None:
         """Send contiguous arrays, which arrive joined as one of this shape."""
-        header = msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape))
+        header = msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape, purpose))
         self._mesh.send_bulk(self._machines[rank], header, parts)
 
     def expect(self, rank: int, call: int, target: Array) -> None:
         self._mailbox.expect(self._ticket, call, self._machines[rank], target)
 
-    def receive(self, ranks: Sequence[int], call: int) -> list[Array]:
-        return self._mailbox.get(self._ticket, call, [self._machines[rank] for rank in ranks])
+    def receive(self, ranks: Sequence[int], call: int, purpose: str = "") -> list[Array]:
+        return list(self.receive_some(ranks, call, purpose, len(ranks)).values())
+
+    def receive_some(self, ranks: Collection[int], call: int, purpose: str, least: int) -> dict[int, Array]:
+        """All that these ranks' frames have brought so far, once `least` are in."""
+        by_machine = {self._machines[rank]: rank for rank in ranks}
+        arrived = self._mailbox.get(self._ticket, call, purpose, by_machine, least)
+        return {by_machine[machine]: array for machine, array in arrived.items()}
 
     def all_to_all(self, arrays: Sequence[Array]) -> list[Array]:
         """Send each rank its array, and return each rank's array for this one."""
@@ -142,57 +90,55 @@ class Group:
         return finish
 
     def all_gather(self, array: Array) -> list[Array]:
-        return self.all_to_all([np.ascontiguousarray(array)] * self.size)
+        if self.size <= MOST_IN_ONE_LEVEL:
+            return self.all_to_all([np.ascontiguousarray(array)] * self.size)
+        gathered = self.begin_gather("", [np.array(array.shape), array])()
+        return [data.view(array.dtype).reshape(shape.view(np.int64)) for shape, data in gathered]
 
-    def begin_settling(self, step: int) -> Callable[[], None]:
-        """Close the balance. Return the function that waits for the others', and raises if any is wrong."""
-        finish = self.begin_all_to_all([self.balance.closed(self.plans)] * self.size)
-        self.plans, self.balance = [], self._new_balance()
-        return lambda: insist_on_balance(finish(), step, self._machines)
+    def begin_gather(
+        self,
+        purpose: str,
+        arrays: Sequence[Array],
+        merge: Callable[[list[Sections]], list[Array]] | None = None,
+    ) -> Callable[[], list[Sections]]:
+        """Send now, and return the function that waits for the bytes of each member's arrays, by rank.
 
-    def join(self, part: Array, whole: Array, like: Floats | None = None) -> None:
-        """Fill `whole`, which leads with all slices, from each member's `part` for its own slices.
-
-        Less travels if all members have the same floats that are `like` the whole.
+        Many members first gather in blocks of neighbours, each of whom then serves one of every other block.
+        If that can `merge` a block's arrays, they come as if from one member.
         """
-        self.begin_join(part, whole, like)()
+        span = self.size if self.size <= MOST_IN_ONE_LEVEL else math.isqrt(self.size - 1) + 1
+        blocks = [range(self.size)[first : first + span] for first in range(0, self.size, span)]
+        block, column, call = blocks[self.rank // span], self.rank % span, self.next_call(min(2, len(blocks)))
+        near, mine = [rank for rank in self.others if rank in block], _as_sections(arrays)
+        self._send_sections(near, call, purpose, mine)
 
-    def begin_join(self, part: Array, whole: Array, like: Floats | None = None) -> Callable[[], None]:
-        """Send now, and return the function that waits until `whole` is filled."""
-        call, sent = self.next_call(), self.packed(np.ascontiguousarray(part), self._cut(like, self.rank))
-        receive = self.expect_packed(call, [whole[self.cuts[rank]] for rank in self.others], like)
-        for rank in self.others:
-            self._send_array(rank, call, sent)
-
-        def finish() -> None:
-            copy(np.ascontiguousarray(part), whole[self.cuts[self.rank]])
-            receive()
-
-        return finish
-
-    def packed(self, array: Array, like: Floats | None = None) -> Array:
-        """What to send of a large array. Within one computer, packing costs more than it saves."""
-        return array if self.is_on_one_computer else pack(array, like)
-
-    def expect_packed(
-        self, call: int, targets: Sequence[Array], like: Floats | None = None
-    ) -> Callable[[], None]:
-        """Return the function that waits until what the `others` send `packed` fills their targets."""
-        if self.is_on_one_computer:
-            for rank, target in zip(self.others, targets, strict=True):
-                self.expect(rank, call, target)
-
-        def finish() -> None:
-            arrived = zip(self.others, self.receive(self.others, call), targets, strict=True)
-            apart = [(rank, array, target) for rank, array, target in arrived if array is not target]
-
-            def fill(first: int, end: int) -> None:
-                for rank, array, target in apart[first:end]:
-                    unpack(array, target, self._cut(like, rank))
-
-            parallel(fill, len(apart), sum(target.nbytes for *_, target in apart))
+        def finish() -> list[Sections]:
+            came = dict(zip(near, map(_sections_in, self.receive(near, call, purpose)), strict=True))
+            ours = [came.get(rank, mine) for rank in block]
+            if len(blocks) == 1:
+                return ours
+            joined = _as_sections(merge(ours)) if merge else list(chain(*ours))
+            served = [
+                rank for rank in self.others if rank not in block and rank % span % len(block) == column
+            ]
+            self._send_sections(served, call + 1, purpose, joined)
+            servers = [each[column % len(each)] for each in blocks if each != block]
+            theirs = list(map(_sections_in, self.receive(servers, call + 1, purpose)))
+            theirs.insert(self.rank // span, joined)
+            return [each[at : at + len(mine)] for each in theirs for at in range(0, len(each), len(mine))]
 
         return finish
+
+    def close_balance(self) -> Checksums:
+        """What every member must be told of the arithmetic so far."""
+        closed = self.balance.closed(self.plans)
+        self._closed, self.plans, self.balance = self.balance, [], self._new_balance()
+        return closed
+
+    def settle(self, step: int, closed: Sequence[Checksums] = ()) -> None:
+        """Raise if the members' balances show a fault. Unless they are given, close and exchange them."""
+        closed = closed or self.all_gather(self.close_balance())
+        insist_on_balance(closed, step, self._machines, partial(self.all_gather, self._closed.sums))
 
     def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
         """`Link.agree`. Small partials go to everyone at once; large ones are added on their way."""
@@ -225,6 +171,10 @@ class Group:
         self.plans.append(plans[0])
         return plans
 
+    def tell(self, known: Array) -> Array:
+        self.plans.append(known)
+        return known
+
     def _agree_in_turn(self, partials: Sequence[Doubles], choose: Callable[[Doubles], Array]) -> Array:
         passing, telling, last = self.next_call(), self.next_call(), self.size - 1
         total = add_in_order([*self.receive([self.rank - 1] if self.rank else [], passing), *partials])
@@ -236,8 +186,22 @@ class Group:
             self._send_array(rank, telling, plan)
         return plan
 
-    def _cut(self, whole: Floats | None, rank: int) -> Floats | None:
-        return None if whole is None else whole[self.cuts[rank]]
+    def _send_sections(self, ranks: Sequence[int], call: int, purpose: str, sections: Sections) -> None:
+        if ranks:
+            borders = list(accumulate(map(len, sections), initial=8 * (len(sections) + 1)))
+            header = msgspec.msgpack.encode(Part(self._ticket, call, "u1", (borders[-1],), purpose))
+            parts = [np.array(borders).view(np.uint8), *sections]
+            self._mesh.send_to_each([self._machines[rank] for rank in ranks], header, parts)
 
     def _send_array(self, rank: int, call: int, array: Array) -> None:
         self.send(rank, call, [np.ascontiguousarray(array)], array.shape)
+
+
+def _as_sections(arrays: Sequence[Array]) -> Sections:
+    return [array.ravel().view(np.uint8) for array in arrays]
+
+
+def _sections_in(frame: Bytes) -> Sections:
+    """It begins with their borders, the first of which is the end of those."""
+    borders = frame[: frame[:8].view(np.int64)[0]].view(np.int64).tolist()
+    return [frame[first:end] for first, end in pairwise(borders)]

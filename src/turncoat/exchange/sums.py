@@ -10,17 +10,22 @@ sent to what was used. A difference is only noted there, since a plug-in may be 
 
 import copy
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from dataclasses import dataclass, field
+from functools import cache
 from typing import Self
 
 import numpy as np
 
 from turncoat.defenses import Pieces
-from turncoat.defenses.pieces import Array, Doubles, Scope, squared_distance, total
-from turncoat.defenses.rounding import Rounding
+from turncoat.defenses.pieces import Array, Doubles, Scope, Summed, squared_distance, total
+from turncoat.defenses.rounding import Rounding, Scales, Twins
+from turncoat.exchange.cargo import Join
 from turncoat.exchange.checked import plain, twice
-from turncoat.exchange.group import Group
-from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, finish_sum
+from turncoat.exchange.foresight import NEAR, Foresight
+from turncoat.exchange.group import Group, Sections
+from turncoat.exchange.summing import Summing, trade
+from turncoat.kernels import combine as kernels
+from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, Terms
 from turncoat.kernels.notebook import Notebook
 from turncoat.kernels.sums import SCALE_ROOM, Adding, Ids, Integers, Rows, checksums, keys
 from turncoat.spec.layout import Bytes, Floats
@@ -34,11 +39,11 @@ MAX_ADDITIONS = 16  # that owners repeat. Each holds a whole vector of sums, and
 class Sums:
     """An `Exchange`. It knows this host's inputs by their slots in the arena."""
 
-    def __init__(self, arena: Arena, start: Floats, notebook: Notebook) -> None:
+    def __init__(self, arena: Arena, start: Floats, notebook: Notebook, side: float = NEAR) -> None:
         """`start` is the whole last aggregate, and the notebook's point if it has one."""
         self.layout, self.start, self.arena, self.notebook = notebook.pages.layout, start, arena, notebook
         self.identity = object()
-        self.before_next_pass: list[Callable[[], None]] = []
+        self.side = side  # as in `Foresight`
         self._kept: list[Mapping[int, Bytes]] = []  # so that none may take their slots
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> "SpreadPieces":
@@ -72,24 +77,82 @@ class Sums:
         return notebook
 
 
+@dataclass
+class _Known:
+    """What the selections of one gather share."""
+
+    scales: dict[bytes, Scales]  # by the workers
+    point: Floats  # the last whole one
+    side: float
+    start_lengths: Doubles | None = None
+    foresight: Foresight | None = None
+    earlier: Summing | None = None
+    everywhere: dict[int, int] = field(
+        default_factory=dict
+    )  # by worker, the slots of inputs that all hosts have
+    twins: dict[bytes, tuple[Array, Floats]] = field(default_factory=dict)  # by the workers
+    after_use: list[Callable[[], None]] = field(default_factory=list)  # the checks of those
+
+
+def _merge_tables(tables: list[Sections]) -> list[Array]:
+    rows, scales, sides = (np.concatenate(each) for each in zip(*tables, strict=True))
+    return [
+        rows,
+        _merge_scales(scales.view(np.int32).reshape(len(tables), 2, -1)),
+        sides.view(float).min()[None],
+    ]
+
+
+def _merge_scales(summaries: Integers) -> Integers:
+    return np.stack((summaries[:, 0].max(axis=0), summaries[:, 1].sum(axis=0, dtype=np.int32)))
+
+
 class SpreadPieces(Pieces):
     """This host's slices of all inputs, although it has all slices of only its own workers' inputs."""
 
     def __init__(self, sums: Sums, group: Group, workers: Ids, slots: Ids) -> None:
-        """`workers` are those here, ascending. Their distances from the start go along, if noted."""
+        """`workers` are those here, ascending. One round tells all that their first sums need to know."""
         self.layout, self.slices, self.link = sums.layout, group.held[group.rank], group
         self._sums, self._group, self._slots = sums, group, slots
         is_noted = sums.notebook.point is not None
         totals = sums.totals(slots, sums.start)[0] if is_noted else np.zeros(len(slots))
-        tables = group.all_gather(np.column_stack((workers, totals)))
-        everyone, totals = np.concatenate(tables).T
-        order = np.argsort(everyone)
-        self.workers = everyone[order].astype(np.int64)
-        self._ranks = np.repeat(np.arange(group.size), [len(each) for each in tables])[order]
-        self._from_start = totals[order] if is_noted else None
+        table = np.column_stack((workers, np.full(len(slots), group.rank), totals))
+        finish = group.begin_gather(
+            "table", [table, self._own_scales(), np.array([sums.side])], _merge_tables
+        )
+        rows, scales, [side] = _merge_tables(finish())
+        self._read_table(rows.view(float).reshape(-1, 3))
+        self._known = _Known({self.workers.tobytes(): Scales(scales, len(self))}, sums.start, side)
+
+    def _read_table(self, table: Doubles) -> None:
+        self._table = table = table[np.argsort(table[:, 0])]
+        self.workers, self._ranks = table[:, 0].astype(np.int64), table[:, 1].astype(np.int64)
         self.additions: list[Addition] = []  # that led to `result`
         self.result: Floats | None = None  # of the last weighted sum
         self.holds: list[Array] = []  # the blocks that the additions refer to
+        self.joining: Join | None = None  # of the last result that was judged
+
+    def with_copies(self, copies: Mapping[int, tuple[int, Bytes]]) -> Self:
+        """With more workers, each with its host's rank and an input that all hosts have."""
+        sums, pieces, workers = self._sums, copy.copy(self), np.array(list(copies), np.int64)
+        ranks = np.array([rank for rank, _ in copies.values()], np.int64)
+        sums.notebook.complete(slots := sums.arena.slots_of(data for _, data in copies.values()))
+        totals = np.zeros(len(slots)) if sums.notebook.point is None else sums.totals(slots, sums.start)[0]
+        pieces._read_table(np.vstack((self._table, np.column_stack((workers, ranks, totals)))))
+        is_here = ranks == self._group.rank
+        order = np.argsort(np.append(self.workers[self._is_here], workers[is_here]))
+        pieces._slots = np.append(self._slots, slots[is_here])[order]
+        self._known.everywhere = dict(zip(copies, slots.tolist(), strict=True))
+        return pieces
+
+    def foresee(self, copies: int, weigh: Callable[[Doubles], Doubles | None], rounding: Rounding) -> None:
+        """The next sum of all these inputs takes along what `weigh` will ask for beside so many copies."""
+
+        def weights_at(side: float) -> Doubles:
+            weights = weigh(np.append(self._table[:, 2], np.full(copies, side))[None])
+            return np.zeros((1, 0)) if weights is None else weights[:, : len(self)]
+
+        self._known.foresight = Foresight(self.workers, weights_at, rounding, self._known.side)
 
     @property
     def identity(self) -> object:
@@ -99,8 +162,7 @@ class SpreadPieces(Pieces):
         if len(rows) == len(self):
             return self
         pieces, is_here = copy.copy(self), self._is_here
-        pieces.workers, pieces._ranks, pieces._from_start = self.workers[rows], self._ranks[rows], None
-        pieces.additions, pieces.holds, pieces.result = [], [], None
+        pieces._read_table(self._table[rows])
         pieces._slots = self._slots[(is_here.cumsum() - 1)[rows[is_here[rows]]]]
         return pieces
 
@@ -121,8 +183,8 @@ class SpreadPieces(Pieces):
             return twice(self, choose, self.distances(point()))
         group, whole = self._group, self._whole(point())
         here, again = self._sums.totals(self._slots, whole)
-        if whole is self._sums.start and self._from_start is not None:
-            totals = self._from_start
+        if whole is self._sums.start and self._sums.notebook.point is not None:
+            totals = self._table[:, 2]
             group.balance.check(
                 lambda: group.balance.doubt(np.flatnonzero(self._sums.notebook.spoilt_slices()))
             )
@@ -137,6 +199,23 @@ class SpreadPieces(Pieces):
         self._check(lambda: plain(lengths) != plain(squared_distance(vector, None)))
         return lengths
 
+    def lengths_of_start(self, start: Floats) -> Doubles:
+        known, whole, balance = self._known, self._sums.start, self._group.balance
+        if known.start_lengths is None:
+            known.start_lengths = lengths = super().squared_lengths(whole)
+            balance.check(
+                lambda: balance.doubt(np.flatnonzero(plain(lengths) != plain(squared_distance(whole, None))))
+            )
+        return known.start_lengths
+
+    def judge(self, result: Floats, measured: Doubles) -> Doubles:
+        self.joining = Join(
+            self._group, [result], self._known.point, [kernels.add_runs(measured, self.stripes())]
+        )
+        partials = np.concatenate([each[0] for each in self.joining.sections]).view(float)
+        self._group.plans.append(total(partials.reshape(-1, measured.shape[1]).T)[None])
+        return np.asarray(self._group.plans[-1][0])
+
     def _whole(self, point: Floats | None) -> Floats | None:
         """All slices of a point, of which each holder has its own."""
         start = self._sums.start
@@ -145,65 +224,104 @@ class SpreadPieces(Pieces):
         if self._group.size == 1:
             return point
         whole = np.empty_like(start)
-        self._group.join(point, whole, like=start)
+        Join(self._group, [point], self._known.point).fill([whole])
+        self._known.point = whole
         self._group.balance.enter_copies(checksums(whole), checksums(point))
         return whole
 
     # Sums
 
-    def integer_sums(
-        self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding
-    ) -> tuple[Integers, Doubles]:
-        group, cut = self._group, self._group.cuts[self._group.rank]
+    def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summed:
+        known, foresight = self._known, self._known.foresight
+        if foresight and not (scope == "whole" and np.array_equal(foresight.workers, self.workers)):
+            foresight = None
+        if foresight and rounding.variances is not None:
+            known.foresight, summing = None, foresight.serves(weights, rounding)
+            self._sums.side = foresight.side
+            if summing:
+                return summing.use()
+        summings = [self._summing(weights, scope, sets, rounding)]
+        if foresight and rounding.of_moments and (foreseen := foresight.to_make()).size:
+            summings.append(self._summing(foreseen, scope, 1, foresight.rounding))
+            foresight.made = foreseen, summings[-1]
+        trade(self._group, summings, self._sums.start, known.earlier)
+        known.earlier = summings[-1]
+        return summings[0].use()
+
+    def _summing(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summing:
         here = weights[:, self._is_here] if scope == "whole" else self._weights_here(weights)
         if scope == "slice":
             self._enter_by_worker(here, weights)
-        groups = self.workers[self._is_here] // self.layout.group
-        adding = Adding(self._sums.rows(self._slots), groups, here, sets, len(self))
-        notebook = self._sums.notes_for(self._slots, sets)
-        given, is_wrong = adding.check_with(notebook.struct)
-        parts, units = self._exchange_sums(adding, sets, rounding)
+        sums, groups = self._sums, self.workers[self._is_here] // self.layout.group
+        adding = Adding(sums.rows(self._slots), groups, here, sets, len(self))
+        limits = self._limits(adding, weights if scope == "whole" else None, sets, rounding)
+        return Summing(sums.arena, self._group, sums.notes_for(self._slots, sets), adding, rounding, limits)
+
+    def _limits(
+        self, adding: Adding, weights: Doubles | None, sets: int, rounding: Rounding
+    ) -> tuple[Doubles, Doubles]:
+        """For all slices. It takes a round only for uneven weights, or for inputs that no table was about."""
+
+        def products() -> Doubles:
+            return np.asarray(np.max(self._group.all_gather(self._checked(adding.largest)), axis=0))
+
+        return twice(self, rounding.limits, weights, sets, self.groups, self._scales, cache(products))
+
+    def _scales(self) -> Scales:
+        scales, key = self._known.scales, self.workers.tobytes()
+        if key not in scales:
+            scales[key] = Scales(
+                _merge_scales(np.stack(self._group.all_gather(self._own_scales()))), len(self)
+            )
+        return scales[key]
+
+    def _own_scales(self) -> Integers:
+        return self._checked(self._sums.rows(self._slots).summarise_scales)
+
+    def _checked(self, measure: Callable[[], Array]) -> Array:
+        """(..., slices) figures, which are measured again."""
+        found, balance = measure(), self._group.balance
+        balance.check(lambda: balance.doubt(np.flatnonzero((measure() != found).any(axis=0))))
+        return found
+
+    def pieces_of(self, rows: Sequence[int]) -> tuple[Array, Floats]:
+        twins, key = self._known.twins, self.workers[rows].tobytes()
+        if key not in twins:
+            values = self._sums.arena.take((len(rows), len(self.slices), self.layout.width), np.int8)
+            twins[key] = values, np.stack([self._fetch(*each) for each in zip(rows, values, strict=True)])
+        return twins[key]
+
+    def _fetch(self, row: int, out: Array) -> Floats:
+        """Fill `out` with the slices here of one input, and return their scales. Its host vouches."""
+        group, layout, sums, source = self._group, self.layout, self._sums, self._ranks[row]
+        slot = shared = self._known.everywhere.get(self.workers[row])
+        if source == group.rank:
+            slot = int(self._slots[np.count_nonzero(self._is_here[:row])])
+        data = sums.arena.slots[slot or 0]
+        pieces, scales, cut = layout.pieces(data), layout.scales(data), group.cuts[group.rank]
+        part, own, call = pieces[cut], scales[cut].copy(), group.next_call()
+        if shared is None and source == group.rank:
+            for rank in group.others:
+                sent = [each[group.cuts[rank]].reshape(-1).view(np.int8) for each in (scales, pieces)]
+                group.send(rank, call, sent, (sum(map(len, sent)),), "twin")
+        elif shared is None:
+            own, part = np.split(group.receive([source], call, "twin")[0], [own.nbytes])
+        kernels.copy(part.reshape(out.shape), out)
 
         def enter() -> None:
-            used = checksums(parts.reshape(group.size * len(self.slices), -1)).reshape(group.size, -1)
-            group.balance.doubt(np.flatnonzero(is_wrong))
-            group.balance.enter(given, used.sum(axis=0, dtype=np.uint64))
-            group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
+            given = np.zeros(layout.slices, np.uint64)
+            if slot is not None and source == group.rank:
+                given = checksums(pieces) + checksums(scales[:, None])
+                group.balance.doubt(np.flatnonzero(sums.notebook.changed_slices(slot)))
+            group.balance.enter(given, checksums(out) + checksums(own.reshape(len(out), -1)))
 
-        group.balance.check(enter)
-        return parts, units[:, cut]
+        self._known.after_use.append(enter)
+        return own.view(np.float32)
 
-    def _exchange_sums(self, adding: Adding, sets: int, rounding: Rounding) -> tuple[Integers, Doubles]:
-        """The machines' sums arrive where the owners can read them."""
-        group, layout, count = self._group, self.layout, len(self.slices)
-        # This machine's sums end with the slices here, and the other machines' for those follow.
-        sums = self._sums.arena.take((layout.slices + (group.size - 1) * count, sets, layout.width), np.int32)
-        parts = sums[layout.slices - count :].reshape(group.size, count, sets, -1)
-        call, leading = group.next_call(), self.slices.stop
-        receive = group.expect_packed(call, list(parts[1:]))  # none is under way before the limits are known
-        limits = self._limits(adding, rounding)
-        while self._sums.before_next_pass:
-            self._sums.before_next_pass.pop()()
-        units = adding.add_up(*limits, sums[: layout.slices], leading)
-        for rank in group.others:
-            part = sums[(group.held[rank].start - leading) % layout.slices :][: len(group.held[rank])]
-            group.send(rank, call, [sent := group.packed(part)], sent.shape)
-        receive()
-        return parts, units
-
-    def _limits(self, adding: Adding, rounding: Rounding) -> tuple[Doubles, Doubles]:
-        """For all slices, the largest weights on any machine and the coarsest units."""
-        own, variances, balance = adding.largest(), rounding.variances, self._group.balance
-        told = self._group.all_gather(np.append(own, () if variances is None else variances))
-        if variances is not None:
-            rounding = rounding._replace(variances=np.concatenate([each[own.size :] for each in told]))
-
-        def limits() -> tuple[Doubles, Doubles]:
-            largest = np.maximum.reduce([each[: own.size] for each in told]).reshape(own.shape)
-            return largest, rounding.coarsest(largest, self.groups)
-
-        balance.check(lambda: balance.doubt(np.flatnonzero((adding.largest() != own).any(axis=0))))
-        return twice(self, limits)
+    def terms_of(self, twins: Twins, weights: Doubles) -> Terms:
+        terms, again = super().terms_of(twins, weights), super().terms_of(twins, weights)
+        self._check(lambda: (plain(terms.factors) != plain(again.factors)).any(axis=0))
+        return terms
 
     def _weights_here(self, weights: Doubles) -> Doubles:
         """(slices, inputs here), for each holder's weights of its own slices."""
@@ -217,6 +335,7 @@ class SpreadPieces(Pieces):
         point: Floats | None,
         keep: Doubles | None,
         least_units: Doubles | None,
+        terms: Terms | None,
     ) -> Floats:
         arena = self._sums.arena
         given = (0.0 if each is None else each for each in (units, keep, least_units))
@@ -231,11 +350,17 @@ class SpreadPieces(Pieces):
         self.holds += parts, factors
         offsets = arena.offset(factors[0]), arena.offset(factors[1])
         least = NO_ARRAY if least_units is None else arena.offset(factors[2])
-        self.additions.append(Addition(arena.offset(parts), len(parts), len(units), *offsets, source, least))
-        self.result = result = super().finish_sum(parts, units, point, keep, least_units)
-        self._check(
-            lambda: checksums(result) != checksums(finish_sum(parts, units, point, keep, least_units))
-        )
+        apart = 0, 0, 0
+        if terms:
+            self.holds += terms.values, arena.share(terms.factors)
+            apart = len(terms.values), arena.offset(terms.values), arena.offset(self.holds[-1])
+        sizes = len(parts), len(units)
+        self.additions.append(Addition(arena.offset(parts), *sizes, *offsets, source, least, *apart))
+        arguments = parts, units, point, keep, least_units, terms
+        self.result = result = super().finish_sum(*arguments)
+        self._check(lambda: checksums(result) != checksums(kernels.finish_sum(*arguments)))
+        for check in self._known.after_use if terms else ():
+            self._group.balance.check(check)
         return result
 
     def _check(self, differs: Callable[[], Array]) -> None:
@@ -246,11 +371,13 @@ class SpreadPieces(Pieces):
     # For the lab and the owners
 
     def begin_all(self, holds: bool) -> Callable[[], bool]:
+        if self._known.everywhere:  # so all have come here by the same calls since their gather
+            return lambda: holds
         finish = self._group.begin_all_to_all([np.array([holds])] * self._group.size)
         return lambda: bool(np.all(finish()))
 
-    def begin_bringing(self, indexes: Sequence[int]) -> Callable[[], Brought]:
-        """Send these slices' pieces to their holders, and return the function that waits for those here."""
+    def bring(self, indexes: Sequence[int]) -> Brought:
+        """Send these slices' pieces to their holders, and return those here."""
         group, rows, width = self._group, self._sums.rows(self._slots), self.layout.width + SCALE_ROOM
         mine: dict[int, tuple[int, Array]] = {}
         for call, index in enumerate(indexes, group.next_call(len(indexes))):
@@ -261,7 +388,7 @@ class SpreadPieces(Pieces):
                 rows.copy_slice(index, pieces := np.empty((rows.count, width), np.int8))
                 holder = next(rank for rank, held in enumerate(group.held) if index in held)
                 group.send(holder, call, [pieces], pieces.shape)
-        return partial(self._receive_pieces, mine)
+        return self._receive_pieces(mine)
 
     def _receive_pieces(self, mine: Mapping[int, tuple[int, Array]]) -> Brought:
         group, rows, brought = self._group, self._rows(), {}

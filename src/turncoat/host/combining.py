@@ -11,8 +11,13 @@ from typing import Protocol
 import numpy as np
 
 from turncoat.defenses import Pieces, plugin_files_of
+from turncoat.defenses.defense import grid_of
 from turncoat.defenses.local import local
+from turncoat.defenses.pieces import Array
+from turncoat.defenses.rounding import Twins
+from turncoat.exchange.cargo import Join
 from turncoat.exchange.choice import are_stripes_quicker, may_use_sums
+from turncoat.exchange.foresight import NEAR
 from turncoat.exchange.group import Group
 from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
@@ -20,16 +25,17 @@ from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.host.owner_work import Handout, hand_out_pieces, hand_out_sums
 from turncoat.host.statistics import next_statistics
 from turncoat.host.step import Encoded, Rules, Step
-from turncoat.kernels.examine import Examined, examine
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.ports import Built, Version
 from turncoat.protocol.record import Admitted, Entry
-from turncoat.spec.layout import Bytes, aligned
+from turncoat.spec.layout import Bytes, Floats
 from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Lab, Seen, Sent
+
+SOUND_SCALE = 1e30  # a crafted piece that is malformed has a larger one, or NaN
 
 
 class Exchange(Protocol):
@@ -50,6 +56,17 @@ class Sealed:
     on_noted: Callable[[bytes], None]
 
 
+@dataclass
+class Course:
+    """What a job does with the inputs that it gathers: a preview, a combine, or one and then the other."""
+
+    on_crafted: Callable[[Sequence[Bytes], Seen], None] | None  # gets whole encoded inputs
+    seal: Future[Sealed] | None  # on a guess it is still to come, or raises `Abandoned`
+    twins: Twins
+    copies: Mapping[int, tuple[int, int]]  # who joins in between, with the ranks of its host and its vector
+    drafts: Mapping[int, Bytes]  # which only the lab sees
+
+
 class Combining:
     def __init__(self, manifest: Manifest, bundle: Path, arena: Arena, lab: Lab, most_slices: int) -> None:
         """`most_slices` is what this host may have to hold when another is lost, or 0 for a lone one."""
@@ -59,6 +76,8 @@ class Combining:
         self._exchange: tuple[tuple[Attempt, bytes], Exchange] | None = None
         self._pages, self._noted_basis = Pages(manifest.layout, arena.slots), b""
         self._notebook: Notebook | None = None
+        self._side = NEAR
+        self.twins_in = self._rules.twins_in
         self._reserved = 0 if self._may_sum else reserved_bytes(manifest.layout, most_slices)
 
     def prepare(self) -> None:
@@ -80,63 +99,82 @@ class Combining:
         """What the preview and the seals on top of a version share. Called on the loop's thread."""
         key = attempt, version.standing.basis
         if self._exchange is None or self._exchange[0] != key:
+            if self._exchange and isinstance(self._exchange[1], Sums):
+                self._side = self._exchange[1].side
             self._exchange = None  # so that its blocks can serve again
             self._exchange = key, self._new_exchange(version, group)
         return self._exchange[1]
 
     def _new_exchange(self, version: Version, group: Group) -> Exchange:
         if self._takes_sums(version, group) and (notebook := self.notebook_for(version)):
-            return Sums(self._arena, self._rules.start_of(version.state), notebook)
+            return Sums(self._arena, self._rules.start_of(version.state), notebook, self._side)
         if group.size == 1:
             return InPlace(self._layout, self._arena)
         return Stripes(self._layout, self._arena, group.held[group.rank], self._reserved)
 
-    def preview(
-        self,
-        group: Group,
-        exchange: Exchange,
-        version: Version,
-        inputs: Mapping[int, Bytes],
-        on_crafted: Callable[[list[Examined], Seen], None],
+    def work(
+        self, group: Group, exchange: Exchange, version: Version, inputs: Mapping[int, Bytes], course: Course
     ) -> None:
-        """Report the lab's vectors as whole encoded inputs, and what it saw."""
-        layout, step = self._layout, self._step(version, exchange.gather(group, inputs))
+        """With sums it takes four rounds: a table, the sums, the crafted vectors and the result."""
+        pieces = exchange.gather(group, {**inputs, **course.drafts})
+        if course.on_crafted:
+            if course.seal and isinstance(pieces, SpreadPieces):
+                self._foresee(pieces, version, course)
+            crafted = self._craft(group, self._step(version, pieces), self._rules.start_of(version.state))
+            course.on_crafted(crafted, Seen(tuple(pieces.workers.tolist()), ()))
+            copies = {worker: (rank, crafted[index]) for worker, (rank, index) in course.copies.items()}
+            inputs = {**inputs, **{w: data for w, (rank, data) in copies.items() if rank == group.rank}}
+            if course.seal and not all((self._layout.scales(data) < SOUND_SCALE).all() for data in crafted):
+                course.seal.result()  # kernels take only well-formed inputs
+            if course.seal and isinstance(pieces, SpreadPieces):
+                pieces = pieces.with_copies(copies)
+            elif course.seal:
+                pieces = exchange.gather(group, inputs)
+        if course.seal:
+            self._combine(group, exchange, version, inputs, pieces, course.twins, course.seal)
+
+    def _foresee(self, pieces: SpreadPieces, version: Version, course: Course) -> None:
+        defense, count = self._rules.defense, len(course.copies)
+        grid = grid_of(defense, pieces, self._rules.start_of(version.state))
+        if grid and 0 < count == sum(map(len, course.twins)) and not defense.by_slices:
+            pieces.foresee(count, defense.rule.first_weights, grid)
+
+    def _craft(self, group: Group, step: Step, start: Floats) -> list[Bytes]:
+        """The lab's vectors. Each member makes its slices, and they are joined in one round."""
+        layout, cut = self._layout, group.cuts[group.rank]
         crafted: list[Bytes] = []
 
         def room(count: int) -> list[Encoded]:
             crafted.extend(self._arena.take_input("crafted") for _ in range(count))
             for data in crafted:
                 data[: layout.scales_bytes] = 0
-            cut = group.cuts[group.rank]
             return [(layout.scales(data)[cut], layout.pieces(data)[cut]) for data in crafted]
 
         encoded = step.craft(room)
-        settle = group.begin_settling(step.number)
-        if group.others:
-            self._share(group, encoded, crafted)
+        riders: list[Array] = [group.close_balance(), *(scales.copy() for scales, _ in encoded)]
+        join = Join(group, [values for _, values in encoded], start, riders)
+        group.settle(step.number, [each[0].view(np.uint64) for each in join.sections])
+        join.fill([layout.pieces(data) for data in crafted])
+        for index, data in enumerate(crafted, 1):
+            layout.scales(data)[:] = np.concatenate([each[index] for each in join.sections]).view(np.float32)
         self._pages.forget(map(self._arena.slot, crafted))
-        settle()
-        on_crafted([examine(layout, data) for data in crafted], Seen(tuple(step.pieces.workers.tolist()), ()))
+        return crafted
 
-    def combine(
+    def _combine(
         self,
         group: Group,
         exchange: Exchange,
         version: Version,
         inputs: Mapping[int, Bytes],
+        pieces: Pieces,
+        twins: Twins,
         seal: Future[Sealed],
     ) -> None:
-        """All that the next inputs wait for comes first. Checks and measurements run beside those.
-
-        On a guess the `seal` is still to come, or raises `Abandoned`.
-        """
+        """All that the next inputs wait for comes first. Checks and measurements run beside those."""
         began_at = time.monotonic()
-        pieces = exchange.gather(group, inputs)
-        drawn = redone_slices(self._spec, version.standing.basis)
-        brought = pieces.begin_bringing(drawn) if isinstance(pieces, SpreadPieces) else dict
         step = self._step(version, pieces)
         with group.balance.deferring():
-            start, combined = step.start, step.combine()
+            start, combined = step.start, step.combine(twins)
 
         # Before the lab's exchanges, since owners repeat only the defense's.
         slices, hand_out = pieces.slices, partial(hand_out_pieces, self._arena, pieces, start, [*group.plans])
@@ -152,20 +190,27 @@ class Combining:
         entries = seal.result().entries if self._rules.lab.learns else ()
         state = step.next_state(entries, combined, self._arena.take, statistics)
         whole, last = self._rules.start_of(state), self._rules.start_of(version.state)
-        finish_join = group.begin_join(combined.aggregate, whole, like=last)
+        join = (isinstance(pieces, SpreadPieces) and pieces.joining) or Join(
+            group, [combined.aggregate], last
+        )
         took_s = time.monotonic() - began_at
-        handouts = dict.fromkeys(slices, usual)
-        handouts |= {index: hand_out(index, *arrays) for index, arrays in brought().items()}
-        if was_sealed := seal.done():
-            seal.result().on_combined(slices, handouts)
-        finish_join()
+
+        def ask_owners() -> None:
+            drawn = redone_slices(self._spec, version.standing.basis)
+            brought = pieces.bring(drawn) if isinstance(pieces, SpreadPieces) else {}
+            redone = {index: hand_out(index, *arrays) for index, arrays in brought.items()}
+            seal.result().on_combined(slices, dict.fromkeys(slices, usual) | redone)
+
+        if owners_go_first := seal.done() and not (group.others and isinstance(pieces, SpreadPieces)):
+            ask_owners()
+        join.fill([whole])
         built, sealed = step.build(state, combined, took_s), seal.result()
-        if not was_sealed:
-            sealed.on_combined(slices, handouts)
         sealed.on_built(built)
+        if not owners_go_first:
+            ask_owners()
 
         note = step.note(sealed.sent, combined)
-        group.begin_settling(step.number)()
+        group.settle(step.number)
         sealed.on_noted(note)
 
     def may_guess(self, exchange: Exchange) -> bool:
@@ -179,19 +224,6 @@ class Combining:
             return self._may_sum
         held = len(self._rules.lab.held(version.standing.step + 1))
         return not are_stripes_quicker(self._layout, self._rules.defense, group.size, held)
-
-    def _share(self, group: Group, encoded: Sequence[Encoded], inputs: Sequence[Bytes]) -> None:
-        """Fill whole inputs from every member's slices of them, in one exchange."""
-        layout, count = self._layout, len(encoded)
-        pieces = "pieces", layout.dtype, (count, layout.width)
-        row = np.dtype([("scales", np.float32, (aligned(4 * count + 1) // 4,)), pieces])  # never empty
-        part, whole = np.zeros((len(group.held[group.rank]), 1), row), np.empty((layout.slices, 1), row)
-        for index, (scales, values) in enumerate(encoded):
-            part["scales"][:, 0, index], part["pieces"][:, 0, index] = scales, values
-        group.join(part.view(np.int8), whole.view(np.int8))
-        for index, data in enumerate(inputs):
-            layout.scales(data)[:] = whole["scales"][:, 0, index]
-            layout.pieces(data)[:] = whole["pieces"][:, 0, index]
 
     def _step(self, version: Version, pieces: Pieces) -> Step:
         return Step(self._rules, version.standing.step + 1, version.state, version.standing.convicted, pieces)

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from turncoat.exchange.group import Part
+from turncoat.exchange.mailbox import Part
 from turncoat.exchange.mesh import Directory, Mesh
 from turncoat.exchange.threads import CRASHED, Inbox, Pool, start_thread
 from turncoat.exchange.timeline import Timeline
@@ -192,7 +192,7 @@ class RealPorts:
         self._mesh = Mesh(cluster, placed, self._machine, self._peers(setting))
         self.take_segments = self._mesh.take_segments
         self.unacknowledged_s = self._mesh.unacknowledged_s
-        self._intake = Intake(services, outboxes, lambda *answer: self.agent.host.on_input(*answer))
+        self._intake = Intake(services, outboxes, self._on_input)
         self._audit_requests = AuditRequests(services, self.referees, self._mesh)
         self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
         most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
@@ -201,7 +201,7 @@ class RealPorts:
         self._preparing = Pool("prepare", 1)
         self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases
-        self._teamwork = Teamwork(services, self._machine, *parts, self._at)
+        self._teamwork = Teamwork(services, self._machine, *parts, self._at, self._may_work)
         self._ledger = Ledger(cluster, manifest.run, self._machine)
         self.phase_sharing = PhaseSharing(self.phases, self._ledger.phase_totals, self._machine)
         here = cluster.machines[self._machine].address
@@ -514,7 +514,14 @@ class RealPorts:
         self.phases.open(step)
         self._intake.ask(version, parents, patience_s, self._combining.notebook_for(version))
         self._ledger_calls.offer(version)
+        if self.agent.host.begin:
+            self._teamwork.on_asked(self.agent.host.begin, version)
         self._at(step, "send")
+
+    def _on_input(self, worker: int, commitment: Signed | None, norm: float) -> None:
+        self.agent.host.on_input(worker, commitment, norm)
+        if commitment:
+            self._teamwork.on_input(worker)
 
     def cancel_inputs(self, workers: Collection[int]) -> None:
         self._intake.cancel(workers)

@@ -4,6 +4,7 @@ A host holds its stripes, and its `Pieces` reach the other hosts. `simulate` and
 """
 
 from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import numpy as np
 
 from turncoat.defenses import Combined, Context, Pieces, combine, make_defense
 from turncoat.defenses.pieces import Array
+from turncoat.defenses.rounding import Twins, twins_of
 from turncoat.host.root import Root
 from turncoat.kernels.codec import encode
 from turncoat.kernels.examine import hash_rows
@@ -37,6 +39,9 @@ class Rules:
     def context(self, step: int, before: Floats) -> Context:
         """The defense's, from the state before that step."""
         return Context(step, memory_of(before), cache(partial(self.root.gradient, before[MODEL_ROW], step)))
+
+    def twins_in(self, entries: Sequence[Entry | Admitted]) -> Twins:
+        return twins_of((entry.digest for entry in entries), self.layout.group)
 
     def start_of(self, state: Floats) -> Floats:
         """The state's aggregate, slice by slice."""
@@ -66,9 +71,11 @@ class Step:
             self._encode(vector, out, crafted_seed(self.number, index))
         return encoded
 
-    def combine(self) -> Combined:
+    def combine(self, twins: Twins) -> Combined:
         self._honest_mean = self._lab.begin_honest_mean(self.number, self.pieces)
-        return combine(self._rules.defense, self.pieces, self.start, self._before.context)
+        return combine(
+            self._rules.defense, self.pieces, self.start, replace(self._before.context, twins=twins)
+        )
 
     def next_state(
         self, entries: Sequence[Entry | Admitted], combined: Combined, take: Take, statistics: Memory

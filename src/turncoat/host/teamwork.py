@@ -1,27 +1,27 @@
 """Starts a ticket's preview or combine, and brings their results back to the loop's thread."""
 
 import asyncio
-import math
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 from functools import partial
 
-from turncoat.exchange.group import Abandoned, Group, Mailbox
+from turncoat.exchange.group import Group
+from turncoat.exchange.mailbox import Abandoned, Mailbox
 from turncoat.exchange.mesh import Mesh
-from turncoat.exchange.sums import Sums
 from turncoat.host.audit_requests import AuditRequests
-from turncoat.host.combining import Combining, Exchange, Sealed
+from turncoat.host.combining import Combining, Course, Exchange, Sealed
 from turncoat.host.guess import Guess
 from turncoat.host.intake import Intake
-from turncoat.host.jobs import Jobs
+from turncoat.host.jobs import Job, Jobs
 from turncoat.host.owner_work import Handout
 from turncoat.host.phases import Phases
 from turncoat.host.services import Services
-from turncoat.kernels.examine import Examined
+from turncoat.kernels.examine import Examined, examine
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Built, Version
+from turncoat.spec.layout import Bytes
 from turncoat.worker.hooks import Phase, Seen
 
 
@@ -37,6 +37,7 @@ class Teamwork:
         jobs: Jobs,
         phases: Phases,
         at: Callable[[int, Phase], None],
+        may_work: Callable[[], bool],
     ) -> None:
         """`at` is told when a phase of a step begins."""
         self._services, self._machine, self._mesh = services, machine, mesh
@@ -46,62 +47,67 @@ class Teamwork:
             combining,
             jobs,
         )
-        self._phases, self._at = phases, at
+        self._phases, self._at, self._may_work = phases, at, may_work
         self.mailbox = Mailbox()
         self._draft_timer: asyncio.TimerHandle | None = None
-        self._guess: Guess | None = None  # between a preview and its seal
-        self._guessed_right_in: Attempt | None = None  # at the last seal
+        self._sealed: tuple[Job, Seal] | None = None  # the latest, until it is abandoned
+        self._guess: Guess | None = None  # of the next seal
+        self._guessed_wrong_in: Attempt | None = None  # at the last one
 
     def abandon(self) -> None:
         """A seal abandons first, and may then take up the guess."""
+        if self._sealed:
+            self._sealed[0].abandon()
+            self._sealed = None
         if self._guess:
             self._guess.is_abandoned = True
             asyncio.get_running_loop().call_soon(self._drop, self._guess)
-        else:
-            self._stop_work()
         self._audit_requests.abandon()
         self._stop_waiting_for_drafts()
+
+    def on_asked(self, begin: Begin, version: Version) -> None:
+        """On top of a candidate, the work begins as soon as this host has its own inputs."""
+        step, spec = version.standing.step + 1, self._services.manifest.spec
+        if self._guess or not self._sealed or (seal := self._sealed[1]).step != step - 1:
+            return
+        present = self._present(begin, version)
+        held = present.intersection(self._services.lab.held(step))
+        if held and not self._services.lab.may_craft_in_vain:
+            return
+        likely = undrawn(spec, seal.step, version.standing.expelled(spec)).union(
+            e.worker for e in seal.entries
+        )
+        guess = self._new_guess(begin, version, sorted(present & likely - held), held)
+        self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
+        guess.missing = {worker for worker in guess.shown if begin.placement[worker] == self._machine}
+        self.on_input(-1)
+
+    def on_input(self, worker: int) -> None:
+        if (guess := self._guess) and not guess.is_abandoned and not guess.on_released:
+            guess.missing.discard(worker)
+            if not guess.missing and guess.start and self._may_work():
+                guess.start()
 
     def preview(
         self, begin: Begin, version: Version, preview: Preview, then: Callable[[Collection[int]], None]
     ) -> None:
         """`then` gets the held workers whose drafts came too late to be shown."""
-        services, intake, spec = self._services, self._intake, self._services.manifest.spec
-        step = version.standing.step + 1
-        self._phases.end(step, "send")
-        group = self._group(begin, preview.ticket)
-        exchange = self._combining.exchange_for(begin.attempt, version, group)
-
-        def on_crafted(undrafted: Collection[int], crafted: list[Examined], seen: Seen) -> None:
-            self._phases.end(step, "craft")
-
-            def release() -> None:
-                if self._guess is guess and not guess.is_abandoned:
-                    intake.release(crafted, seen)
-                    then(undrafted)
-
-            guess, work = self._make_guess(begin, version, preview, crafted, group, exchange)
-            # The held are asked once the guess is in its long pass, or the two would take turns at the GIL.
-            if work and isinstance(exchange, Sums):
-                exchange.before_next_pass.append(self._jobs.reporter(release, waits=False))
-            else:
-                release()
-            if work:
-                self._jobs.start(work)
+        intake, guess = self._intake, self._guess
+        self._phases.end(preview.step, "send")
+        self._audit_requests.on_ticket(preview.ticket)
+        if not (guess and guess.job and guess.is_shown(version.standing, preview)):
+            held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
+            guess = self._new_guess(begin, version, preview.workers, held, is_previewed=True)
+            self._plan(guess, _key(preview.ticket), needs_preview=True)
+        guess.on_released = then
 
         def show() -> None:
             self._stop_waiting_for_drafts()
-            held, expelled = set(services.lab.held(step)), version.standing.expelled(spec)
-            shown = [w for w in preview.workers if begin.placement[w] == self._machine and w not in held]
-            inputs = {worker: services.inputs.at(worker, step).data for worker in shown}
-            drafts = [(w, data) for w, data in intake.drafts.items() if w in intake.held]  # still drawn
-            inputs |= {
-                w: data for w, data in drafts if w not in expelled and begin.placement[w] == self._machine
-            }
-            report = self._jobs.reporter(partial(on_crafted, intake.drafting()))
-            self._jobs.start(partial(self._combining.preview, group, exchange, version, inputs, report))
+            if guess.start:
+                guess.start()
 
-        if spec.exchange.late == "drop":
+        self._release(guess)
+        if self._services.manifest.spec.exchange.late == "drop" and intake.drafting():
             self._draft_timer = asyncio.get_running_loop().call_later(intake.patience_s, show)
         intake.after_drafts(show)
 
@@ -113,16 +119,20 @@ class Teamwork:
         self._phases.end(step, "send")
         self._phases.end(step, "extension")
         self._at(step, "seal")
-        guess, self._guessed_right_in = self._guess, None
-        if guess and guess.is_right(version.standing.basis, seal):
-            self._guessed_right_in = begin.attempt
-        if guess and self._guessed_right_in and guess.sealed:
-            self._guess, sealed, work = None, guess.sealed, None
-            self._audit_requests.on_ticket(seal.ticket)
+        self._audit_requests.on_ticket(seal.ticket)
+        guess, work = self._guess, None
+        is_right = guess is not None and guess.is_right(version.standing, seal)
+        self._guessed_wrong_in = begin.attempt if guess and not is_right else None
+        if guess and is_right and guess.job and guess.sealed:
+            if guess.start:
+                guess.start()
+            self._guess, job, sealed = None, guess.job, guess.sealed
         else:
-            group, sealed = self._group(begin, seal.ticket), Future()
-            exchange = self._combining.exchange_for(begin.attempt, version, group)
-            work = partial(self._combining.combine, group, exchange, version)
+            self._drop(guess)
+            job, sealed = self._new_job(begin, step, _key(seal.ticket)), Future()
+            exchange = self._combining.exchange_for(begin.attempt, version, job.group)
+            work = partial(self._combining.work, job.group, exchange, version)
+        self._sealed = job, seal
         here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
         sent = [self._services.inputs.at(worker, step) for worker in here]
 
@@ -144,62 +154,103 @@ class Teamwork:
             else:
                 tell()
 
-        report = self._jobs.reporter
+        report = job.reporter
         # Once the peers are named, and not yet woken.
         asyncio.get_running_loop().call_soon(self._at, step, "audit")
         reports = report(on_combined, waits=False), report(on_built), report(on_noted)
         sealed.set_result(Sealed(seal.entries, sent, *reports))
         if work:
-            self._jobs.start(partial(work, {each.worker: each.data for each in sent}, sealed))
+            course = Course(None, sealed, self._combining.twins_in(seal.entries), {}, {})
+            job.start(partial(work, {each.worker: each.data for each in sent}, course))
 
-    def _make_guess(
-        self,
-        begin: Begin,
-        version: Version,
-        preview: Preview,
-        crafted: Sequence[Examined],
-        group: Group,
-        exchange: Exchange,
-    ) -> tuple[Guess, Callable[[], None] | None]:
-        """There is work on it only if the last guess was right, since a wrong one takes the cores."""
-        services, step = self._services, preview.step
-        members, spec = {member.machine for member in begin.members}, services.manifest.spec
+    def _present(self, begin: Begin, version: Version) -> set[int]:
+        """The workers who are asked for an input on top of this version."""
+        spec, members = self._services.manifest.spec, {member.machine for member in begin.members}
         expelled = version.standing.expelled(spec)
-        absent = expelled | undrawn(spec, step, expelled)
+        placed = {worker for worker, machine in enumerate(begin.placement) if machine in members}
+        return placed - expelled - undrawn(spec, version.standing.step + 1, expelled)
+
+    def _new_guess(
+        self, begin: Begin, version: Version, shown: list[int], held: set[int], is_previewed: bool = False
+    ) -> Guess:
+        self._drop(self._guess)
         copies = {
-            worker: crafted[index]
-            for worker, index in services.lab.copies(step).items()
-            if begin.placement[worker] in members and worker not in absent
+            w: index for w, index in self._services.lab.copies(version.standing.step + 1).items() if w in held
         }
-        self._guess = guess = Guess(begin.attempt, version.standing.basis, preview.workers, copies)
-        is_sound = not any(math.isnan(each.norm) for each in crafted)
-        if is_sound and self._guessed_right_in == begin.attempt and self._combining.may_guess(exchange):
-            here = {w for w, machine in enumerate(begin.placement) if machine == self._machine}
-            shown = [services.inputs.at(w, step) for w in preview.workers if w in here and w not in copies]
-            inputs = {each.worker: each.data for each in shown}
-            inputs |= {worker: each.data for worker, each in copies.items() if worker in here}
-            sealed = guess.begin(shown)
-            return guess, partial(self._combining.combine, group, exchange, version, inputs, sealed)
-        return guess, None
+        self._guess = Guess(begin, version, shown, copies if held or is_previewed else None, self._services)
+        return self._guess
+
+    def _plan(self, guess: Guess, key: Ticket, needs_preview: bool) -> None:
+        """It goes on to the combine only if the last guess was right, since a wrong one takes the cores."""
+        job = self._new_job(guess.begin, guess.step, key)
+        exchange = self._combining.exchange_for(guess.begin.attempt, guess.version, job.group)
+        may_guess = self._combining.may_guess(exchange)
+        is_apart = not guess.copies or guess.copies.keys().isdisjoint(guess.shown)
+        if may_guess and is_apart and self._guessed_wrong_in != guess.begin.attempt:
+            guess.sealed = Future()
+        if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
+            guess.job, guess.start = job, partial(self._start, guess, job, exchange)
+        else:
+            job.abandon()
+
+    def _start(self, guess: Guess, job: Job, exchange: Exchange) -> None:
+        services, intake, step, placement = self._services, self._intake, guess.step, guess.begin.placement
+        self._phases.end(step, "send")
+        held = set(services.lab.held(step))
+        shown = [
+            services.inputs.at(w, step)
+            for w in guess.shown
+            if placement[w] == self._machine and w not in held
+        ]
+        inputs = {each.worker: each.data for each in shown}
+        guess.start, guess.here = None, {each.worker: each.digest for each in shown}
+        guess.undrafted, expelled = intake.drafting(), guess.version.standing.expelled(services.manifest.spec)
+        drawn = intake.held.keys() - expelled
+        drafts = {
+            w: data for w, data in intake.drafts.items() if w in drawn and placement[w] == self._machine
+        }
+
+        def on_examined(crafted: Sequence[Examined], seen: Seen) -> None:
+            guess.crafted = crafted, seen
+            self._release(guess)
+
+        def on_crafted(crafted: Sequence[Bytes], seen: Seen) -> None:
+            """Only the held workers need the hashes, so the combine does not wait for them."""
+            self._phases.end(step, "craft")
+            report = job.reporter(on_examined, waits=False)
+            job.start(lambda: report([examine(services.manifest.layout, data) for data in crafted], seen))
+
+        ranks = {member.machine: rank for rank, member in enumerate(guess.begin.members)}
+        copies = {worker: (ranks[placement[worker]], index) for worker, index in (guess.copies or {}).items()}
+        course = Course(
+            None if guess.copies is None else on_crafted, guess.sealed, guess.twins, copies, drafts
+        )
+        job.start(partial(self._combining.work, job.group, exchange, guess.version, inputs, course))
+
+    def _release(self, guess: Guess) -> None:
+        if guess.crafted and guess.on_released and not guess.is_abandoned:
+            self._intake.release(*guess.crafted)
+            guess.on_released(guess.undrafted)
 
     def _drop(self, guess: Guess | None) -> None:
         if guess and guess is self._guess:
-            self._guess = None
-            self._stop_work()
+            self._guess = guess.start = None
+            if guess.job:
+                guess.job.abandon()
             if guess.sealed:
                 guess.sealed.set_exception(Abandoned())
 
-    def _stop_work(self) -> None:
-        self._jobs.abandon()
-        self.mailbox.open(None)
-
-    def _group(self, begin: Begin, ticket: Ticket) -> Group:
-        self._drop(self._guess)
-        self.mailbox.open(ticket)
-        self._audit_requests.on_ticket(ticket)
-        return Group(self._mesh, self.mailbox, self._services.manifest.layout, self._machine, begin, ticket)
+    def _new_job(self, begin: Begin, step: int, key: Ticket) -> Job:
+        self.mailbox.open(key, step)
+        layout = self._services.manifest.layout
+        return Job(self._jobs, Group(self._mesh, self.mailbox, layout, self._machine, begin, key))
 
     def _stop_waiting_for_drafts(self) -> None:
         self._intake.after_drafts(None)
         if self._draft_timer:
             self._draft_timer.cancel()
+
+
+def _key(ticket: Ticket, is_ahead: bool = False) -> Ticket:
+    """Of the frames of a ticket's work, or of a guess that comes between it and the next."""
+    return Ticket(ticket.attempt, 2 * ticket.number + is_ahead)

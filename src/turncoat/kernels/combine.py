@@ -21,7 +21,7 @@ Doubles = NDArray[np.float64]
 Marks = NDArray[np.bool_]
 
 WORD_BITS = 32
-AT_RANDOM = -1.0  # in place of a least unit
+AT_RANDOM = -np.inf  # in place of a least unit
 
 ffi, lib = native("combine")
 lend_threads(ffi, lib)
@@ -32,6 +32,7 @@ _POINTER_TYPES = {
     for dtype, name in [
         (np.float32, "float"),
         (np.float64, "double"),
+        (np.int8, "int8_t"),
         (np.int16, "int16_t"),
         (np.int32, "int32_t"),
         (np.int64, "int64_t"),
@@ -249,20 +250,33 @@ def _finish(parts: NDArray[np.int32], sets: int, units: Doubles, **fields: Any) 
     return out
 
 
+class Terms(NamedTuple):
+    """8-bit pieces that a sum takes as they are."""
+
+    values: Array  # (terms, S, width)
+    factors: Doubles  # (terms, S)
+
+
 def finish_sum(
     parts: NDArray[np.int32],
     units: Doubles,
     point: Floats | None,
     keep: Doubles | None,
     least_units: Doubles | None = None,
+    terms: Terms | None = None,
 ) -> Floats:
-    """units * (the total of (parts, S, 1, width) sums) + keep * point, as float32.
+    """Any `terms` + units * (the total of (parts, S, 1, width) sums) + keep * point, as float32.
 
     With `least_units`, each 0 or a power of two, a slice is rounded to 16 bits or to that if it is coarser.
-    With `AT_RANDOM` it is rounded to 16 bits, up or down.
+    With `AT_RANDOM` it is rounded to 16 bits, up or down, and with minus a power of two likewise to that.
     """
-    least = _input(least_units, np.float64, len(units))
-    return _finish(parts, 1, units, least_units=least, **_kept(point, keep, *parts.shape[1::2]))
+    shape = parts.shape[1::2]
+    fields = _kept(point, keep, *shape) | {"least_units": _input(least_units, np.float64, len(units))}
+    if terms:
+        fields["terms"] = count = len(terms.values)
+        fields["term_values"] = _input(terms.values, np.int8, count, *shape)
+        fields["term_factors"] = _input(terms.factors, np.float64, count, len(units))
+    return _finish(parts, 1, units, **fields)
 
 
 def finish_moments(
@@ -285,6 +299,9 @@ class Addition(NamedTuple):
     keep: int  # one for each slice
     point: int  # or one of the two below
     least_units: int  # or the first of them
+    terms: int
+    term_values: int
+    term_factors: int
 
 
 NO_ARRAY: int = lib.NO_ARRAY

@@ -61,6 +61,12 @@ class Notebook:
         for slot in set(slots[self._array["tag"][slots] != self._tag].tolist()):
             lib.fill_page(self.struct, slot)
 
+    def changed_slices(self, slot: int) -> Marks:
+        """Where an input no longer has the fingerprints that were noted."""
+        noted = self._array["prints"][slot, :, : lib.SUM_KEYS].copy()
+        lib.fill_page(self.struct, slot)
+        return np.asarray((noted != self._array["prints"][slot, :, : lib.SUM_KEYS]).any(axis=1))
+
     def distances(self, slots: Ids) -> Doubles:
         """(2, inputs), squared."""
         return self._array["distances"][slots].T

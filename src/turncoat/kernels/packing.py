@@ -3,60 +3,91 @@
 Partial sums seldom need their 32 bits, nor inputs their 8. Of floats, only rounded rows can be packed.
 """
 
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from turncoat.kernels.isa import native
-from turncoat.spec.layout import Bytes, Floats
+from turncoat.kernels.parallel import lend_threads
+from turncoat.spec.layout import Bytes
 
 Array = NDArray[Any]
 
 ffi, lib = native("packing")
+lend_threads(ffi, lib)
+_KINDS = {np.dtype(np.int8): lib.BYTES, np.dtype(np.int32): lib.INTEGERS, np.dtype(np.float32): lib.FLOATS}
+MAX_ROW_BYTES = 1 << 31
 
 
-def pack(array: Array, like: Floats | None = None) -> Array:
-    """Bytes for contiguous int8, int32 or float32 rows, or the array itself if they would be no fewer.
+class Like(NamedTuple):
+    """Integers or floats that both ends have. A row takes less room if it is near a multiple of its own."""
 
-    Floats take less room if the receiver has some that are `like` them.
-    """
-    rows, width = _shape(array)
-    out = np.empty(array.nbytes + array.size // lib.PACKED_RUN + 8 * rows, np.uint8)
-    into = ffi.from_buffer("uint8_t[]", out)
-    if array.dtype == np.int8:
-        size = lib.pack_bytes(ffi.from_buffer("int8_t[]", array), array.size, into)
-    elif array.dtype == np.int32:
-        size = lib.pack_integers(ffi.from_buffer("int32_t[]", array), array.size, into)
+    values: Array
+    rows: NDArray[np.int64]  # of those, for each row that travels
+
+
+def pack_rows(values: Array, like: Like | None = None) -> tuple[Bytes, NDArray[np.int64]]:
+    """The bytes of (rows, width) values, and the offsets at which each row begins and the last ends."""
+    job, (rows, width) = _job(values, like), values.shape
+    room = width * values.itemsize + width // lib.PACKED_RUN + lib.ROW_SLACK
+    offsets = np.empty(rows + 1, np.int64)
+    given = rows, _bytes(np.empty(rows * room, np.uint8)), room, ffi.from_buffer("int64_t[]", offsets)
+    lib.pack_rows(job, *given)
+    lib.join_rows(*given, _bytes(out := np.empty(offsets[-1], np.uint8)))
+    return out, offsets
+
+
+def unpack_rows(
+    buffers: Sequence[Bytes], places: Sequence[range], targets: Sequence[tuple[Array, Like | None]]
+) -> None:
+    """Each buffer has the rows at its place for each of the targets in turn, and nothing else."""
+    starts = [_bytes(each) for each in buffers]
+    ends = [start + len(start) for start in starts]
+    cursors, rows = ffi.new("uint8_t *[]", starts), max((place.stop for place in places), default=0)
+    given = ends, [place.start for place in places], [len(place) for place in places]
+    for out, like in targets:
+        if len(out) < rows or lib.unpack_rows(_job(out, like), len(places), cursors, *given):
+            break
     else:
-        size = lib.pack_short_rows(ffi.from_buffer("float[]", array), _like(like, array), rows, width, into)
-    return out[:size] if 0 <= size < array.nbytes else array
+        if list(cursors) == ends:
+            return
+    raise ValueError(f"{sum(map(len, buffers))} bytes are not a packed array of the expected shape")
 
 
-def unpack(packed: Bytes | Array, out: Array, like: Floats | None = None) -> None:
-    """Fill `out` from what `pack` gave for such an array, and the same `like`."""
+def pack(array: Array) -> Array:
+    """Bytes for a contiguous array, or the array itself if they would be no fewer."""
+    rows = array.reshape(-1, array.shape[-1])
+    packed = pack_rows(rows)[0] if rows[:1].nbytes <= MAX_ROW_BYTES else array
+    return packed if packed.nbytes < array.nbytes else array
+
+
+def unpack(packed: Bytes | Array, out: Array) -> None:
+    """Fill `out` from what `pack` gave for such an array."""
     if packed.dtype == out.dtype:
         out[...] = packed
-        return
-    shape, given = _shape(out), (ffi.from_buffer("uint8_t[]", packed), packed.nbytes)
-    if out.dtype == np.int8:
-        failed = lib.unpack_bytes(*given, ffi.from_buffer("int8_t[]", out), out.size)
-    elif out.dtype == np.int32:
-        failed = lib.unpack_integers(*given, ffi.from_buffer("int32_t[]", out), out.size)
     else:
-        failed = lib.unpack_short_rows(*given, _like(like, out), ffi.from_buffer("float[]", out), *shape)
-    if failed:
-        raise ValueError(f"{packed.nbytes} bytes are not a packed array of shape {out.shape}")
+        rows = out.reshape(-1, out.shape[-1])
+        unpack_rows([packed], [range(len(rows))], [(rows, None)])
 
 
-def _like(like: Floats | None, array: Array) -> Any:
-    if like is not None and (like.shape, like.dtype) != (array.shape, array.dtype):
-        raise ValueError(f"floats of shape {array.shape} are not like {like.shape} of {like.dtype}")
-    return ffi.NULL if like is None else ffi.from_buffer("float[]", like)
+def _bytes(array: Array) -> Any:
+    return ffi.from_buffer("uint8_t[]", array)
 
 
-def _shape(array: Array) -> tuple[int, int]:
-    width = array.shape[-1]
-    if array.dtype not in (np.int8, np.int32, np.float32) or width % lib.PACKED_RUN:
+def _rows(array: Array) -> tuple[Any, int, int]:
+    is_whole = array.strides[1] == array.itemsize and not array.shape[1] % lib.PACKED_RUN
+    if array.dtype not in _KINDS or not is_whole or array[:1].nbytes > MAX_ROW_BYTES:
         raise ValueError(f"expected int8, int32 or float32 rows of a multiple of {lib.PACKED_RUN} values")
-    return array.size // width, width
+    return ffi.cast("char *", array.ctypes.data), _KINDS[array.dtype], array.strides[0]
+
+
+def _job(values: Array, like: Like | None) -> Any:
+    fields: tuple[Any, ...] = *_rows(values), values.shape[1]
+    if like is not None:
+        fits = (len(like.rows), like.values.shape[1]) == values.shape and like.values.itemsize == 4
+        if not fits or like.rows.view(np.uint64).max() >= len(like.values):
+            raise ValueError(f"expected a like row of 32-bit values for each of {values.shape}")
+        fields += *_rows(like.values), ffi.from_buffer("int64_t[]", like.rows)
+    return ffi.new("struct packing *", fields)

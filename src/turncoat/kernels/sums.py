@@ -26,6 +26,7 @@ Integers = NDArray[np.int32]
 ffi, lib = native("sums")
 lend_threads(ffi, lib)
 SCALE_ROOM: int = lib.SCALE_ROOM
+WEIGHT_BITS, MOST_SHIFT = 20, 16  # a weight has the first many of the largest, and the second below the unit
 
 
 class Rows:
@@ -41,7 +42,7 @@ class Rows:
             if self.count > MAX_WORKERS or (places.view(np.uint64) >= array.shape[1]).any():
                 raise ValueError(f"expected at most {MAX_WORKERS} slots, each below {array.shape[1]}")
         pointers = _input(slots, np.int64, self.count), _input(scale_slots, np.int64, self.count)
-        self._holds = values, scales, pointers
+        self._holds, self._scales = (values, pointers), (scales, scale_slots)
         self.struct = ffi.new(
             "struct rows *",
             (
@@ -55,6 +56,16 @@ class Rows:
         """Fill (count, width + SCALE_ROOM) with each piece of a slice, and then its float32 scale."""
         _output(out.view(np.int32), np.int32, self.count, (self.width + SCALE_ROOM) // 4)
         lib.copy_slice(self.struct, range(self.slices)[index], ffi.from_buffer("int8_t[]", out))
+
+    def scales(self) -> Array:
+        """(slices, count), as a copy."""
+        return np.take(*self._scales, axis=1)
+
+    def summarise_scales(self) -> Integers:
+        """(2, slices): the bits of the largest scale as a float32, and the total of all scales' upper 16."""
+        out = np.zeros((2, self.slices), np.int32)
+        lib.summarise_scales(self.struct, _pointer(out))
+        return out
 
     def distances(self, point: Floats | None, runs: Sequence[range] | None = None) -> Doubles:
         """(2, runs, count): `Block.distances` by two kernels, added over runs of slices if any are given."""
@@ -72,11 +83,22 @@ class Adding:
 
     def __init__(self, rows: Rows, groups: Ids, weights: Doubles, sets: int, inputs: int) -> None:
         """A group's rows are consecutive. `inputs` counts those on other machines too."""
-        is_shared = len(weights) == 1
-        given = _input(weights, np.float64, 1 if is_shared else rows.slices, rows.count)
-        fields = rows.struct, _input(groups, np.int64, rows.count), given, 0 if is_shared else rows.count
-        self._rows, self._holds, self._shape = rows, fields, (sets, rows.slices)
-        self._job = ffi.new("struct adding *", (*fields, inputs, range(1, 3)[sets - 1]))
+        self.rows, self._groups, self._shape = rows, _input(groups, np.int64, rows.count), (sets, rows.slices)
+        fields = {
+            "rows": rows.struct,
+            "groups": self._groups,
+            "inputs": inputs,
+            "sets": range(1, 3)[sets - 1],
+        }
+        self._job = ffi.new("struct adding *", fields)
+        self.weigh(weights)
+
+    def weigh(self, weights: Doubles) -> None:
+        rows, is_shared = self.rows, len(weights) == 1
+        self._job.weights = self._held = _input(
+            weights, np.float64, 1 if is_shared else rows.slices, rows.count
+        )
+        self._job.weight_stride, self.weights = 0 if is_shared else rows.count, weights
 
     def largest(self) -> Doubles:
         """(sets, slices): the largest weight times its scale, or times the square of that."""
@@ -85,26 +107,33 @@ class Adding:
         lib.find_largest(self._job)
         return out
 
-    def add_up(self, largest: Doubles, coarsest: Doubles, out: Integers, leading: int = 0) -> Doubles:
-        """Fill (slices, sets, width), from the slice `leading` on and then round to it. Return the units.
+    def aim(self, largest: Doubles, coarsest: Doubles, out: Integers, leading: int = 0) -> Doubles:
+        """`add_up` will fill (slices, sets, width), from the slice `leading` on and then round to it.
 
-        They are the `coarsest` that are allowed, or the finest with which the `largest` overflow nothing.
+        It also fills the units that this returns: the `coarsest` that are allowed, or the finest with which
+        the `largest` overflow nothing.
         """
         job, (sets, slices), units = self._job, self._shape, np.empty(self._shape)
-        holds = [_input(each, np.float64, sets, slices) for each in (largest, coarsest, units)]
-        job.largest, job.coarsest, job.units = holds
-        job.sums, job.leading = _output(out, np.int32, slices, sets, self._rows.width), leading % slices
-        lib.add_up(job)
+        self._limits = [_input(each, np.float64, sets, slices) for each in (largest, coarsest, units)]
+        job.largest, job.coarsest, job.units = self._limits
+        job.sums, job.leading = _output(out, np.int32, slices, sets, self.rows.width), leading % slices
         return units
 
     def check_with(self, notebook: Any) -> tuple[Checksums, Marks]:
         """`add_up` will fill these: each slice's checksum, and whether it contradicts the fingerprints."""
         job, (sets, slices) = self._job, self._shape
         self._found = np.zeros(slices, np.uint64), np.zeros(slices, np.bool_)
-        self._keys = keys(sets * self._rows.width)
+        self._keys = keys(sets * self.rows.width)
         job.notebook = notebook
         job.checksum_keys, job.checksums, job.is_wrong = map(_pointer, (self._keys, *self._found))
         return self._found
+
+
+def add_up(addings: Sequence[Adding], places: range) -> None:
+    """Make the sums at these places of each one's `out`, in one reading of the rows that they share."""
+    if not 0 <= places.start <= places.stop <= addings[0].rows.slices:
+        raise ValueError(f"there are no sums at {places}")
+    lib.add_up([each._job for each in addings], len(addings), places.start, len(places))
 
 
 @lru_cache(maxsize=16)

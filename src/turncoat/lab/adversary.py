@@ -84,6 +84,11 @@ class Adversary(Lab):
             c for c in self.roster.coalitions if not (is_older and c.guard) and c.attack.learns()
         ]
         self.learns = bool(self._learners)
+        self.reads_convictions = self.learns or bool(self._guards)
+        self.may_craft_in_vain = all(
+            attack.sees == "all" and attack.is_replayed() and not each.guard
+            for each, attack in self._crafters
+        )
         self.needs_stripes = any(a.needs_pieces() or a.sees == "coalition" for _, a in self._crafters) or any(
             may_read_pieces(type(coalition.attack).learn) for coalition in self._learners
         )

@@ -124,6 +124,13 @@ class HostSeal:
             Statement("slice", worker, step, basis, index, contents, NOTHING) for worker, index in owners
         ]
         self._ports.ask_owners(self.ticket, claims)
+        self._set_deadline()
+
+    def _set_deadline(self) -> None:
+        """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
+        if self._built and self._spec.exchange.late == "drop":
+            wait_s = max(self._seal.patience_s, Timing.deadline_factor * self._built.took_s)
+            self._deadline = self._ports.now() + wait_s
 
     def on_room(self) -> None:
         built, self._built_early, self._is_early = self._built_early, None, False
@@ -136,10 +143,7 @@ class HostSeal:
             return
         standing = self._version.standing.after(self._seal.entries, built.outcome, (), self._seal.contents)
         self.candidate, self._built = Version(standing, built.state), built
-        if self._spec.exchange.late == "drop":
-            # Owners repeat what took this host `took_s`, which the last inputs have also waited behind.
-            wait_s = max(self._seal.patience_s, Timing.deadline_factor * built.took_s)
-            self._deadline = self._ports.now() + wait_s
+        self._set_deadline()
         self._go_ahead()
         self.inputs = self._storing.due(self._version.standing, standing, self._here)
         for answer in self._early:

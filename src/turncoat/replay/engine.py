@@ -102,7 +102,7 @@ class Engine:
         make_usual(floats if manifest.run == SIMULATION else floats_of_workers(spec, bundle))  # the pool's
         self.lab = make_lab(spec, bundle)
         self._rules = Rules(manifest, bundle, self.lab)
-        self.defense = self._rules.defense
+        self.defense, self.twins_in = self._rules.defense, self._rules.twins_in
         self.scripts = [self.lab.script(worker) for worker in range(spec.workers)]
         conduct = functools.cache(lambda script: make_conduct(script, None, bundle))
         self.conducts: list[Conduct] = [conduct(script) for script in self.scripts]
@@ -236,8 +236,8 @@ class Engine:
         self._crafting, self._spares = self._crafting + 1, {}
         return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
 
-    def combine(self, workers: Sequence[int]) -> Combined:
-        return self.next_step(workers).combine()
+    def combine(self, entries: Sequence[Entry | Admitted]) -> Combined:
+        return self.next_step([entry.worker for entry in entries]).combine(self.twins_in(entries))
 
     def next_state(self, step: Step, entries: Sequence[Entry | Admitted], combined: Combined) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""

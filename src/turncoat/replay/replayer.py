@@ -82,7 +82,7 @@ class Replayer:
             return
         step = self.engine.next_step([entry.worker for entry in record.entries])
         with watched():
-            combined = step.combine()
+            combined = step.combine(self.engine.twins_in(record.entries))
         state = self.engine.next_state(step, record.entries, combined)
         if hash_of(logged(state)) != record.outcome.aggregate:
             raise Damaged(record.step, "its inputs give another aggregate than the one in the record")
@@ -104,7 +104,7 @@ class Replayer:
         for convictions in seals.values():
             entries = convictions[0].seal or record.entries
             inputs.rebuild(entries)
-            truths = hash_slices(self.engine.combine([entry.worker for entry in entries]))
+            truths = hash_slices(self.engine.combine(entries))
             for conviction in convictions:
                 _check_truth(record, conviction, truths[conviction.signed.statement.subject])
 

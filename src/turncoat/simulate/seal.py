@@ -42,7 +42,7 @@ class SealWork:
         step.pieces.link = planning
         finish_audits = self._referees.begin(claim.subject for claim in self.audits)
         with watched():
-            combined = step.combine()
+            combined = step.combine(engine.twins_in(self._seal.entries))
         finish_audits()
 
         host_seal.on_combined(step.pieces.slices)
@@ -77,7 +77,7 @@ class SealWork:
             self._expect(said.result == built.truth(said.subject))
 
     def _combine_again(self, built: Built, then: Callable[[int, bytes], None]) -> None:
-        truths = hash_slices(self._engine.combine(self.workers))
+        truths = hash_slices(self._engine.combine(self._seal.entries))
         self._expect(all(truth == built.truth(index) for index, truth in enumerate(truths)))
         for index in self.disputed:
             then(index, truths[index])

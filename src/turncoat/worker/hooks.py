@@ -153,6 +153,8 @@ class Lab:
 
     needs_stripes = False  # whether it asks more of `Pieces` than the sums exchange can answer
     learns = False  # whether `learn` does anything
+    reads_convictions = True  # whether `craft` or `learn` may, apart from who is expelled
+    may_craft_in_vain = False  # whether nobody would notice a `craft` that comes early, or to nothing
 
     def script(self, worker: int) -> bytes:
         """What a worker's process is told about its conduct. It must not hold the run's seed."""

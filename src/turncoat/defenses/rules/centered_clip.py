@@ -58,6 +58,9 @@ class CenteredClip(Rule, frozen=True):
             reach = weights + keep[:, None] * reach if iteration else weights
         return Combined(point, reach, radius, from_start)
 
+    def first_weights(self, distances: Doubles) -> Doubles:
+        return self._weigh(None, distances)[:, : distances.size]
+
     def _weigh(self, radius: Doubles | None, distances: Doubles) -> Doubles:
         """The weights, the distances themselves, and the radius as one more column."""
         lengths = np.sqrt(distances)

@@ -21,5 +21,8 @@ class Mean(Rule, frozen=True):
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         return Combined(pieces.mean(context.rounding), np.full((1, len(pieces)), 1 / len(pieces)))
 
+    def first_weights(self, distances: Doubles) -> Doubles:
+        return np.full(distances.shape, 1 / distances.size)
+
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         return honest.times(math.inf if honest.bad else 0)

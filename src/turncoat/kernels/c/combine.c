@@ -46,10 +46,13 @@ void finish(struct finish *job) {
 }
 
 void finish_slice(const char *base, int64_t slice, int64_t width, float *out, int64_t sums, int64_t parts,
-                  int64_t slices, int64_t units, int64_t keep, int64_t point, int64_t least_units) {
+                  int64_t slices, int64_t units, int64_t keep, int64_t point, int64_t least_units, int64_t terms,
+                  int64_t term_values, int64_t term_factors) {
     struct finish job = {(const int32_t *)(base + sums), parts, slices, width, (const double *)(base + units)};
     job.keep = (const double *)(base + keep);
     job.least_units = least_units == NO_ARRAY ? NULL : (const double *)(base + least_units);
+    job.terms = terms, job.term_values = (const int8_t *)base + term_values;
+    job.term_factors = (const double *)(base + term_factors);
     const float *from = point >= 0 ? (const float *)(base + point) + slice * width : point == OWN_POINT ? out : NULL;
     DISPATCH(finish_sum)(&job, slice, from, out);
 }

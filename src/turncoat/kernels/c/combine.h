@@ -40,6 +40,9 @@ struct finish {
     const float *point; /* one set: out = units * total + keep * point */
     const double *keep;
     const double *least_units; /* if not null, it is then rounded as in short.h */
+    int64_t terms;             /* that are added as they are: (terms, slices, width) values times (terms, slices) factors */
+    const int8_t *term_values;
+    const double *term_factors;
 
     const double *square_units; /* two sets: out is the mean of `rows` inputs */
     int64_t rows;
@@ -54,7 +57,8 @@ void finish(struct finish *job);
 #define OWN_POINT -2 /* what `out` holds */
 /* `finish` of one set for one slice, into `width` values. Its arrays are given as offsets from `base`. */
 void finish_slice(const char *base, int64_t slice, int64_t width, float *out, int64_t sums, int64_t parts,
-                  int64_t slices, int64_t units, int64_t keep, int64_t point, int64_t least_units);
+                  int64_t slices, int64_t units, int64_t keep, int64_t point, int64_t least_units, int64_t terms,
+                  int64_t term_values, int64_t term_factors);
 
 /* out = factor * values + addends, rounded after each operation. */
 void scale_and_add(float factor, const float *values, const float *addends, float *out, int64_t count);

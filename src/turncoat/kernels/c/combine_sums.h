@@ -16,8 +16,16 @@ static void PER_ISA(finish_sum)(const struct finish *job, int64_t slice, const f
     for (int64_t column = 0, width = job->width; column < width; column += CHUNK) {
         int count = LEAST(CHUNK, width - column);
         PER_ISA(add_parts)(job->sums + slice * width + column, job->parts, job->slices * width, count, total);
-        _Pragma("GCC ivdep") for (int k = 0; k < count; k++)
-            out[column + k] = (float)(unit * total[k] + (point ? keep * point[column + k] : 0));
+        if (job->terms) {
+            _Alignas(LINE_BYTES) double apart[CHUNK] = {0};
+            for (int64_t at = slice; at < job->terms * job->slices; at += job->slices)
+                for (int k = 0; k < count; k++) apart[k] += job->term_factors[at] * job->term_values[at * width + column + k];
+            _Pragma("GCC ivdep") for (int k = 0; k < count; k++)
+                out[column + k] = (float)(apart[k] + unit * total[k] + (point ? keep * point[column + k] : 0));
+        } else {
+            _Pragma("GCC ivdep") for (int k = 0; k < count; k++)
+                out[column + k] = (float)(unit * total[k] + (point ? keep * point[column + k] : 0));
+        }
     }
     if (job->least_units) shorten(out, job->width, job->least_units[slice]);
 }

@@ -20,7 +20,7 @@ int isa_limit = ISA_AVX512; /* tests lower it */
 #include <immintrin.h>
 
 static int best_isa(void) {
-    if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return ISA_PLAIN;
+    if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma") || !__builtin_cpu_supports("bmi2")) return ISA_PLAIN;
     int wide = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
                __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
     return wide ? ISA_AVX512 : ISA_AVX2;

@@ -1,16 +1,27 @@
-/* Integers in as few bits as each run of 64 needs. Counts are multiples of that. */
+/* Rows of numbers in fewer bytes. Widths are multiples of a run. */
+
+extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
 
 #define PACKED_RUN 64
+#define ROW_SLACK 128 /* a row needs room for its bytes, one more for each run, and these */
 
-/* Return the bytes written, at most one more for each run than it had. `out` needs room for that many. */
-int64_t pack_integers(const int32_t *values, int64_t count, uint8_t *out);
-int64_t pack_bytes(const int8_t *values, int64_t count, uint8_t *out);
-/* Each row as its unit, in 8 more bytes, and its multiples of that, less those of `like` if that is given and helps.
- * Returns -1 unless every row is as short.h leaves it.
- */
-int64_t pack_short_rows(const float *values, const float *like, int64_t rows, int64_t width, uint8_t *out);
+#define BYTES 0
+#define INTEGERS 1
+#define FLOATS 2
 
-/* Return -1 unless exactly `size` bytes give that many values. */
-int unpack_integers(const uint8_t *packed, int64_t size, int32_t *out, int64_t count);
-int unpack_bytes(const uint8_t *packed, int64_t size, int8_t *out, int64_t count);
-int unpack_short_rows(const uint8_t *packed, int64_t size, const float *like, float *out, int64_t rows, int64_t width);
+/* Strides count bytes. */
+struct packing {
+    char *values;
+    int64_t kind, stride, width;
+    const char *like; /* or null: integers or floats that both ends have */
+    int64_t like_kind, like_stride;
+    const int64_t *like_rows; /* for each row of the values */
+};
+
+/* Packs each row into `room` bytes of its own. `offsets` gets where they would begin and end if they were joined. */
+void pack_rows(const struct packing *job, int64_t rows, uint8_t *apart, int64_t room, int64_t *offsets);
+void join_rows(int64_t rows, uint8_t *apart, int64_t room, int64_t *offsets, uint8_t *out);
+
+/* From each of several buffers, fills `counts` rows from `firsts` on, and moves `from` past them. -1 if it cannot. */
+int unpack_rows(const struct packing *job, int64_t buffers, uint8_t **from, uint8_t **ends, const int64_t *firsts,
+                const int64_t *counts);

@@ -91,6 +91,16 @@ INLINE Terms terms_of(const struct adding *job, const Grid grids[2], int64_t sli
     return terms;
 }
 
+struct summary {
+    const struct rows *rows;
+    int32_t *out;
+};
+
+struct addings {
+    struct adding **jobs;
+    int64_t count, first;
+};
+
 struct measuring {
     const struct rows *rows;
     const float *point;
@@ -123,8 +133,13 @@ void find_largest(struct adding *job) {
     spread(DISPATCH(find_largest), job, job->rows->slices, LANES * grain(128 * LANES * job->rows->count));
 }
 
-void add_up(struct adding *job) {
-    spread(DISPATCH(add_up), job, job->rows->slices, grain((job->rows->count + 8) * job->rows->width));
+void summarise_scales(const struct rows *rows, int32_t *out) {
+    spread(DISPATCH(summarise_scales), &(struct summary){rows, out}, rows->slices, LANES * grain(128 * LANES * rows->count));
+}
+
+void add_up(struct adding **jobs, int64_t job_count, int64_t first, int64_t count) {
+    const struct rows *rows = jobs[0]->rows;
+    spread(DISPATCH(add_up), &(struct addings){jobs, job_count, first}, count, grain((rows->count + 8) * rows->width));
 }
 
 int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out) {

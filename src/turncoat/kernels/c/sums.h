@@ -64,8 +64,11 @@ struct adding {
     uint8_t *is_wrong;
 };
 
+/* (2, slices): the bits of the largest scale as a float32, and the total of all scales' upper 16. */
+void summarise_scales(const struct rows *rows, int32_t *out);
 void find_largest(struct adding *job);
-void add_up(struct adding *job);
+/* Jobs on the same rows, in one reading of those. Only `count` of their sums are made, from the `first` on. */
+void add_up(struct adding **jobs, int64_t job_count, int64_t first, int64_t count);
 /* (2, runs, count): the squared distances over each run of slices, by two kernels. -1 if it cannot allocate. */
 int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out);
 

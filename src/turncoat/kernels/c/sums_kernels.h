@@ -2,6 +2,18 @@
 
 typedef uint32_t PER_ISA(words) __attribute__((vector_size(4 * VECTOR_LANES)));
 
+static void PER_ISA(summarise_scales)(void *given, int64_t first, int64_t end) {
+    const struct rows rows = *((struct summary *)given)->rows;
+    int32_t *restrict largest = ((struct summary *)given)->out, *restrict totals = largest + rows.slices;
+    for (int64_t row = 0; row < rows.count; row++)
+        for (int64_t slice = first; slice < end; slice++) {
+            float size = fabs(scale_of(&rows, slice, row));
+            int32_t bits;
+            memcpy(&bits, &size, sizeof bits);
+            largest[slice] = bits > largest[slice] ? bits : largest[slice], totals[slice] += bits >> 16;
+        }
+}
+
 static void PER_ISA(find_largest)(void *given, int64_t first, int64_t end) {
     const struct adding job = *(struct adding *)given;
     for (int set = 0; set < job.sets; set++) {
@@ -136,9 +148,13 @@ INLINE void PER_ISA(add_slice)(const struct adding *job, int sets, int64_t slice
 }
 
 static void PER_ISA(add_up)(void *given, int64_t first, int64_t end) {
-    const struct adding *job = given;
-    for (int64_t slice = first; slice < end; slice++)
-        job->sets == 1 ? PER_ISA(add_slice)(job, 1, slice) : PER_ISA(add_slice)(job, 2, slice);
+    const struct addings *all = given;
+    for (int64_t place = first; place < end; place++)
+        for (int64_t at = 0; at < all->count; at++) {
+            const struct adding *job = all->jobs[at];
+            int64_t slice = (job->leading + all->first + place) % job->rows->slices;
+            job->sets == 1 ? PER_ISA(add_slice)(job, 1, slice) : PER_ISA(add_slice)(job, 2, slice);
+        }
 }
 
 static void PER_ISA(measure_twice)(void *given, int64_t first, int64_t end) {

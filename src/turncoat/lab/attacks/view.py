@@ -133,12 +133,13 @@ class View:
     def count(self) -> int:
         return len(self.pieces)
 
-    @cached_property
+    @property
     @with_floats()
     def _moments(self) -> tuple[Floats, Floats]:
-        mean, deviation = self.pieces.moments(self.defense.lab_rounding)
-        mean.flags.writeable = deviation.flags.writeable = False
-        return mean, deviation
+        if "_moments" not in vars(self):  # no cached_property, whose lock all views would share meanwhile
+            vars(self)["_moments"] = mean, deviation = self.pieces.moments(self.defense.lab_rounding)
+            mean.flags.writeable = deviation.flags.writeable = False
+        return cast(tuple[Floats, Floats], vars(self)["_moments"])
 
     @property
     def mean(self) -> Floats:

@@ -1,0 +1,4 @@
+# A step in four rounds
+
+Question for real machines: what do four rounds of about 10 MB take on 16 tunnelled links, and which wait is then the longest?
+One computer cannot tell, since its hosts share 32 cores and its links have no tail.

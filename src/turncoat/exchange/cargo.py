@@ -1,0 +1,114 @@
+"""How whole vectors move among a group: sums to the holders of their slices, and the holders' parts to all.
+
+Between computers they are packed. Within one, that costs more than it saves.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import cache
+
+import numpy as np
+
+from turncoat.defenses.pieces import Array
+from turncoat.exchange.group import Group
+from turncoat.kernels.combine import copy
+from turncoat.kernels.packing import Like, pack_rows, unpack_rows
+from turncoat.kernels.sums import Integers
+from turncoat.spec.layout import Bytes, Floats
+
+BATCH_VALUES = 1 << 21  # that are made, packed and sent, or unpacked, while the others travel
+
+
+class Join:
+    """Brings every member each one's (S, width) `parts` for its own slices, and its small `riders`.
+
+    They leave at once. Less travels if all members have the same floats that are `like` the whole.
+    """
+
+    def __init__(
+        self, group: Group, parts: Sequence[Array], like: Floats | None, riders: Sequence[Array] = ()
+    ) -> None:
+        self._group, self._parts, self._like = group, [np.ascontiguousarray(part) for part in parts], like
+        self._packs, sent = bool(group.others) and not group.is_on_one_computer, self._parts
+        if self._packs:
+            sent = [pack_rows(part, self._like_for(group.held[group.rank]))[0] for part in sent]
+        self._wait = cache(group.begin_gather("join", [*riders, *sent]))
+
+    @property
+    def sections(self) -> list[list[Bytes]]:
+        """For each rank its riders' bytes, and then its parts'. Waits for them."""
+        return self._wait()
+
+    def fill(self, wholes: Sequence[Array]) -> None:
+        group = self._group
+        for index, (part, whole) in enumerate(zip(self._parts, wholes, strict=True), -len(wholes)):
+            copy(part, whole[group.cuts[group.rank]])
+            arrived = [self.sections[rank][index] for rank in group.others]
+            if self._packs:
+                places = [group.held[rank] for rank in group.others]
+                unpack_rows(arrived, places, [(whole, self._like_for(range(len(whole))))])
+            else:
+                for rank, data in zip(group.others, arrived, strict=True):
+                    copy(data, whole[group.cuts[rank]].reshape(-1).view(np.uint8))
+
+    def _like_for(self, slices: range) -> Like | None:
+        return None if self._like is None else Like(self._like, np.arange(slices.start, slices.stop))
+
+
+def scatter(group: Group, make: Callable[[range], None], arrays: Sequence[Integers], like: Like) -> None:
+    """Send each holder its rows of (rows, sets, width) sums, which `make` fills, and get the others' sums.
+
+    The rows are all slices, from the next rank's round to those here, and then those here of each of the
+    `others`. The first sums are `like` these, and any further ones like the first.
+    """
+    others, count = group.others, len(group.held[group.rank])
+    borders = np.cumsum([0, *(len(group.held[rank]) for rank in others)]).tolist()
+    own = range(borders[-1], borders[-1] + count)
+    places = {rank: range(own.stop + k * count, own.stop + (k + 1) * count) for k, rank in enumerate(others)}
+    if group.is_on_one_computer or not others:
+        return _scatter_plainly(group, make, arrays, borders, places)
+
+    loads: list[tuple[Array, Like | None]] = []
+    for array in arrays:
+        loads += [(array[:, index], None if index else like) for index in range(array.shape[1])]
+        like = Like(arrays[0][:, 0], np.arange(len(array)))
+    batch = -(-BATCH_VALUES * group.size // (len(loads) * own.stop * arrays[0].shape[2]))
+    call, purpose = group.next_call(), f"{len(loads)} sums"
+    for first in range(0, len(others), batch):
+        cuts = borders[first : first + batch + 1]
+        make(range(cuts[0], cuts[-1]))
+        rows, ends = slice(cuts[0], cuts[-1]), np.subtract(cuts, cuts[0])
+        packed = [
+            pack_rows(load[rows], alike and Like(alike.values, alike.rows[rows])) for load, alike in loads
+        ]
+        split = [np.split(data, offsets[ends[1:-1]]) for data, offsets in packed]
+        for rank, *parts in zip(others[first:], *split, strict=False):
+            group.send(rank, call, parts, (sum(map(len, parts)),), purpose)
+    make(own)
+    while places:
+        arrived = group.receive_some(places, call, purpose, batch)
+        unpack_rows(list(arrived.values()), [places.pop(rank) for rank in arrived], loads)
+    return None
+
+
+def _scatter_plainly(
+    group: Group,
+    make: Callable[[range], None],
+    arrays: Sequence[Integers],
+    borders: Sequence[int],
+    places: dict[int, range],
+) -> None:
+    calls = list(enumerate(arrays, group.next_call(len(arrays))))
+    purpose = f"{sum(array.shape[1] for array in arrays)} sums"
+    targets = {
+        (call, rank): array[at.start : at.stop] for call, array in calls for rank, at in places.items()
+    }
+    for (call, rank), target in targets.items():
+        group.expect(rank, call, target)
+    make(range(borders[-1] + len(group.held[group.rank])))
+    for call, array in calls:
+        for rank, part in zip(group.others, np.split(array, borders[1:]), strict=False):
+            group.send(rank, call, [part], part.shape, purpose)
+    for call, _ in calls:
+        for rank, arrived in group.receive_some(places, call, purpose, len(places)).items():
+            if arrived is not targets[call, rank]:
+                copy(arrived, targets[call, rank])

@@ -1,0 +1,104 @@
+"""Holds the frames of exchanges until their call is made. They may arrive before their ticket does."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+
+from turncoat.defenses.pieces import Array
+from turncoat.exchange.balance import DECIDED_DIFFERENTLY, miscomputed
+from turncoat.protocol.messages import Ticket
+
+
+class Abandoned(BaseException):
+    """The ticket is over. Not an Exception, so that it is never taken for a plug-in's failure."""
+
+
+class Part(Struct, frozen=True, tag=True, array_like=True):
+    """The header of one member's array in one exchange."""
+
+    ticket: Ticket
+    call: int
+    dtype: str
+    shape: tuple[int, ...]
+    purpose: str = ""  # of the call. Members who differ in it would otherwise wait for each other
+
+
+@dataclass
+class _Box:
+    step: int | None = None  # once it is open
+    arrays: dict[tuple[int, int], Array] = field(default_factory=dict)  # by call and machine
+    targets: dict[tuple[int, int], Array] = field(default_factory=dict)
+    purposes: dict[int, str] = field(default_factory=dict)
+    is_at_odds: bool = False
+    missing: set[tuple[int, int]] = field(default_factory=set)  # for the call that is waiting
+    may_miss: int = 0
+
+
+class Mailbox:
+    def __init__(self) -> None:
+        self._changed = threading.Condition()
+        self._boxes: dict[Ticket, _Box] = defaultdict(_Box)
+
+    def open(self, ticket: Ticket, step: int = 0) -> None:
+        with self._changed:
+            self._boxes[ticket].step = step
+
+    def close(self, ticket: Ticket) -> None:
+        """Abandon it, and drop what has come for earlier ones that are not open."""
+        with self._changed:
+            for each, box in list(self._boxes.items()):
+                if each == ticket or (each < ticket and box.step is None):
+                    del self._boxes[each]
+            self._changed.notify_all()
+
+    def expect(self, ticket: Ticket, call: int, machine: int, target: Array) -> None:
+        """Have a frame that is not yet under way read straight into `target`."""
+        with self._changed:
+            if box := self._boxes.get(ticket):
+                box.targets[call, machine] = target
+
+    def allocate(self, machine: int, part: Part) -> Array:
+        with self._changed:
+            target = self._boxes[part.ticket].targets.pop((part.call, machine), None)
+        fits = target is not None and (target.shape, target.dtype.str) == (part.shape, part.dtype)
+        return target if fits and target is not None else np.empty(part.shape, part.dtype)
+
+    def put(self, machine: int, part: Part, payload: Any) -> None:
+        array = payload if isinstance(payload, np.ndarray) else np.empty(part.shape, part.dtype)
+        with self._changed:
+            box = self._boxes[part.ticket]
+            box.arrays[part.call, machine] = array
+            box.is_at_odds |= box.purposes.setdefault(part.call, part.purpose) != part.purpose
+            was_missed = (part.call, machine) in box.missing
+            box.missing.discard((part.call, machine))
+            if box.is_at_odds or (was_missed and len(box.missing) <= box.may_miss):
+                self._changed.notify_all()
+
+    def get(
+        self, ticket: Ticket, call: int, purpose: str, machines: Collection[int], least: int
+    ) -> dict[int, Array]:
+        """The arrays that have come from these machines, once there are `least` of them."""
+        with self._changed:
+            box = self._boxes.get(ticket)
+            if box is None or box.step is None:
+                raise Abandoned
+            box.is_at_odds |= box.purposes.setdefault(call, purpose) != purpose
+            keys = [(call, machine) for machine in machines]
+            box.missing, box.may_miss = set(keys) - box.arrays.keys(), max(0, len(keys) - least)
+            self._changed.wait_for(
+                lambda: (
+                    self._boxes.get(ticket) is not box or box.is_at_odds or len(box.missing) <= box.may_miss
+                )
+            )
+            if self._boxes.get(ticket) is not box:
+                raise Abandoned
+            if box.is_at_odds:
+                raise miscomputed(DECIDED_DIFFERENTLY, box.step)
+            for key in box.targets.keys() & box.arrays.keys():  # they came too soon for their target
+                del box.targets[key]
+            return {key[1]: box.arrays.pop(key) for key in keys if key in box.arrays}

@@ -1,0 +1,105 @@
+"""The headline's step among hosts on different computers: its rounds, its bytes and its bits."""
+
+import os
+from concurrent.futures import Future
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.host.team import Team
+from turncoat.bundle.bundle import build_bundle
+from turncoat.host.combining import Combining, Course, Sealed
+from turncoat.lab.adversary import make_lab
+from turncoat.protocol.manifest import read_manifest
+from turncoat.protocol.ports import Version
+from turncoat.protocol.record import Admitted, Standing
+from turncoat.replay.engine import Engine
+from turncoat.spec.load import load_spec
+from turncoat.worker.arena import Arena
+
+HEADLINE = Path(__file__).parents[2] / "examples" / "headline.toml"
+
+
+class Moment:
+    """The inputs of a real step, and what one process makes of them."""
+
+    def __init__(self, folder, step, *sets):
+        self.bundle = folder / "bundle"
+        build_bundle(
+            load_spec(HEADLINE, ["exchange.path=sums", *sets]), folder, self.bundle, "run", b"secret"
+        )
+        self.manifest, genesis = read_manifest(self.bundle)
+        with Engine(self.manifest, self.bundle, len(os.sched_getaffinity(0)) if step > 9 else 1) as engine:
+            for number in range(1, step + 1):
+                self.held = sorted(engine.lab.held(number))
+                honest, self.state = sorted(engine.lab.roster.honest), engine.state.copy()
+                made = engine.run([engine.order(worker) for worker in honest])
+                crafted = engine.craft(honest, ())
+                made += engine.run([engine.order(worker, crafted=crafted) for worker in self.held])
+                pairs = sorted(zip(honest + self.held, made, strict=True))
+                self.entries = [Admitted(worker, each.digest, each.norm) for worker, each in pairs]
+                self.inputs = {worker: engine.input(worker).copy() for worker in honest if number == step}
+                engine.advance(engine.combine(self.entries).aggregate)
+                engine.admit(honest + self.held)
+            self.after = engine.state.tobytes()
+        self.standing = replace(Standing.initial(self.manifest, genesis), step=step - 1)
+
+    def among(self, size):
+        """The most rounds and frames before a host has the next state, and all bits sent for a value."""
+        layout = self.manifest.layout
+        team = Team(layout, size)
+        ranks = [
+            worker // layout.group * layout.group * size // layout.slices for worker in range(layout.slices)
+        ]
+
+        def work(group):
+            arena, counts, seal = Arena(layout), [], Future()
+            os.close(arena.read_only_descriptor)
+            combining = Combining(
+                self.manifest, self.bundle, arena, make_lab(self.manifest.spec, self.bundle), 0
+            )
+            inputs = {w: arena.take_input(w) for w in self.inputs if ranks[w] == group.rank}
+            for worker, data in inputs.items():
+                data[:] = self.inputs[worker]
+
+            def on_built(built):
+                assert built.state.tobytes() == self.after
+                counts.extend((team.mailboxes[group.rank].rounds, team.frames_sent[group.rank]))
+
+            seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
+            version, copies = (
+                Version(self.standing, arena.share(self.state)),
+                {w: (ranks[w], 0) for w in self.held},
+            )
+            course = Course(lambda *_: None, seal, combining.twins_in(self.entries), copies, {})
+            combining.work(group, combining.exchange_for(None, version, group), version, inputs, course)
+            return counts
+
+        rounds, frames = map(max, zip(*team.run(work), strict=True))
+        return rounds, frames, 8 * sum(team.bytes_sent) / max(1, size - 1) / layout.size
+
+
+@pytest.fixture(scope="module")
+def moment(tmp_path_factory):
+    return Moment(tmp_path_factory.mktemp("rounds"), 4, "model.hidden=[768, 256]")
+
+
+def test_sixteen_hosts_take_four_rounds_and_their_share_of_13_megabytes(moment):
+    """At 2M parameters 46 bits are 10.8 MB, and lent parents take 2.1."""
+    rounds, frames, bits = moment.among(16)
+    assert (rounds, frames) == (4, 4 * 15)
+    assert bits < 46
+
+
+def test_three_rounds_of_sixty_four_hosts_go_in_two_levels(moment):
+    assert moment.among(64)[:2] == (3 * 2 + 1, 3 * 14 + 63)
+
+
+@pytest.mark.parametrize("size", [1, 5, 29])
+def test_any_number_of_hosts_get_the_bits_of_one_process(moment, size):
+    assert moment.among(size)[0] == {1: 0, 5: 4, 29: 7}[size]
+
+
+def test_each_further_iteration_takes_three_rounds(tmp_path):
+    assert Moment(tmp_path, 3, "model.hidden=[16]", "workers=256", "defense.iterations=3").among(4)[0] == 10
