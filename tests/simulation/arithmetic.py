@@ -45,7 +45,7 @@ def snapshot_hash(version):
 
 def sight(version, inputs):
     """What the lab makes of the pairs of worker and digest that it is shown."""
-    return derive(version.state.model, *sorted(inputs))
+    return derive(version.state.model, version.standing.convicted, *sorted(inputs))
 
 
 def crafted_input(seen, worker):

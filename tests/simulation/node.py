@@ -48,12 +48,12 @@ class Node:
         self.hash_snapshot, self.has_input = ledger_calls.hash_snapshot, inputs.has
         self.step_of_input = inputs.step_of
 
-        self._generation = 0  # of the work that has not been abandoned
+        self._generation = self._dismissals = 0  # of the work that has not been abandoned, and of the checks
         self._requests = []
         self._borrowed = set()
         self._parts = {}  # what each machine sent, by ticket and topic
         self._waiting = {}  # the machines whose parts are needed, and the call to make, likewise
-        self._pooled = None  # of the seal that has been combined
+        self._pooled = {}  # by the ticket of each seal that has been combined
 
         self.agent = Agent(scenario.setting, scenario.timing, self, machine, random.getrandbits(56))
         self.process.later(random.uniform(0.05, 0.4), self.agent.on_workers_started)
@@ -198,13 +198,18 @@ class Node:
 
     def abandon(self):
         self._generation += 1
-        for request in self._requests:
-            request.withdrawn = True
-        self._requests, self._waiting, self._pooled = [], {}, None
-        self._borrowed = set()
+        self._waiting, self._pooled = {}, {}
+        self.dismiss()
 
     def dismiss(self):
-        self.abandon()
+        self._dismissals += 1
+        for request in self._requests:
+            request.withdrawn = True
+        self._requests, self._borrowed = [], set()
+
+    def _unless_dismissed(self, call):
+        dismissals = self._dismissals
+        return lambda *args: call(*args) if dismissals == self._dismissals else None
 
     def _unless_abandoned(self, call):
         generation = self._generation
@@ -229,8 +234,8 @@ class Node:
         slices = range(member.first_stripe, member.end_stripe)
 
         def on_pieces(inputs):
-            self._pooled = pool(version.state, inputs)
-            hashes = [slice_of(self._pooled, index) for index in slices]
+            self._pooled[ticket] = pool(version.state, inputs)
+            hashes = [slice_of(self._pooled[ticket], index) for index in slices]
             then = partial(on_slices, dict(zip(slices, hashes, strict=True)), self.now() - began_at)
             self._on_host_seal(ticket, HostSeal.on_combined, slices)
             self._all_gather(begin, (ticket, "slices"), hashes, then)
@@ -249,6 +254,9 @@ class Node:
         self.links[machine][BULK].send(((ticket, worker), [digest]))
 
     def ask_peer(self, ticket, version, claim, lender):
+        self._world.on_draw_shown(version)
+
+        @self._unless_dismissed
         def ask(parents):
             self._borrowed.add((claim.subject, parents[0]))
             then = partial(self._on_host_seal, ticket, HostSeal.on_peer, claim.signer)
@@ -262,11 +270,11 @@ class Node:
     def ask_owners(self, ticket, claims):
         for claim in claims:
             then = partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
-            self._ask(Request(claim, slice_of(self._pooled, claim.subject), then))
+            self._ask(Request(claim, slice_of(self._pooled[ticket], claim.subject), then))
 
     def recheck_slice(self, ticket, index):
         self._referee(
-            slice_of(self._pooled, index),
+            slice_of(self._pooled[ticket], index),
             partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index),
         )
 
@@ -288,7 +296,7 @@ class Node:
     def _referee(self, truth, then):
         world = self._world
 
-        @self._unless_abandoned
+        @self._unless_dismissed
         def answer():
             if world.stopped_referees[self.machine]:
                 self.process.later(0.1, answer)

@@ -14,7 +14,7 @@ from tests.simulation.arithmetic import (
     snapshot_hash,
 )
 from turncoat.protocol.draw import make_draw
-from turncoat.protocol.messages import Begin, Found
+from turncoat.protocol.messages import Begin, Found, Propose
 from turncoat.protocol.participation import line
 from turncoat.protocol.record import contents_of, decode_lab, quorum, stores_inputs, stores_snapshot
 from turncoat.protocol.statements import NOTHING, hash_of
@@ -128,6 +128,20 @@ class Fair(Checker):
 
 class Recomputable(Checker):
     """A record's aggregate and proofs follow from what is logged, and no audited lie is in the aggregate."""
+
+    def __init__(self, world):
+        super().__init__(world)
+        self._proposed = set()
+
+    def on_message(self, message):
+        if isinstance(message, Propose):
+            self._proposed.add((message.basis, *message.convicted))
+
+    def on_draw_shown(self, version):
+        """A worker who knew a draw while the step under it is judged could have it dropped by a lie."""
+        standing = version.standing
+        is_judged = version in self.world.versions or (standing.basis, *standing.convicted) in self._proposed
+        self.require(is_judged, f"a peer learns the draw of step {standing.step + 1} too soon")
 
     def on_commit(self, record, before, lab):
         spec, standing, step = self.spec, before.standing, f"step {record.step}"

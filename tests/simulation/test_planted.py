@@ -191,7 +191,8 @@ def a_commit_vouches_for_the_proposals_above_it(patch):
         while (
             self.version
             and self.version.record_hash == committed.record_hash
-            and self._recorded(self.step + 1)
+            and (round_ := self._round_on(self.step + 1))
+            and round_.version.record_hash
         ):
             self._adopt(self._rounds[1].version)
 
@@ -235,6 +236,16 @@ def a_referee_is_asked_before_the_seal_has_its_entries(patch):
 def a_report_waits_for_a_silent_worker(patch):
     original = Round.is_due
     patch(Round, "is_due", lambda self, ports, attendance, s: original(self, ports, attendance, 1e9 * s))
+
+
+@against("Recomputable")
+def peers_are_asked_before_the_last_step_is_judged(patch):
+    after(patch, HostSeal, "__init__", lambda self, *_: self._is_checked or self._start_audits())
+
+
+@against("Recomputable")
+def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
+    patch(LeaderSeal, "ends_attempt", False)
 
 
 def breaches(seed):

@@ -89,8 +89,12 @@ class World:
     def on_message(self, sender, node, message):
         self.log(node.machine, "from", sender, message)
         self.fair.on_message(sender, node, message)
+        self.recomputable.on_message(message)
         own_step = message.step if isinstance(message, Seal) else 0  # it may come before the last commit
         self.faults.at(max(own_step, self.ledger.lead.step + 1), type(message).__name__)
+
+    def on_draw_shown(self, version):
+        self.recomputable.on_draw_shown(version)
 
     def on_adopt(self, node, version):
         self.log(node.machine, "applies step", version.standing.step)

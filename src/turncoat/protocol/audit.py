@@ -119,11 +119,6 @@ class Case:
     def must_reseal(self) -> bool:
         return self.spec.audit.expel and bool(self._false_inputs)
 
-    @property
-    def moves_line(self) -> bool:
-        """Whether it expels somebody whose place in the next draw the hosts have yet to give away."""
-        return bool(self.convictions and self.spec.is_partial and self.spec.audit.expel)
-
     def seal(self, entries: Iterable[Entry], malformed: Iterable[Subject] = ()) -> Draw:
         self.suspend()
         if self.spec.exchange.late == "wait" and not self.entries:

@@ -1,4 +1,4 @@
-"""The host's state machine: one committed version, a few proposals on top of it, and a candidate on those.
+"""The host's state machine: one committed version, a few proposals on top of it, and candidates on those.
 
 A version is adopted only under a record hash that etcd has shown, so hosts apply the same steps in
 the same order. Everything else here is work in progress that any new attempt may throw away.
@@ -42,7 +42,7 @@ class Host:
         self._machine, self._boot = machine, boot
         self.version: Version | None = None  # committed; its step only rises
         self.begin: Begin | None = None  # the attempt that this host is a member of
-        self._seals: list[HostSeal] = []  # of the steps after `version`. All but the last are proposed
+        self._seals: list[HostSeal] = []  # of the steps after `version`
         self._latest_attempt = Attempt(0, 0)  # only rises
         self.leader = machine  # of that attempt
         self._head = 0  # the step to restore up to
@@ -50,7 +50,7 @@ class Host:
         self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
         self.nearly_back: set[int] = set()  # those whose parent is only a step or two from one that is here
         self._restoring_from = -1
-        # On top of `version`, of each proposal, and of any candidate. Only the last has requests.
+        # On top of `version`, of each proposal, and of each candidate. Only the last has requests.
         # They outlive their attempt, whose commits may have gone through.
         self._rounds: list[Round] = []
         self._found: list[Found] = []
@@ -76,14 +76,12 @@ class Host:
     def host_seal_of(self, ticket: Ticket) -> HostSeal | None:
         return next((each for each in self._seals if each.ticket == ticket), None)
 
-    def _recorded(self, step: int) -> Round | None:
-        """The round on top of this step, if that is the committed one or has been proposed."""
+    def _round_on(self, step: int) -> Round | None:
         index = step - self.step
-        round_ = self._rounds[index] if 0 <= index < len(self._rounds) else None
-        return round_ if round_ and round_.version.record_hash else None
+        return self._rounds[index] if 0 <= index < len(self._rounds) else None
 
     def _has_record(self, step: int, record_hash: bytes) -> bool:
-        return (round_ := self._recorded(step)) is not None and round_.version.record_hash == record_hash
+        return (round_ := self._round_on(step)) is not None and round_.version.record_hash == record_hash
 
     def has_enough_workers(self, begin: Begin) -> bool:
         """Whether the members of an attempt run enough workers for a seal."""
@@ -121,6 +119,9 @@ class Host:
             self._adopt(self._rounds[1].version)
 
     def on_restored(self, version: Version) -> None:
+        first = self.host_seal
+        if first and first.candidate and not first.proposed and first.candidate.standing == version.standing:
+            self._on_record(first, version)  # whose proposal is late
         self.on_committed(Committed(version.standing.step, version.record_hash))
         if version.standing.step > self.step:
             self._adopt(version)
@@ -175,10 +176,10 @@ class Host:
         while self._rounds[-1] is not round_:
             self._silence(self._rounds.pop())
 
-    def _is_too_far(self, proposals: Sequence[HostSeal]) -> bool:
+    def _is_too_far(self, seals: Sequence[HostSeal]) -> bool:
         """Whether a candidate on top of these must wait. What it owes the keepers follows from commits."""
-        return len(proposals) > self._setting.most_ahead or any(
-            each.inputs or stores_inputs(self._spec, each.step) for each in proposals
+        return len(seals) > self._setting.most_ahead or any(
+            each.inputs or stores_inputs(self._spec, each.step) for each in seals
         )
 
     # Attempts
@@ -332,19 +333,32 @@ class Host:
         self._report()
 
     def on_seal(self, seal: Seal) -> None:
-        begin, round_, seals = self.begin, self._recorded(seal.step - 1), self._seals
+        begin, round_, seals = self.begin, self._round_on(seal.step - 1), self._seals
         if not (begin and round_ and begin.attempt == seal.ticket.attempt):
             return
-        self._ports.abandon()
+        if len(round_.version.standing.convicted) != seal.convicted:  # the leader has dropped it since
+            return
+        is_judged = bool(round_.version.record_hash)
+        if seals and seals[-1].step >= seal.step:
+            self._ports.abandon()
+            seals[:] = [each for each in seals if each.step < seal.step]
+        elif is_judged:
+            self._ports.dismiss()  # referees who look into a stall
         self._drop_rounds_after(round_)
-        seals[:] = [each for each in seals if each.step < seal.step]
         self._patience_s = seal.patience_s
         for worker in round_.entries:  # also one that only just missed the preview
             self._attendance.on_time(worker, round_.step)
         for worker in round_.owing - round_.newcomers:
             self._attendance.on_missed(worker, round_.step)
         assignment = Assignment(
-            self._machine, self.leader, begin, round_.version, seal, self._is_too_far(seals), seals
+            self._machine,
+            self.leader,
+            begin,
+            round_.version,
+            seal,
+            self._is_too_far(seals),
+            seals,
+            not is_judged,
         )
         seals.append(
             HostSeal(self._setting, self._ports, self._attendance, self.storing, assignment, self._go_ahead)
@@ -359,7 +373,7 @@ class Host:
         self._ask()
 
     def on_recompute(self, recompute: Recompute) -> None:
-        round_ = self._recorded(recompute.step - 1)
+        round_ = self._round_on(recompute.step - 1)
         if self.begin and round_ and self.begin.attempt == recompute.attempt:
             for recheck in recompute.rechecks:
                 self._ports.recompute(round_.version, recheck)
@@ -370,5 +384,13 @@ class Host:
 
     def on_propose(self, propose: Propose) -> None:
         if host_seal := self.host_seal_of(propose.ticket):
-            self._ports.dismiss()  # whoever has not answered by now is not needed
-            self._rounds[-1].version = host_seal.on_propose(propose)
+            self._on_record(host_seal, host_seal.on_propose(propose))
+
+    def _on_record(self, host_seal: HostSeal, version: Version) -> None:
+        """A later seal rests on the guess that this step convicts nobody. If it does, the attempt ends."""
+        self._ports.dismiss()  # whoever has not answered by now is not needed
+        index = host_seal.step - self.step
+        guessed = self._rounds[index].version.standing.convicted
+        self._rounds[index].version = host_seal.proposed = version
+        if index < len(self._seals) and guessed == version.standing.convicted:
+            self._seals[index].begin_checks()

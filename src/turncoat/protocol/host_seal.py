@@ -7,8 +7,8 @@ for as long as the lab is at work on an answer.
 Peers and referees are asked at the seal, and owners as soon as the defense has run. So they use cores that
 the exchanges leave idle, and the record is made and stored while the next inputs are computed.
 
-A seal may come while the steps before are only proposed. If they are too many, the host combines, and asks
-owners and peers, but takes no candidate and reports nothing until a commit makes room.
+A seal may come while the steps before are not committed. Nobody is asked to check it until they are all
+proposed. If they are too many, the host takes no candidate and reports nothing until a commit makes room.
 """
 
 import math
@@ -39,8 +39,9 @@ class Assignment(NamedTuple):
     begin: Begin
     version: Version
     seal: Seal
-    is_early: bool = False  # its candidate must wait for a commit
+    awaits_room: bool = False  # its candidate must wait for a commit
     seals: Sequence["HostSeal"] = ()  # all that the host has at any time
+    awaits_record: bool = False  # of the step before, which is still being judged
 
 
 def _workers_on(placement: Sequence[int], machine: int) -> list[int]:
@@ -59,7 +60,9 @@ class HostSeal:
     ) -> None:
         """`go_ahead` is called once, when the next step may start on the candidate."""
         self._setting, self._spec, self._ports, self._attendance = setting, setting.spec, ports, attendance
-        self._machine, self._leader, begin, version, seal, self._is_early, self._seals = assignment
+        self._machine, self._leader, begin, version, seal, self._awaits_room, self._seals, awaits_record = (
+            assignment
+        )
         self._begin, self._version, self._seal = begin, version, seal
         self._go_ahead, self._here = go_ahead, _workers_on(begin.placement, self._machine)
         self.ticket = seal.ticket
@@ -67,6 +70,8 @@ class HostSeal:
         self.candidate: Version | None = None
         self.proposed: Version | None = None  # the candidate under the hash of its record
 
+        self._is_checked = False
+        self._slices: range | None = None  # once combined
         self._peers: set[int] = set()  # drawn here, and not heard yet
         self._answers: list[tuple[int, Signed | None]] = []
         self._owners: set[tuple[int, int]] = set()  # pairs of worker and slice not heard yet
@@ -89,7 +94,16 @@ class HostSeal:
         self._acks: dict[int, int] = {}  # likewise
 
         ports.combine(begin, version, seal)
+        if not awaits_record:
+            self.begin_checks()
+
+    def begin_checks(self) -> None:
+        self._is_checked = True
         self._start_audits()
+        if self._slices is not None:
+            self.on_combined(self._slices)
+        self._set_deadline()
+        self._advance()
 
     def on_tick(self) -> None:
         now = self._ports.now()
@@ -115,6 +129,9 @@ class HostSeal:
 
     def on_combined(self, slices: range) -> None:
         """The defense has run on the slices that this host holds."""
+        self._slices = slices
+        if not self._is_checked:
+            return
         standing, contents = self._version.standing, self._seal.contents
         workers = [worker for worker in self._here if self._entry_of(worker)]
         owned = owned_slices(self._spec, standing.basis, slices, len(workers))
@@ -133,12 +150,12 @@ class HostSeal:
             self._deadline = self._ports.now() + wait_s
 
     def on_room(self) -> None:
-        built, self._built_early, self._is_early = self._built_early, None, False
+        built, self._built_early, self._awaits_room = self._built_early, None, False
         if built:
             self.on_built(built)
 
     def on_built(self, built: Built) -> None:
-        if self._is_early:
+        if self._awaits_room:
             self._built_early = built
             return
         standing = self._version.standing.after(self._seal.entries, built.outcome, (), self._seal.contents)
@@ -233,6 +250,12 @@ class HostSeal:
     def owes(self, keeper: int) -> bool:
         return bool(self._propose and keeper in self._propose.keepers) and keeper not in self._acks
 
+    def _set_deadline(self) -> None:
+        """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
+        if self._built and self._is_checked and self._spec.exchange.late == "drop":
+            wait_s = max(self._seal.patience_s, Timing.deadline_factor * self._built.took_s)
+            self._deadline = self._ports.now() + wait_s
+
     def _truth(self, index: int) -> bytes:
         assert self._built
         return self._built.truth(index)
@@ -292,7 +315,7 @@ class HostSeal:
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
-        if self._reported or self._built is None or self._note is None:
+        if self._reported or self._built is None or self._note is None or not self._is_checked:
             return
         if self._peers or self._owners:
             if not self._awaits(chain(self._peers, (worker for worker, _ in self._owners))):

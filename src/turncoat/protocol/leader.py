@@ -3,9 +3,12 @@
 It holds nothing that a successor needs. Whatever goes wrong, it begins a new attempt on top of the
 last committed step, or resigns. Only the etcd transaction decides whether a step happened.
 
-One step at a time is sealed and judged. Its record then joins the proposals, which are stored and committed
-in order while the next steps go on. A new attempt drops them. So whatever must last waits until there are
-none: a conviction, the run's end, and any attempt that no fault forces.
+A step passes three stages, each of which takes the steps in order: it is sealed, judged, and committed.
+
+- Steps are sealed early, on the guess that those still to be judged convict nobody. Nobody is asked to check
+  such a seal until its turn, so no worker can learn a draw and then have it dropped.
+- Records wait as proposals for the keepers and etcd. A new attempt drops them. So whatever must last waits
+  until there are none: a conviction, the run's end, and any attempt that no fault forces.
 """
 
 from collections import deque
@@ -87,6 +90,8 @@ class Leader:
 
         self._case: Case | None = None  # of the step after the proposals. It outlives its attempts
         self._leader_seal: LeaderSeal | None = None  # of that step, until its record is made
+        self._early: deque[LeaderSeal] = deque()  # of the steps after it
+        self._convicted_in = -1  # the last step that convicted somebody
         self._found: list[Found] = []
         self._examined = False
 
@@ -155,6 +160,7 @@ class Leader:
 
     def _start(self, boots: Mapping[int, int], topped_up: int | None = None) -> None:
         self._leader_seal, self._gatherings, self._examined = None, {}, False
+        self._early.clear()
         if self._proposals:
             self._case, self._proposals, self._end_after_proposals = self._proposals[0].case, deque(), None
         if self._case and topped_up is not None:
@@ -306,7 +312,7 @@ class Leader:
             self._commit_if_stored()
         elif self._end_after_proposals or self._head == self._spec.steps:
             self._end(self._end_after_proposals or Status("finished"))
-        elif done.case.moves_line:
+        elif done.ends_attempt:
             self._start_anew()
         else:
             self._review(admit=True)
@@ -332,7 +338,7 @@ class Leader:
         if self._case:
             pass
         elif self._proposals:
-            if (last := self._proposals[-1]).after and not last.case.moves_line:
+            if (last := self._proposals[-1]).after and not last.ends_attempt:
                 self._case = Case(self._spec, last.after)
         elif version and version.record_hash == self._head_hash:
             self._case = Case(self._spec, version.standing)
@@ -352,9 +358,15 @@ class Leader:
         case, input_deadline = self._open_case(), self._input_deadline()
         if self._is_ending or case is None or input_deadline is None:
             return
-        if self._leader_seal is None:
-            (self._gather_ahead if self._proposals else self._gather)(case, input_deadline)
+        if self._leader_seal is None and not self._proposals:
+            self._gather(case, input_deadline)
+        elif self._leader_seal is None and self._may_close_ahead(case, input_deadline):
+            self._leader_seal = self._close(case, input_deadline)
         self._audit(case)
+        self._judge(case, input_deadline)
+        self._look_ahead()
+
+    def _judge(self, case: Case, input_deadline: InputDeadline) -> None:
         leader_seal = self._leader_seal
         if not (leader_seal and leader_seal.is_reported and case.settled) or leader_seal.awaits_snapshot:
             return
@@ -369,13 +381,29 @@ class Leader:
         else:
             self._propose(leader_seal, NOTHING)
 
-    def _gather_ahead(self, case: Case, input_deadline: InputDeadline) -> None:
-        """Not if another attempt is due, whose frames would only queue behind these."""
+    def _look_ahead(self) -> None:
+        """Not right after a conviction, since they come in runs."""
+        judged = self._leader_seal
+        if not (judged and self._setting.seals_early) or self._is_ending:
+            return
+        if judged.case.convictions or judged.case.step == self._convicted_in + 1:
+            return
+        last = self._early[-1] if self._early else judged
+        if last.next_case is None and (own := self._host.host_seal_of(last.ticket)) and own.candidate:
+            last.next_case = Case(self._spec, own.candidate.standing)
+        case = last.next_case
+        input_deadline = self._gatherings.get((case.step, case.standing.basis)) if case else None
+        if case and input_deadline and self._may_close_ahead(case, input_deadline):
+            last.is_overtaken = True
+            if early := self._close(case, input_deadline):
+                self._early.append(early)
+
+    def _may_close_ahead(self, case: Case, input_deadline: InputDeadline) -> bool:
+        """Of the commits. Not if another attempt is due, whose frames would only queue behind these."""
         now, membership = self._ports.now(), self._membership
         if not input_deadline.closed(case.barred, now) or input_deadline.needs_the_late(case.barred, now):
-            return
-        if not membership.needs_attempt(membership.able(admit=True), may_move=True):
-            self._close(case, input_deadline)
+            return False
+        return not membership.needs_attempt(membership.able(admit=True), may_move=True)
 
     def _gather(self, case: Case, input_deadline: InputDeadline) -> None:
         now = self._ports.now()
@@ -394,13 +422,13 @@ class Leader:
             elif is_stalled and case.is_hopeless(input_deadline.malformed, input_deadline.withheld):
                 case.examine(input_deadline.malformed.values())  # some may have come since
         else:
-            self._close(case, input_deadline)
+            self._leader_seal = self._close(case, input_deadline)
 
-    def _close(self, case: Case, input_deadline: InputDeadline) -> None:
+    def _close(self, case: Case, input_deadline: InputDeadline) -> LeaderSeal | None:
         if input_deadline.wants_preview:
             self._preview(case.step, input_deadline, case.barred)
-        else:
-            self._leader_seal = self._first_seal(case, input_deadline)
+            return None
+        return self._first_seal(case, input_deadline)
 
     def _redraw(self, case: Case, input_deadline: InputDeadline) -> bool:
         """Top the draw up if it lacks its quorum, and take that back if the first draw gets one after all.
@@ -444,14 +472,16 @@ class Leader:
         ]
         draw = case.seal(input_deadline.admissible(case.barred), malformed)
         ticket = self._next_ticket()
+        entries, convicted = admitted(case.entries), len(case.standing.convicted)
         seal = Seal(
-            ticket, case.step, admitted(case.entries), draw.peers, input_deadline.patience_s, case.contents
+            ticket, case.step, entries, draw.peers, input_deadline.patience_s, case.contents, convicted
         )
         spread_seal(self._setting, self._ports, self._contacts.machine, self._begin, seal)
         return LeaderSeal(self._setting, self._begin, ticket, case, self._servers)
 
     def _reseal(self, case: Case, input_deadline: InputDeadline) -> None:
         self._leader_seal = None
+        self._early.clear()
         self._gatherings = {(case.step, case.standing.basis): input_deadline}
         if input_deadline.count(case.barred) >= quorum(self._spec.drawn):
             self._leader_seal = self._seal(case, input_deadline)
@@ -492,6 +522,12 @@ class Leader:
             self._ports.send(machine, propose)
         self._proposals.append(leader_seal)
         self._leader_seal = self._case = None
+        if leader_seal.case.convictions:
+            self._convicted_in = leader_seal.case.step
+            self._early.clear()
+        elif self._early:
+            self._leader_seal = self._early.popleft()
+            self._case = self._leader_seal.case
         self._advance()
 
     def _commit_if_stored(self) -> None:

@@ -52,12 +52,20 @@ class LeaderSeal:
         self.refusals: dict[int, str] = {}
         self.at_work: set[int] = set()  # machines whose report has waited for the lab
         self.awaits_snapshot = False
+        self.next_case: Case | None = None  # on the guess that this step convicts nobody
+        self.is_overtaken = False  # by a preview or a seal of that
         self.record_hash: bytes | None = None  # once proposed
         self.after: Standing | None = None  # likewise
 
     @property
     def unreported(self) -> list[int]:
         return [machine for machine in self._machines if machine not in self._reports]
+
+    @property
+    def ends_attempt(self) -> bool:
+        """Whether hosts have begun the next step without its convictions: in the lab, or in the draw."""
+        moves_line = self._spec.is_partial and self._spec.audit.expel
+        return bool(self.case.convictions) and (self.is_overtaken or moves_line)
 
     @property
     def is_reported(self) -> bool:

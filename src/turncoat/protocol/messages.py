@@ -102,7 +102,7 @@ class Begin(Tagged, frozen=True):
 class Preview(Tagged, frozen=True):
     """The lab may see these inputs, and must then send those that it holds back.
 
-    It may come as soon as the step before has been proposed.
+    It may come as soon as every member has a candidate for the step before.
     """
 
     ticket: Ticket
@@ -120,7 +120,7 @@ class Preview(Tagged, frozen=True):
 
 
 class Seal(Tagged, frozen=True):
-    """It too may come as soon as the step before has been proposed."""
+    """It too may come as soon as every member has a candidate for the step before."""
 
     ticket: Ticket
     step: int
@@ -128,6 +128,7 @@ class Seal(Tagged, frozen=True):
     peers: list[tuple[int, int]]
     patience_s: float  # how long to wait for owners and peers
     contents: bytes  # `contents_of` the entries
+    convicted: int = 0  # how many it takes to have been, in the steps before
 
 
 class Entries(Tagged, frozen=True):

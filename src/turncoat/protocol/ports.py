@@ -28,7 +28,8 @@ class Setting:
     leaving: Sequence[int] = field(default=(), kw_only=True)  # those of them that are home to no worker
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
-    most_ahead: int = 0  # proposals that may lie under a host's candidate. Each holds a step's memory
+    most_ahead: int = 0  # uncommitted steps that may lie under a candidate. Each holds a step's memory
+    seals_early: bool = False  # a step may be previewed and sealed before the last has its verdicts
     fan: int = (
         0  # machines to which each passes a seal's entries. This and the next follow the run's size if 0
     )

@@ -61,7 +61,7 @@ class SealRelay:
             self._deliver()
 
     def on_recompute(self, recompute: Recompute) -> None:
-        if self._seal and self._seal.ticket.attempt == recompute.attempt:
+        if self._seal and (self._seal.ticket.attempt, self._seal.step) == (recompute.attempt, recompute.step):
             self._recomputes.append(recompute)
         else:
             self._host.on_recompute(recompute)
