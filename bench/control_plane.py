@@ -45,7 +45,9 @@ class Cluster:
     def __init__(self, workers: int, machines: int) -> None:
         audit, optimizer = AuditSpec(peers=32, spot=16, expel=False), OptimizerSpec(worker_momentum=0.9)
         spec = Spec(workers=workers, steps=1000, audit=audit, optimizer=optimizer)
-        self.setting = Setting(spec, max(64, workers // 16), [CORES] * machines, [0, 1, 2], most_ahead=2)
+        self.setting = Setting(
+            spec, max(64, workers // 16), [CORES] * machines, [0, 1, 2], most_ahead=2, seals_early=True
+        )
         self.now, self.lead = 0.0, Lead(step=0, record_hash=TRUTH)
         self.profile, self.profiled = cProfile.Profile(), -1
         self._events: list[tuple[float, int, Machine, Callable[..., None], tuple[Any, ...]]] = []

@@ -72,7 +72,7 @@ def incarnations_are_not_compared(patch):
     patch("tests.simulation.ledger.Ledger.still_incarnate", lambda self, acks: True)
 
 
-@against("Recomputable", 56)
+@against("Recomputable", 135)
 def an_input_that_missed_the_preview_is_sealed(patch):
     after(patch, InputDeadline, "on_arrived", lambda self, *_: self._late.clear())
 
@@ -243,7 +243,7 @@ def peers_are_asked_before_the_last_step_is_judged(patch):
     after(patch, HostSeal, "__init__", lambda self, *_: self._is_checked or self._start_audits())
 
 
-@against("Recomputable")
+@against("Recomputable", 104)
 def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
     patch(LeaderSeal, "ends_attempt", False)
 

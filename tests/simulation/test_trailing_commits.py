@@ -1,4 +1,4 @@
-"""Steps go on while those before them are still being stored and committed."""
+"""Steps go on while those before them are still being judged, stored and committed."""
 
 from itertools import pairwise
 from statistics import median
@@ -12,6 +12,7 @@ from tests.simulation.scenario import Scenario
 from tests.simulation.workers import Liar
 from tests.simulation.world import World, simulate
 from turncoat.host.room_ahead import with_room_ahead
+from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Report, Seal
 from turncoat.protocol.ports import Setting
@@ -21,11 +22,11 @@ from turncoat.spec.schema import AuditSpec, Spec, StorageSpec
 SLOW_STEP = 12
 
 
-def scenario_of(most_ahead, steps=30, faults=(), inputs_every=4000):
+def scenario_of(most_ahead, steps=30, faults=(), inputs_every=4000, seals_early=False, expel=False):
     """Steps of about 80 ms, each with a preview."""
-    audit, storage = AuditSpec(peers=4, spot=2, expel=False), StorageSpec(inputs_every=inputs_every)
+    audit, storage = AuditSpec(peers=4, spot=2, expel=expel), StorageSpec(inputs_every=inputs_every)
     spec = Spec(workers=16, steps=steps, audit=audit, storage=storage)
-    setting = Setting(spec, 16, [1] * 4, [0, 1, 2], most_ahead=most_ahead)
+    setting = Setting(spec, 16, [1] * 4, [0, 1, 2], most_ahead=most_ahead, seals_early=seals_early)
     liars = {0: Liar(("held", "hasty"), 1, 1.0)}
     return Scenario(0, setting, Timing(), liars, list(faults), Timing.tick_s, 0.028, 0.001, 0.005)
 
@@ -62,6 +63,39 @@ def test_a_commit_of_250_ms_delays_no_step_where_hosts_have_room(monkeypatch, mo
     gaps_s = [after - before for before, after in pairwise(sealed_at.values())][SLOW_STEP - 2 :]
     assert median(gaps_s) < 0.08
     assert (max(gaps_s) < 1.5 * median(gaps_s)) == bool(most_ahead)
+
+
+def delay_notes(monkeypatch, steps, delay_s):
+    def on_noted(self, note):
+        self._ports.process.later(delay_s * (self.step in steps), real, self, note)
+
+    real = HostSeal.on_noted
+    monkeypatch.setattr(HostSeal, "on_noted", on_noted)
+
+
+@pytest.mark.parametrize("seals_early", [False, True])
+def test_neither_do_verdicts_that_take_250_ms(monkeypatch, seals_early):
+    delay_notes(monkeypatch, [SLOW_STEP], 0.25)
+    _, sealed_at, _ = run(scenario_of(4, seals_early=seals_early))
+    gaps_s = [after - before for before, after in pairwise(sealed_at.values())][SLOW_STEP - 2 :]
+    assert (max(gaps_s) < 1.5 * median(gaps_s)) == seals_early
+
+
+@pytest.mark.parametrize(("lie", "reason"), [("bad_owner", "false_slice"), ("huge", "false_input")])
+@pytest.mark.parametrize("expel", [False, True])
+def test_steps_that_were_sealed_early_are_made_again_after_a_conviction(monkeypatch, lie, reason, expel):
+    def versions(seals_early):
+        scenario = scenario_of(4, SLOW_STEP + 6, seals_early=seals_early, expel=expel)
+        scenario.liars[5] = Liar((lie,), SLOW_STEP, 1.0)
+        world, sealed_at, _ = run(scenario)
+        assert [each.reason for each in world.records[SLOW_STEP - 1].convictions] == [reason]
+        assert (sealed_at[SLOW_STEP + 2] - sealed_at[SLOW_STEP] < 0.25) == (
+            seals_early and lie == "bad_owner"
+        )
+        return [(version.standing, version.state) for version in world.versions]
+
+    delay_notes(monkeypatch, [SLOW_STEP], 0.25)
+    assert versions(True) == versions(False)
 
 
 @pytest.mark.parametrize("most_ahead", [0, 1, 4])

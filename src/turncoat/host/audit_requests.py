@@ -46,7 +46,8 @@ class AuditRequests:
         self._lent: dict[Lent, Bytes] = {}  # may arrive before their seal
         self._borrowers: dict[Lent, Callable[[Bytes], None]] = {}
         self._borrowed: dict[int, Bytes] = {}  # by worker, for a referee who checks the peer
-        self.handouts: dict[int, Handout] = {}  # for each slice here, once the defense has run
+        self.handouts: dict[Ticket, dict[int, Handout]] = {}  # for each slice here, once the defense has run
+        self._handed_out: dict[int, Handout] = {}  # those of the seal that is being checked
 
     def asked(self, kind: str) -> list[int]:
         """The workers who owe this seal a statement of this kind, even if they still await a parent."""
@@ -56,15 +57,16 @@ class AuditRequests:
         return self._services.host_workers.is_at_work(workers, on_inputs=False)
 
     def abandon(self) -> None:
+        self.handouts.clear()
+        self.dismiss()
+
+    def dismiss(self) -> None:
         for live in self._live.values():
             self._services.host_workers.withdraw(live)
         for live in self._refereed:
             live.withdrawn = True
         self._live, self._refereed, self._claims, self._borrowers, self._borrowed = {}, [], [], {}, {}
-        self.handouts = {}
-
-    def on_ticket(self, ticket: Ticket) -> None:
-        self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
+        self._handed_out = {}
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         header, data = (
@@ -114,7 +116,9 @@ class AuditRequests:
         else:
             self._borrowers[key] = ask
 
-    def ask_owners(self, claims: Sequence[Statement], then: Hearer) -> None:
+    def ask_owners(self, ticket: Ticket, claims: Sequence[Statement], then: Hearer) -> None:
+        self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
+        self._handed_out = self.handouts.pop(ticket)
         self._claims += claims
         on_answer = partial(self._on_answer, then)
         self._ask([self._slice(claim, on_answer) for claim in claims])
@@ -172,7 +176,7 @@ class AuditRequests:
         return Live(request, (version.state, parent), on_answer)
 
     def _slice(self, claim: Statement, on_answer: Callable[[Live, Answer], None]) -> Live:
-        handout = self.handouts[claim.subject]
+        handout = self._handed_out[claim.subject]
         request = SliceRequest(next(self._services.host_workers.numbers), claim, handout.work)
         return Live(request, handout.holds, on_answer)
 

@@ -215,8 +215,17 @@ class Combining:
 
     def may_guess(self, exchange: Exchange) -> bool:
         """A plug-in would notice a call that comes to nothing, and so would the stripes' matrix."""
-        has_plugin = self._spec.optimizer.file or plugin_files_of(self._spec.defense)
-        return not has_plugin and not isinstance(exchange, Stripes)
+        return not self._has_plugin and not isinstance(exchange, Stripes)
+
+    @property
+    def may_be_in_vain(self) -> bool:
+        """Whether whole steps may be made on a guess, with their previews."""
+        lab = self._rules.lab
+        return self._may_sum and lab.may_craft_in_vain and not (self._has_plugin or lab.plugins())
+
+    @property
+    def _has_plugin(self) -> bool:
+        return bool(self._spec.optimizer.file or plugin_files_of(self._spec.defense))
 
     def _takes_sums(self, version: Version, group: Group) -> bool:
         """From what all members know alike. Within one computer, sums spare the copies of all pieces."""

@@ -47,7 +47,6 @@ class Guess:
         self.crafted: tuple[Sequence[Examined], Seen] | None = None
         self.on_released: Callable[[Collection[int]], None] | None = None  # once the preview has come
         self.undrafted: Collection[int] = ()
-        self.is_abandoned = False  # unless the seal that follows takes it up
 
     def is_shown(self, standing: Standing, preview: Preview) -> bool:
         return (

@@ -198,6 +198,7 @@ class RealPorts:
         most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
         most_slices *= bool(self._peers(setting))
         self._combining = combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
+        setting = replace(setting, seals_early=combining.may_be_in_vain and not spec.fault)
         self._preparing = Pool("prepare", 1)
         self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases
@@ -544,7 +545,7 @@ class RealPorts:
         self._teamwork.abandon()
 
     def dismiss(self) -> None:
-        self._audit_requests.abandon()
+        self._audit_requests.dismiss()
 
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:
         def on_previewed(undrafted: Collection[int]) -> None:
@@ -576,7 +577,7 @@ class RealPorts:
         host_seal = self.agent.host.host_seal_of(ticket)  # its requests are withdrawn before it goes
         assert host_seal
         self._audit_requests.ask_owners(
-            claims, lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed)
+            ticket, claims, lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed)
         )
 
     def recheck_slice(self, ticket: Ticket, index: int) -> None:

@@ -50,25 +50,24 @@ class Teamwork:
         self._phases, self._at, self._may_work = phases, at, may_work
         self.mailbox = Mailbox()
         self._draft_timer: asyncio.TimerHandle | None = None
-        self._sealed: tuple[Job, Seal] | None = None  # the latest, until it is abandoned
+        self._unnoted: list[Job] = []  # of the seals whose work has not ended
+        self._seal: Seal | None = None  # the latest, until it is abandoned
+        self._sealed_in: Attempt | None = None
         self._guess: Guess | None = None  # of the next seal
         self._guessed_wrong_in: Attempt | None = None  # at the last one
 
     def abandon(self) -> None:
-        """A seal abandons first, and may then take up the guess."""
-        if self._sealed:
-            self._sealed[0].abandon()
-            self._sealed = None
-        if self._guess:
-            self._guess.is_abandoned = True
-            asyncio.get_running_loop().call_soon(self._drop, self._guess)
+        while self._unnoted:
+            self._unnoted.pop().abandon()
+        self._seal = None
+        self._drop(self._guess)
         self._audit_requests.abandon()
         self._stop_waiting_for_drafts()
 
     def on_asked(self, begin: Begin, version: Version) -> None:
         """On top of a candidate, the work begins as soon as this host has its own inputs."""
         step, spec = version.standing.step + 1, self._services.manifest.spec
-        if self._guess or not self._sealed or (seal := self._sealed[1]).step != step - 1:
+        if self._guess or not (seal := self._seal) or seal.step != step - 1:
             return
         present = self._present(begin, version)
         held = present.intersection(self._services.lab.held(step))
@@ -83,7 +82,7 @@ class Teamwork:
         self.on_input(-1)
 
     def on_input(self, worker: int) -> None:
-        if (guess := self._guess) and not guess.is_abandoned and not guess.on_released:
+        if (guess := self._guess) and not guess.on_released:
             guess.missing.discard(worker)
             if not guess.missing and guess.start and self._may_work():
                 guess.start()
@@ -94,7 +93,6 @@ class Teamwork:
         """`then` gets the held workers whose drafts came too late to be shown."""
         intake, guess = self._intake, self._guess
         self._phases.end(preview.step, "send")
-        self._audit_requests.on_ticket(preview.ticket)
         if not (guess and guess.job and guess.is_shown(version.standing, preview)):
             held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
             guess = self._new_guess(begin, version, preview.workers, held, is_previewed=True)
@@ -119,10 +117,10 @@ class Teamwork:
         self._phases.end(step, "send")
         self._phases.end(step, "extension")
         self._at(step, "seal")
-        self._audit_requests.on_ticket(seal.ticket)
         guess, work = self._guess, None
         is_right = guess is not None and guess.is_right(version.standing, seal)
-        self._guessed_wrong_in = begin.attempt if guess and not is_right else None
+        is_again = self._seal is None and self._sealed_in == begin.attempt
+        self._guessed_wrong_in = begin.attempt if is_again or (guess and not is_right) else None
         if guess and is_right and guess.job and guess.sealed:
             if guess.start:
                 guess.start()
@@ -132,13 +130,14 @@ class Teamwork:
             job, sealed = self._new_job(begin, step, _key(seal.ticket)), Future()
             exchange = self._combining.exchange_for(begin.attempt, version, job.group)
             work = partial(self._combining.work, job.group, exchange, version)
-        self._sealed = job, seal
+        self._seal, self._sealed_in = seal, begin.attempt
+        self._unnoted.append(job)
         here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
         sent = [self._services.inputs.at(worker, step) for worker in here]
 
         def on_combined(slices: range, handouts: dict[int, Handout]) -> None:
             self._phases.end(step, "combine")
-            self._audit_requests.handouts = handouts
+            self._audit_requests.handouts[seal.ticket] = handouts
             tell_host_seal(HostSeal.on_combined, slices)
             self._at(step, "combine")
 
@@ -148,6 +147,8 @@ class Teamwork:
 
         def on_noted(note: bytes) -> None:
             """A run is not finished while an attack's hook may yet raise or hang."""
+            self._unnoted.remove(job)
+            job.abandon()
             tell = partial(tell_host_seal, HostSeal.on_noted, note)
             if step == self._services.manifest.spec.steps:
                 self._services.host_workers.after_hooks(tell)
@@ -228,7 +229,7 @@ class Teamwork:
         job.start(partial(self._combining.work, job.group, exchange, guess.version, inputs, course))
 
     def _release(self, guess: Guess) -> None:
-        if guess.crafted and guess.on_released and not guess.is_abandoned:
+        if guess.crafted and guess.on_released:
             self._intake.release(*guess.crafted)
             guess.on_released(guess.undrafted)
 
