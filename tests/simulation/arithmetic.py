@@ -43,9 +43,10 @@ def snapshot_hash(version):
     return hash_of(msgspec.msgpack.encode((version.standing, version.state)))
 
 
-def sight(version, inputs):
+def sight(setting, version, inputs):
     """What the lab makes of the pairs of worker and digest that it is shown."""
-    return derive(version.state.model, version.standing.convicted, *sorted(inputs))
+    convicted = version.standing.convicted if setting.heeds_convictions else []
+    return derive(version.state.model, convicted, *sorted(inputs))
 
 
 def crafted_input(seen, worker):

@@ -220,7 +220,7 @@ class Node:
 
     def preview(self, begin, version, preview):
         def on_seen(inputs):
-            self._host_workers.release(sight(version, inputs))
+            self._host_workers.release(sight(self._world.scenario.setting, version, inputs))
             self.agent.host.on_previewed()
 
         shown = [w for w in preview.workers if "held" not in self._world.scenario.habits(w, preview.step)]

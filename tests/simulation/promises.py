@@ -184,7 +184,9 @@ class Recomputable(Checker):
         others = [(entry.worker, entry.digest) for entry in record.entries if entry not in held]
         if not (self.spec.audit.expel and record.convictions):
             for entry in held:
-                follows = entry.digest == crafted_input(sight(before, others), entry.worker)
+                follows = entry.digest == crafted_input(
+                    sight(self.world.scenario.setting, before, others), entry.worker
+                )
                 self.require(
                     follows, f"in step {step} worker {entry.worker} saw other inputs than the seal's"
                 )

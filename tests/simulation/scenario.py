@@ -115,7 +115,12 @@ def make_scenario(seed):
 def _as_if_large(random, setting):
     most_ahead, fan, report_s = map(random.choice, ([0, 1, 4, 4], [0, 1, 2], [0.0, 0.05]))
     return replace(
-        setting, most_ahead=most_ahead, fan=fan, report_s=report_s, seals_early=random.random() < 0.7
+        setting,
+        most_ahead=most_ahead,
+        fan=fan,
+        report_s=report_s,
+        seals_early=random.random() < 0.7,
+        heeds_convictions=setting.spec.audit.expel or random.random() < 0.3,
     )
 
 

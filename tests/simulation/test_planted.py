@@ -248,6 +248,11 @@ def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
     patch(LeaderSeal, "ends_attempt", False)
 
 
+@against("Recomputable", TRAILING)
+def an_early_seal_is_judged_without_the_last_convictions(patch):
+    patch(Case, "rest_on", ignore)
+
+
 def breaches(seed):
     try:
         simulate(make_scenario(seed))

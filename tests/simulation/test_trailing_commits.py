@@ -1,5 +1,6 @@
 """Steps go on while those before them are still being judged, stored and committed."""
 
+from dataclasses import replace
 from itertools import pairwise
 from statistics import median
 
@@ -96,6 +97,19 @@ def test_steps_that_were_sealed_early_are_made_again_after_a_conviction(monkeypa
 
     delay_notes(monkeypatch, [SLOW_STEP], 0.25)
     assert versions(True) == versions(False)
+
+
+def test_they_stay_where_a_conviction_changes_no_result(monkeypatch):
+    scenario = scenario_of(4, seals_early=True)
+    scenario.setting = replace(scenario.setting, heeds_convictions=False)
+    scenario.liars |= {worker: Liar(("huge",), SLOW_STEP + worker - 1, 1.0) for worker in (1, 2, 3)}
+    delay_notes(monkeypatch, [SLOW_STEP], 0.25)
+    world, sealed_at, _ = run(scenario)
+    assert sealed_at[SLOW_STEP + 3] - sealed_at[SLOW_STEP] < 0.25
+    assert [
+        [each.worker for each in record.convictions] for record in world.records[SLOW_STEP - 1 :][:3]
+    ] == [[1], [2], [3]]
+    assert world.nodes[0].agent.host.begin.attempt == (1, 1)
 
 
 @pytest.mark.parametrize("most_ahead", [0, 1, 4])

@@ -198,7 +198,11 @@ class RealPorts:
         most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
         most_slices *= bool(self._peers(setting))
         self._combining = combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
-        setting = replace(setting, seals_early=combining.may_be_in_vain and not spec.fault)
+        setting = replace(
+            setting,
+            seals_early=combining.may_be_in_vain and not spec.fault,
+            heeds_convictions=spec.audit.expel or self._lab.reads_convictions,
+        )
         self._preparing = Pool("prepare", 1)
         self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases

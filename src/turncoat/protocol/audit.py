@@ -130,10 +130,16 @@ class Case:
         self._peers = dict(self.draw.peers)
         for worker in self._by_worker if self.escalated else self.draw.spot + self.draw.outliers:
             self._question(worker)
-        subjects = {subject.worker: subject for subject in malformed}
+        self._malformed = subjects = {subject.worker: subject for subject in malformed}
         chosen = shuffled(subjects, self.draw.seed, "malformed")[:MALFORMED_CHECKS]
         self.examine(subjects[worker] for worker in chosen)
         return self.draw
+
+    def rest_on(self, standing: Standing) -> None:
+        """It was sealed before the last step's convictions were known. They change only the outliers."""
+        if standing.convicted != self.standing.convicted:
+            self.standing, self._convicted_before = standing, set(standing.convicted)
+            self.seal(self.entries, self._malformed.values())
 
     def subject(self, worker: int) -> Subject:
         """The input that a sealed worker should have sent."""

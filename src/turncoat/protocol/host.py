@@ -119,8 +119,8 @@ class Host:
             self._adopt(self._rounds[1].version)
 
     def on_restored(self, version: Version) -> None:
-        first = self.host_seal
-        if first and first.candidate and not first.proposed and first.candidate.standing == version.standing:
+        first, basis = self.host_seal, version.standing.basis
+        if first and first.candidate and not first.proposed and first.candidate.standing.basis == basis:
             self._on_record(first, version)  # whose proposal is late
         self.on_committed(Committed(version.standing.step, version.record_hash))
         if version.standing.step > self.step:
@@ -152,9 +152,8 @@ class Host:
         self._found = [found for found in self._found if found.step > self.step]
         self._cold_steps -= bool(self.begin)
         self._ports.adopt(version)
-        if not (
-            before and was_asking is self._asking and before.standing.convicted == version.standing.convicted
-        ):
+        expelled = before.standing.expelled(self._spec) if before else None
+        if was_asking is not self._asking or expelled != version.standing.expelled(self._spec):
             self._ask()
         for host_seal in seals:
             host_seal.store_what_is_due()
@@ -336,7 +335,7 @@ class Host:
         begin, round_, seals = self.begin, self._round_on(seal.step - 1), self._seals
         if not (begin and round_ and begin.attempt == seal.ticket.attempt):
             return
-        if len(round_.version.standing.convicted) != seal.convicted:  # the leader has dropped it since
+        if self._is_void(seal, round_.version):
             return
         is_judged = bool(round_.version.record_hash)
         if seals and seals[-1].step >= seal.step:
@@ -350,19 +349,15 @@ class Host:
             self._attendance.on_time(worker, round_.step)
         for worker in round_.owing - round_.newcomers:
             self._attendance.on_missed(worker, round_.step)
-        assignment = Assignment(
-            self._machine,
-            self.leader,
-            begin,
-            round_.version,
-            seal,
-            self._is_too_far(seals),
-            seals,
-            not is_judged,
-        )
+        place = self._is_too_far(seals), seals, not is_judged
+        assignment = Assignment(self._machine, self.leader, begin, round_.version, seal, *place)
         seals.append(
             HostSeal(self._setting, self._ports, self._attendance, self.storing, assignment, self._go_ahead)
         )
+
+    def _is_void(self, seal: Seal, under: Version) -> bool:
+        """Whether it was made early, without a conviction that matters. The leader then ends the attempt."""
+        return self._setting.heeds_convictions and len(under.standing.convicted) != seal.convicted
 
     def _go_ahead(self) -> None:
         """Start the next gradients on the candidate, while this step is audited and stored."""
@@ -387,10 +382,8 @@ class Host:
             self._on_record(host_seal, host_seal.on_propose(propose))
 
     def _on_record(self, host_seal: HostSeal, version: Version) -> None:
-        """A later seal rests on the guess that this step convicts nobody. If it does, the attempt ends."""
         self._ports.dismiss()  # whoever has not answered by now is not needed
         index = host_seal.step - self.step
-        guessed = self._rounds[index].version.standing.convicted
         self._rounds[index].version = host_seal.proposed = version
-        if index < len(self._seals) and guessed == version.standing.convicted:
-            self._seals[index].begin_checks()
+        if index < len(self._seals) and not self._is_void(self._seals[index].seal, version):
+            self._seals[index].begin_checks(version)

@@ -63,7 +63,7 @@ class HostSeal:
         self._machine, self._leader, begin, version, seal, self._awaits_room, self._seals, awaits_record = (
             assignment
         )
-        self._begin, self._version, self._seal = begin, version, seal
+        self._begin, self._version, self.seal = begin, version, seal
         self._go_ahead, self._here = go_ahead, _workers_on(begin.placement, self._machine)
         self.ticket = seal.ticket
         self.step = version.standing.step + 1
@@ -95,10 +95,11 @@ class HostSeal:
 
         ports.combine(begin, version, seal)
         if not awaits_record:
-            self.begin_checks()
+            self.begin_checks(version)
 
-    def begin_checks(self) -> None:
-        self._is_checked = True
+    def begin_checks(self, version: Version) -> None:
+        """On the version under this seal, which now has its record and its convictions."""
+        self._version, self._is_checked = version, True
         self._start_audits()
         if self._slices is not None:
             self.on_combined(self._slices)
@@ -132,7 +133,7 @@ class HostSeal:
         self._slices = slices
         if not self._is_checked:
             return
-        standing, contents = self._version.standing, self._seal.contents
+        standing, contents = self._version.standing, self.seal.contents
         workers = [worker for worker in self._here if self._entry_of(worker)]
         owned = owned_slices(self._spec, standing.basis, slices, len(workers))
         owners, step, basis = assign_owners(workers, owned), self.step, standing.basis
@@ -143,12 +144,6 @@ class HostSeal:
         self._ports.ask_owners(self.ticket, claims)
         self._set_deadline()
 
-    def _set_deadline(self) -> None:
-        """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
-        if self._built and self._spec.exchange.late == "drop":
-            wait_s = max(self._seal.patience_s, Timing.deadline_factor * self._built.took_s)
-            self._deadline = self._ports.now() + wait_s
-
     def on_room(self) -> None:
         built, self._built_early, self._awaits_room = self._built_early, None, False
         if built:
@@ -158,7 +153,7 @@ class HostSeal:
         if self._awaits_room:
             self._built_early = built
             return
-        standing = self._version.standing.after(self._seal.entries, built.outcome, (), self._seal.contents)
+        standing = self._version.standing.after(self.seal.entries, built.outcome, (), self.seal.contents)
         self.candidate, self._built = Version(standing, built.state), built
         self._set_deadline()
         self._go_ahead()
@@ -253,7 +248,7 @@ class HostSeal:
     def _set_deadline(self) -> None:
         """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
         if self._built and self._is_checked and self._spec.exchange.late == "drop":
-            wait_s = max(self._seal.patience_s, Timing.deadline_factor * self._built.took_s)
+            wait_s = max(self.seal.patience_s, Timing.deadline_factor * self._built.took_s)
             self._deadline = self._ports.now() + wait_s
 
     def _truth(self, index: int) -> bytes:
@@ -262,7 +257,7 @@ class HostSeal:
 
     def _entry_of(self, worker: int) -> Admitted | None:
         """Usually everyone is in."""
-        entries = self._seal.entries
+        entries = self.seal.entries
         if len(entries) == self._spec.workers:
             return entries[worker]
         index = bisect_left(entries, worker, key=attrgetter("worker"))
@@ -276,7 +271,7 @@ class HostSeal:
             sealed = filter(None, map(self._entry_of, _workers_on(placement, machine)))
             return any(standing.parent(self._spec, each.worker, each.reset) == parent for each in sealed)
 
-        for auditor, target in self._seal.peers:
+        for auditor, target in self.seal.peers:
             if self._machine not in (placement[auditor], placement[target]):
                 continue
             entry = self._entry_of(target)

@@ -113,6 +113,8 @@ class Leader:
             self._beat(now)
         if self._ending:
             return
+        if self._case:
+            self._share(self._case)
         if self._acks is not None:
             if self._retry_commit_at is not None and now >= self._retry_commit_at:
                 self._commit()
@@ -372,6 +374,7 @@ class Leader:
             return
         if case.convictions and self._proposals:
             return
+        self._share(case)
         if objection := self._ports.objection(case.step, case.convictions.values()):
             self._end(Status("failed", objection))
         elif case.must_reseal:
@@ -382,11 +385,12 @@ class Leader:
             self._propose(leader_seal, NOTHING)
 
     def _look_ahead(self) -> None:
-        """Not right after a conviction, since they come in runs."""
+        """Not right after a conviction that matters, since they come in runs."""
         judged = self._leader_seal
         if not (judged and self._setting.seals_early) or self._is_ending:
             return
-        if judged.case.convictions or judged.case.step == self._convicted_in + 1:
+        heeds = self._setting.heeds_convictions
+        if heeds and (judged.case.convictions or judged.case.step == self._convicted_in + 1):
             return
         last = self._early[-1] if self._early else judged
         if last.next_case is None and (own := self._host.host_seal_of(last.ticket)) and own.candidate:
@@ -394,7 +398,7 @@ class Leader:
         case = last.next_case
         input_deadline = self._gatherings.get((case.step, case.standing.basis)) if case else None
         if case and input_deadline and self._may_close_ahead(case, input_deadline):
-            last.is_overtaken = True
+            last.is_overtaken = heeds
             if early := self._close(case, input_deadline):
                 self._early.append(early)
 
@@ -497,6 +501,9 @@ class Leader:
         wanted = sorted(case.wanted(), key=lambda recheck: placement[recheck.beside])
         for machine, rechecks in groupby(wanted, key=lambda recheck: placement[recheck.beside]):
             self._ports.send(machine, Recompute(self._begin.attempt, case.step, list(rechecks)))
+
+    def _share(self, case: Case) -> None:
+        """Tell the hosts of new convictions, so that they outlast this leader."""
         if (
             len(case.convictions) > len(case.shared)
             and self._spec.exchange.late == "drop"
@@ -524,10 +531,12 @@ class Leader:
         self._leader_seal = self._case = None
         if leader_seal.case.convictions:
             self._convicted_in = leader_seal.case.step
+        if leader_seal.ends_attempt:
             self._early.clear()
-        elif self._early:
+        elif leader_seal.after and self._early:
             self._leader_seal = self._early.popleft()
             self._case = self._leader_seal.case
+            self._case.rest_on(leader_seal.after)
         self._advance()
 
     def _commit_if_stored(self) -> None:

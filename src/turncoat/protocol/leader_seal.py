@@ -52,8 +52,8 @@ class LeaderSeal:
         self.refusals: dict[int, str] = {}
         self.at_work: set[int] = set()  # machines whose report has waited for the lab
         self.awaits_snapshot = False
-        self.next_case: Case | None = None  # on the guess that this step convicts nobody
-        self.is_overtaken = False  # by a preview or a seal of that
+        self.next_case: Case | None = None  # on top of its candidate
+        self.is_overtaken = False  # by a preview or a seal of that, which a conviction here would make void
         self.record_hash: bytes | None = None  # once proposed
         self.after: Standing | None = None  # likewise
 

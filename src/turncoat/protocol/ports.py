@@ -30,6 +30,7 @@ class Setting:
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
     most_ahead: int = 0  # uncommitted steps that may lie under a candidate. Each holds a step's memory
     seals_early: bool = False  # a step may be previewed and sealed before the last has its verdicts
+    heeds_convictions: bool = True  # a step's result may depend on who was convicted before it
     fan: int = (
         0  # machines to which each passes a seal's entries. This and the next follow the run's size if 0
     )
