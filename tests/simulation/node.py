@@ -230,6 +230,9 @@ class Node:
 
     def combine(self, begin, version, seal):
         ticket, began_at = seal.ticket, self.now()
+        self._world.recomputable.require(
+            contents_of(seal.entries) == seal.contents, "a host has other entries"
+        )
         member = next(member for member in begin.members if member.machine == self.machine)
         slices = range(member.first_stripe, member.end_stripe)
 

@@ -253,6 +253,12 @@ def an_early_seal_is_judged_without_the_last_convictions(patch):
     patch(Case, "rest_on", ignore)
 
 
+@against("Recomputable")
+def a_seal_lacks_what_it_adds_to_its_preview(patch):
+    original = SealRelay.on_seal
+    patch(SealRelay, "on_seal", lambda self, seal: original(self, replace(seal, added=[])))
+
+
 def breaches(seed):
     try:
         simulate(make_scenario(seed))

@@ -49,7 +49,7 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import admitted, quorum, stores_snapshot
-from turncoat.protocol.seal_relay import spread_seal
+from turncoat.protocol.seal_relay import SealSender
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.step_time import StepTime
 from turncoat.protocol.timing import Timing
@@ -82,6 +82,7 @@ class Leader:
 
         self._tickets = 0
         self._servers = Servers(contacts.pings)
+        self._sender = SealSender(setting, ports, contacts.machine)
         self._gatherings: dict[tuple[int, bytes], InputDeadline] = {}  # by step and basis
         self._proposals: deque[LeaderSeal] = deque()  # of the steps after the head
         self._acks: Mapping[int, int] | None = None  # of the commit in flight, during which no attempt begins
@@ -353,8 +354,10 @@ class Leader:
     def _preview(self, step: int, input_deadline: InputDeadline, barred: set[int]) -> None:
         input_deadline.previewing = True
         self._relief.on_inputs(input_deadline.halfway_s())
-        workers = [entry.worker for entry in input_deadline.admissible(barred)]
-        self._tell_members(Preview.of(self._next_ticket(), step, workers))
+        assert self._begin
+        ticket, shown = self._next_ticket(), input_deadline.admissible(barred)
+        self._tell_members(Preview.of(ticket, step, [entry.worker for entry in shown]))
+        self._sender.send_ahead(self._begin, ticket, step, shown)
 
     def _advance(self) -> None:
         case, input_deadline = self._open_case(), self._input_deadline()
@@ -480,7 +483,7 @@ class Leader:
         seal = Seal(
             ticket, case.step, entries, draw.peers, input_deadline.patience_s, case.contents, convicted
         )
-        spread_seal(self._setting, self._ports, self._contacts.machine, self._begin, seal)
+        self._sender.send(self._begin, seal)
         return LeaderSeal(self._setting, self._begin, ticket, case, self._servers)
 
     def _reseal(self, case: Case, input_deadline: InputDeadline) -> None:

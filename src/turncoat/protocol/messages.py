@@ -15,6 +15,15 @@ from turncoat.protocol.record import Admitted, Conviction, Entry, Outcome
 from turncoat.protocol.statements import Signed
 
 
+def as_bits(workers: list[int]) -> bytes:
+    return np.packbits(np.bincount(np.array(workers, np.int64))).tobytes()
+
+
+def workers_in(bits: bytes) -> list[int]:
+    """In ascending order."""
+    return list(np.flatnonzero(np.unpackbits(np.frombuffer(bits, np.uint8))).tolist())
+
+
 class Attempt(NamedTuple):
     """A stretch of steps under one leader and one set of hosts. Later ones compare greater."""
 
@@ -107,16 +116,23 @@ class Preview(Tagged, frozen=True):
 
     ticket: Ticket
     step: int
-    shown: bytes  # a bit for each worker
+    shown: bytes  # as from `as_bits`
 
     @classmethod
     def of(cls, ticket: Ticket, step: int, workers: list[int]) -> "Preview":
-        return cls(ticket, step, np.packbits(np.bincount(np.array(workers, np.int64))).tobytes())
+        return cls(ticket, step, as_bits(workers))
 
     @property
     def workers(self) -> list[int]:
-        """In ascending order."""
-        return list(np.flatnonzero(np.unpackbits(np.frombuffer(self.shown, np.uint8))).tolist())
+        return workers_in(self.shown)
+
+
+class Alike(Struct, frozen=True, array_like=True):
+    """The entries of workers who sent one input."""
+
+    workers: bytes  # as from `as_bits`
+    digest: bytes
+    norm: float
 
 
 class Seal(Tagged, frozen=True):
@@ -129,10 +145,12 @@ class Seal(Tagged, frozen=True):
     patience_s: float  # how long to wait for owners and peers
     contents: bytes  # `contents_of` the entries
     convicted: int = 0  # how many it takes to have been, in the steps before
+    preview: Ticket | None = None  # if its entries are those of that preview, and these
+    added: list[Alike] = []
 
 
 class Entries(Tagged, frozen=True):
-    """Those of a large seal, which hosts pass on to each other."""
+    """Those of a preview or a large seal, which hosts pass on to each other."""
 
     ticket: Ticket
     encoded: bytes
