@@ -72,12 +72,12 @@ def incarnations_are_not_compared(patch):
     patch("tests.simulation.ledger.Ledger.still_incarnate", lambda self, acks: True)
 
 
-@against("Recomputable", 135)
+@against("Recomputable", 1570)
 def an_input_that_missed_the_preview_is_sealed(patch):
     after(patch, InputDeadline, "on_arrived", lambda self, *_: self._late.clear())
 
 
-@against("Recomputable", 43)
+@against("Recomputable", 56)
 def a_crafted_input_outlives_its_preview(patch):
     after(patch, Round, "on_preview", lambda self, *_: self.shown_to.clear())
 
@@ -170,13 +170,13 @@ def a_stall_is_not_reported(patch):
     patch(Leader, "_patience_for_status_s", lambda self: float("inf"))
 
 
-@against("Live", 5_000_124)
+@against("Live", 5_000_279)
 def an_overdue_proposal_is_awaited_for_ever(patch):
     original = Host.on_lead
     patch(Host, "on_lead", lambda self, lead, overdue: original(self, lead, 0))
 
 
-@against("Durable", 9_000_002)
+@against("Durable", 9_000_009)
 def a_proposal_counts_as_stored_with_the_one_under_it(patch):
     def pass_on(self, *_):
         for proposal in self._proposals:
@@ -243,12 +243,12 @@ def peers_are_asked_before_the_last_step_is_judged(patch):
     after(patch, HostSeal, "__init__", lambda self, *_: self._is_checked or self._start_audits())
 
 
-@against("Recomputable", 104)
+@against("Recomputable", 56)
 def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
     patch(LeaderSeal, "ends_attempt", False)
 
 
-@against("Recomputable", TRAILING)
+@against("Recomputable", 225)
 def an_early_seal_is_judged_without_the_last_convictions(patch):
     patch(Case, "rest_on", ignore)
 
