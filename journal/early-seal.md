@@ -1,5 +1,7 @@
 # Must a seal wait for the last commit?
 
+[trailing-commits](trailing-commits.md) has since replaced this.
+
 A small job computes its inputs in 5 ms, but the step before needs 14 more for its audits, the keepers and etcd. The leader
 sealed only after that commit, so `examples/first.toml` stood still for a third of each step. The target for it is 20 ms.
 

@@ -28,8 +28,9 @@ def is_shown(self, standing, preview, sound=Guess.is_shown):
         file.write(f"shown-{{shown}}\\n")
     return {shown}
 
-def begin(self, begin, version, shown, *more, sound=Guess.__init__):
-    is_early = version.standing.step == 2 and not version.record_hash
+def begin(self, begin, version, shown, *more, sound=Guess.__init__, begun=set()):
+    is_early = version.standing.step == 2 and not version.record_hash and begin.attempt not in begun
+    begun.update([begin.attempt] * is_early)  # the preview's own work comes second
     sound(self, begin, version, shown[is_early:], *more)
 
 Adversary.copies, Guess.is_right, Guess.is_shown, Guess.__init__ = copies, is_right, is_shown, begin

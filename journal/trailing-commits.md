@@ -1,0 +1,43 @@
+# What must a step wait for?
+
+## The problem
+
+A step could be previewed only once the step before had its record, and a host took its candidate only once that was committed.
+On 16 real machines the inputs were in after 15 to 31 ms, and the preview came at 71. A commit of 250 ms, as after one lost packet, stopped every host.
+
+| From one candidate to the next, in series | One-way trips, before | Now |
+| --- | --- | --- |
+| The last step's notes and balance, between all hosts | 2 | |
+| Its reports. Where a peer is silent or a lie is found, 2 more for each referee | 1 | |
+| The inputs' report, beside those | | 1 |
+| The preview, the held workers' report, the seal | 3 | 3 |
+| Or else, if that is longer: from the reports to the proposal, the keepers, etcd and the hosts | 9, with two syncs | |
+
+The four that are left run beside the data rounds, which begin on a guess. Only the last two need one of those: held workers sign what was crafted.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A quicker commit | It cannot be made quicker than a lost packet |
+| Several proposals in flight | **Chosen.** [early-seal](early-seal.md) had turned it down. Keepers already took a step on top of any record that they hold, so only the order of the uploads was new |
+| The preview before the last record | Leaves the seal behind the verdicts, so one late lent parent still stops everyone |
+| Seals before the last record, with their audits at once | Unsound. A coalition could keep back an owner's answer until it has seen the next draw, and then lie to void that seal |
+| Seals before the last record, **checked only in their turn** | **Chosen.** One seal is checked at a time, so a host's requests to owners, peers and referees stay as they were |
+| A candidate on a guessed seal, before the leader's has come | Not built. It needs every digest on every host first, and a round that has no seal under it |
+
+## What keeps it safe
+
+- A conviction is made known, and a step is sealed again, only when every step before it is committed. So no conviction rests on a basis that may lose.
+- A failure ends the run after the proposed steps have been committed.
+- A host holds each uncommitted step's inputs. So it runs ahead by what fits in 400 MB: four steps for the headline on 16 machines, one on 4, and none on one computer or at 60M parameters.
+- What a host owes the keepers for a mark follows from commits, so it does not run ahead of a step that stores inputs. That is 50 steps for each mark.
+- An attempt that can wait lets the proposals drain first, or a newcomer would never find the queue empty.
+
+In the simulator, with steps under 80 ms, neither a commit nor a report that takes 250 ms lengthens any step by half. Real hosts that are made to run two steps ahead, through convictions, end with the bits of `simulate`.
+
+## Wrong guesses
+
+- **First convictions are rare.** The main job expels nobody, and audits 48 inputs a step. So its 128 attackers are first convicted over about 50 steps, and 1,024 over about 600, by count.
+  Each voided the early seals. They now stay if nobody is expelled and no attack reads convictions. Only the outliers are drawn anew.
+- **Uploads may overtake each other**, since a keeper fetches what it lacks. It can fetch only committed steps. The simulator stalls without the order.
