@@ -165,3 +165,6 @@ Now it gets no new ones and stays for 150 steps, which took less code.
 
 With 64 workers on 4 of 7 machines in network namespaces, all on three busy cores, the first step after each of three removals lacked the 16 workers that moved: a seal does not
 wait for lost parents. Now it awaits those, and none was left out. The two restarts were gaps of 2 to 6 s.
+
+A leaving machine that was killed during the first restart cost a gap of 11.3 s, since hosts that start wait 8 s for the unheard. These restart together, so they now wait 4 s,
+and longer for a large model. The gap was then 6.4 s. Four of seven machines removed at once left nobody out, and after a kill of the other three, 11 steps later, the replay took 26 steps.

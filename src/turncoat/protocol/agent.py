@@ -304,7 +304,8 @@ class Agent:
             return True
         unheard = self._contacts.unheard(now)
         lacks_links = any(ping.deaf for ping in self._contacts.pings.values())
-        if (unheard or lacks_links) and waited_s < self._timing.muster_unheard_s:
+        haste = min(1.0, self._timing.scale / 2) if self._setting.leaving else 1.0  # all restart together
+        if (unheard or lacks_links) and waited_s < haste * self._timing.muster_unheard_s:
             return False
         others = (m for m in self._machines if m != self._machine and m not in unheard)
         return all(self._contacts.pings[machine].ready for machine in others)

@@ -25,7 +25,7 @@ class Setting:
     capacities: Sequence[float]  # of each machine of the cluster
     keepers: Sequence[int]  # which need not be among the run's machines
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
-    leaving: Sequence[int] = field(default=(), kw_only=True)  # those of them that are home to no worker
+    leaving: Sequence[int] = field(default=(), kw_only=True)  # removed, and so home to no worker
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
     most_ahead: int = 0  # uncommitted steps that may lie under a candidate. Each holds a step's memory

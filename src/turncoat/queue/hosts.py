@@ -129,6 +129,7 @@ class Hosts:
                 wanted = job.need.cores * job.step_s / SHORTEST_STEP_S
                 share = min(1.0, wanted / sum(listed[machine].cores for machine in machines))
                 cores = math.ceil(share * listed[self._machine.index].cores)
+                left = set(self._placed.get(job.run, ())).intersection(self._cluster.removed) - {*machines}
                 self._ids[job.run], self._placed[job.run] = job.id, machines
                 bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._check_files, job)
                 self.problems.pop(job.run, None)
@@ -140,7 +141,7 @@ class Hosts:
                     check=check,
                     edition=job.edition,
                     listed=listed,
-                    leaving=job.leaving,
+                    leaving=[*job.leaving, *left],
                 )
 
     def _check_files(self, job: Job) -> None:
