@@ -24,6 +24,7 @@ from turncoat.system.heap import keep_freed_memory
 FIRST_PORT = 9000
 MOST_STEPS, MOST_MEGABYTES = 250, 2500
 PAUSE_S = 0.03
+STEPS_A_COUNT = 5  # of losses, which a host makes twice a second
 
 
 class Member:
@@ -59,6 +60,8 @@ def time_steps(mesh: Mesh, member: Member, peers: list[int], step: str) -> str:
             mesh.send_to_each(peers, f"{step} {number} {index}".encode(), [array])
             member.rounds.get()
         times_ms.append(1e3 * (time.monotonic() - began_at))
+        if number % STEPS_A_COUNT == 0:
+            mesh.take_segments()
         if trailing:
             time.sleep(PAUSE_S)
     warm_ms, used_ms = times_ms[count // 5 :], 1e3 * (time.process_time() - began_s) / count

@@ -4,6 +4,7 @@ import contextlib
 import os
 import queue
 import socket
+import struct
 import threading
 import weakref
 
@@ -12,12 +13,15 @@ import pytest
 
 from tests.ledger.rig import eventually
 from tests.support import PATIENCE_S
+from turncoat.exchange import mesh
 from turncoat.exchange.mesh import Mesh
-from turncoat.kernels._lanes import SMALL_BYTES
+from turncoat.kernels._lanes import INCOMING, SMALL_BYTES
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 
 BLOCK = 1 << 16
-GREETING_BYTES = 64 + 12 + 6 + 32  # the handshake and the first frame
+GREETING_BYTES = 64 + 12 + 14 + 32  # the handshake and the first frame
+PREFIX_BYTES = 16  # of a stretch: its offset, length and check
+SO_ATTACH_FILTER, BPF_RETURN = 26, 6
 
 
 class Host:
@@ -128,6 +132,45 @@ def test_hosts_that_were_told_wrong_ports_link_once_either_learns_the_right_one(
     assert (first.link(), second.link()) == ((1, True), (0, True))
 
 
+@pytest.fixture
+def twins(monkeypatch):
+    """The two sockets of each lane that comes in. No lane is given up, however long one of them is deaf."""
+    found, attach = [], Mesh._attach
+
+    def note(self, peer, kind, channels):
+        if kind >= INCOMING:
+            found.append([stack.enter_context(channel.socket.dup()) for channel in channels])
+        return attach(self, peer, kind, channels)
+
+    monkeypatch.setattr(Mesh, "_attach", note)
+    monkeypatch.setattr(mesh, "UNACKNOWLEDGED_MS", 0)
+    monkeypatch.setattr(mesh, "PATIENCE_US", 0)
+    with contextlib.ExitStack() as stack:
+        yield found
+
+
+def deafen(twins, which):
+    """The kernel drops every packet for this twin of each lane, and none for the other."""
+    eventually(lambda: len(twins) == 2 * INCOMING)
+    for index, sock in (each for pair in twins for each in enumerate(pair)):
+        program = np.array([BPF_RETURN, 0 if index == which else -1], np.int32)
+        sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, program.ctypes.data))
+
+
+@pytest.mark.parametrize("size", [1, 3 * BLOCK, 70 * BLOCK + 3])
+@pytest.mark.parametrize("send", [Mesh.send_bulk, Mesh.send_background])
+def test_frames_pass_a_connection_that_loses_packets_and_arrive_once(tmp_path, twins, send, size):
+    sender, receiver = start(tmp_path, 2)
+    random = np.random.default_rng(size)
+    for deaf, most in [(None, size), (0, size), (None, size), (1, 100), (None, size), (0, 100)]:
+        deafen(twins, deaf)
+        sent = [(0, bytes([number]), random.bytes(most // (1 + number))) for number in range(4)]
+        for _, header, data in sent:
+            send(sender.mesh, 1, header, [data[:7], data[7:]])
+        assert [receiver.frame() for _ in sent] == sent
+    assert sender.links.empty()
+
+
 def relay(listener, port, damage):
     """Passes connections on, and flips a bit of what the caller sends if `damage` holds its place."""
 
@@ -157,9 +200,24 @@ def test_a_changed_frame_is_not_delivered_and_its_sender_is_told_and_reconnects(
     threading.Thread(target=relay, args=(listener, receiver.mesh.port, damage), daemon=True).start()
     sender = Host(cluster, 0, {1: listener.getsockname()[1]})
     payload_at = 13 + 4 + 32
-    for place in [0, 4, 11, 12, 13, 17, payload_at, payload_at + size - 1, payload_at + size + 31]:
+    for place in [
+        -16,
+        -9,
+        -8,
+        -5,
+        -1,
+        0,
+        4,
+        11,
+        12,
+        13,
+        17,
+        payload_at,
+        payload_at + size - 1,
+        payload_at + size + 31,
+    ]:
         assert sender.link() == (1, True)
-        damage.append(GREETING_BYTES + place)
+        damage.append(GREETING_BYTES + PREFIX_BYTES + place)
         sender.mesh.send_bulk(1, b"head", [bytes(size)])
         assert sender.link() == (1, False)
     assert sender.link() == (1, True)

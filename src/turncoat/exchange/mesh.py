@@ -2,8 +2,9 @@
 
 A frame is a control message, or bulk: a header with arrays. Each ordered pair has three one-way lanes.
 Only large bulk takes the second, so that nothing small queues behind it. The third is for the background,
-which yields the machine's link to the other two. This module makes the connections, and kernels/c/lanes.c
-moves their frames on a few threads, however many peers there are.
+which yields the machine's link to the other two. A lane has two connections, its twins, so that it need not
+wait for one that has lost a packet. This module makes them, and kernels/c/lanes.c moves their frames on a
+few threads, however many peers there are.
 
 If a lane breaks, all to that peer drop what they hold and reconnect, and the sender is told. A host
 that calls says where it listens, so only the later of two hosts has to look the other up.
@@ -15,6 +16,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
 from random import SystemRandom
 from typing import Any, NamedTuple, Protocol
 
@@ -27,15 +29,17 @@ from turncoat.system.tcp import Segments
 
 KINDS = MAIN, LARGE, BACKGROUND
 MAX_LARGE_THREADS = 6
-BACKGROUND_UNSENT_BYTES = 1 << 17  # in the kernel, where they can no longer yield
+PATIENCE_US, LOSSY_PATIENCE_US = 30_000, 1500  # before a lane turns to its other twin
+LOSSY_SHARE, LOSS_MEMORY = 0.001, 0.9  # of the segments; the weight that each count leaves those before
 CONNECT_S = 0.5
+CALLS = 3  # that may time out for each connection, once the peer has answered another
 RECONNECT_S = 0.2
 FEW_MISSING = 8  # peers; with more, each is called less often
 UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than TCP's backoff
 SILENT_S = 30  # before the receiving end of a lane is given up
 MAX_STRANGERS = 512  # connections that have not yet proved that they hold the cluster's secret
 VISIT = b"visit"  # the first frame of a connection that is no lane
-_GREETING = struct.Struct("<HHH")  # that of a lane: the caller's machine, its port, and the lane's kind
+_GREETING = struct.Struct("<HHHQ")  # that of a lane: the caller's machine and port, its kind, and its name
 
 
 class Receiver(Protocol):
@@ -78,12 +82,18 @@ class Mesh:
         self._first_lanes = {peer: rank * LANES_PER_PEER for rank, peer in enumerate(peers)}
         threads = min(MAX_LARGE_THREADS, 2 * len(peers), round(cluster.machines[machine].cores))
         self._lanes = _lanes.start(len(peers), max(2, threads))
+        _lanes.set_patience(self._lanes, PATIENCE_US)
+        self._excess_losses = 0.0
         self.bytes_sent = 0
         self.is_on_one_computer = len({each.address for each in cluster.machines}) == 1
         self._ports: dict[int, int] = {}
         self._has_called = {peer: threading.Event() for peer in peers}
         self._connections: dict[int, list[int]] = {}  # of the lanes to each peer that is linked
         self._segments: dict[int, Segments] = {}  # likewise
+        self._first_twins: dict[
+            tuple[int, int], tuple[int, Channel]
+        ] = {}  # by caller and kind, with the name
+        self._pairing = threading.Lock()
         self._lock = threading.Lock()
         self._strangers = threading.Semaphore(MAX_STRANGERS)
         self._listener, self.port = self._listen()
@@ -120,9 +130,13 @@ class Mesh:
         self.bytes_sent += _lanes.send(self._lanes, lane, True, header, parts)
 
     def take_segments(self) -> dict[int, tuple[int, int]]:
-        """By peer, as in `Segments.take`."""
+        """By peer, as in `Segments.take`. While these show losses, the lanes have little patience."""
         with self._lock:
-            return {peer: segments.take() for peer, segments in self._segments.items()}
+            counts = {peer: segments.take() for peer, segments in self._segments.items()}
+        self._excess_losses *= LOSS_MEMORY
+        self._excess_losses += sum(resent - LOSSY_SHARE * sent for sent, resent in counts.values())
+        _lanes.set_patience(self._lanes, LOSSY_PATIENCE_US if self._excess_losses > 0 else PATIENCE_US)
+        return counts
 
     def unacknowledged_s(self, machine: int) -> float:
         with self._lock:
@@ -145,7 +159,7 @@ class Mesh:
                 del self._connections[peer]
                 self._segments.pop(peer).close()
                 for kind in KINDS:
-                    _lanes.attach(self._lanes, self._first_lanes[peer] + kind, peer, -1, b"")
+                    _lanes.attach(self._lanes, self._first_lanes[peer] + kind)
                 self._receiver.on_link(peer, False)
                 start_thread("link", self._link, peer)
 
@@ -158,13 +172,14 @@ class Mesh:
                 self._ports[peer] = located = port
             if peer in self._ports:
                 with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-                    channels = {
-                        kind: stack.enter_context(contextlib.closing(self._call(peer, kind)))
-                        for kind in KINDS
-                    }
+                    name = SystemRandom().getrandbits(64)
+                    lanes: dict[int, list[Channel]] = {}
+                    for kind in sorted(2 * KINDS):
+                        channel = self._call(peer, kind, name, CALLS if lanes else 1)
+                        lanes.setdefault(kind, []).append(stack.enter_context(contextlib.closing(channel)))
                     with self._lock:
-                        self._segments[peer] = Segments(channel.socket for channel in channels.values())
-                        self._connections[peer] = [self._attach(peer, *each) for each in channels.items()]
+                        self._segments[peer] = Segments(each.socket for each in chain(*lanes.values()))
+                        self._connections[peer] = [self._attach(peer, *each) for each in lanes.items()]
                         self._receiver.on_link(peer, True)
                     return
             missing = len(self._first_lanes) - len(self._connections) if peer in self._ports else 0
@@ -172,22 +187,30 @@ class Mesh:
                 RECONNECT_S * SystemRandom().uniform(1, max(1, missing / FEW_MISSING))
             )
 
-    def _call(self, peer: int, kind: int) -> Channel:
-        sock = socket.create_connection((self._cluster.current(peer).address, self._ports[peer]), CONNECT_S)
+    def _connect(self, peer: int, calls: int) -> socket.socket:
+        where = self._cluster.current(peer).address, self._ports[peer]
+        for _ in range(calls - 1):
+            with contextlib.suppress(TimeoutError):
+                return socket.create_connection(where, CONNECT_S)
+        return socket.create_connection(where, CONNECT_S)
+
+    def _call(self, peer: int, kind: int, name: int, calls: int) -> Channel:
+        sock = self._connect(peer, calls)
         with contextlib.ExitStack() as unless_greeted:
             unless_greeted.enter_context(sock)
             sock.settimeout(HANDSHAKE_S)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
             channel = Channel(sock, self._cluster.secret, _purpose(self._run, peer), caller=True)
-            unsent_bytes = BACKGROUND_UNSENT_BYTES if kind == BACKGROUND else 0  # 0 is the system's limit
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, unsent_bytes)
-            channel.send(_GREETING.pack(self._machine, self.port, kind))
+            if kind == BACKGROUND:
+                channel.put_in_background()
+            channel.send(_GREETING.pack(self._machine, self.port, kind, name))
             channel.receive()  # so that the peer's channel reads nothing that is meant for its lane
             unless_greeted.pop_all()
         return channel
 
-    def _attach(self, peer: int, kind: int, channel: Channel) -> int:
-        return _lanes.attach(self._lanes, self._first_lanes[peer] + kind, peer, *channel.detach())
+    def _attach(self, peer: int, kind: int, twins: Sequence[Channel]) -> int:
+        sockets, keys = zip(*(twin.detach() for twin in twins), strict=True)
+        return _lanes.attach(self._lanes, self._first_lanes[peer] + kind, peer, sockets, keys[0])
 
     def _accept(self) -> None:
         while self._strangers.acquire():
@@ -198,7 +221,8 @@ class Mesh:
                 time.sleep(RECONNECT_S)
 
     def _greet(self, sock: socket.socket) -> None:
-        with sock, contextlib.suppress(OSError):
+        with contextlib.ExitStack() as unless_kept, contextlib.suppress(OSError):
+            unless_kept.enter_context(sock)
             try:
                 channel = Channel.accept(sock, self._cluster.secret, _purpose(self._run, self._machine))
             finally:
@@ -209,9 +233,21 @@ class Mesh:
                 return self._receiver.on_visit(channel)
             if len(greeting) != _GREETING.size:  # from another release
                 return
-            peer, port, kind = _GREETING.unpack(greeting)
+            peer, port, kind, name = _GREETING.unpack(greeting)
             if peer in self._first_lanes:
                 self._ports[peer] = port
-                channel.send(b"")
-                self._attach(peer, INCOMING + kind, channel)  # which drops any that its sender gave up
+                with self._pairing:
+                    channel.send(b"")
+                    self._pair(peer, kind, name, channel)
+                unless_kept.pop_all()
                 self._has_called[peer].set()
+
+    def _pair(self, peer: int, kind: int, name: int, channel: Channel) -> None:
+        """A caller makes one connection after another, and a lane's twins in a row."""
+        first_name, first = self._first_twins.pop((peer, kind), (None, None))
+        if first and first_name == name:
+            self._attach(peer, INCOMING + kind, [first, channel])  # which drops any that its sender gave up
+            return
+        if first:
+            first.close()
+        self._first_twins[peer, kind] = name, channel

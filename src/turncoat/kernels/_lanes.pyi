@@ -12,11 +12,16 @@ SMALL_BYTES: int
 def start(peers: int, large_threads: int, /) -> object:
     """Lanes, whose threads run until the process ends."""
 
-def attach(lanes: object, lane: int, machine: int, socket: int, key: bytes, /) -> int:
-    """Drop a lane's connection and all that it holds, and give it this socket, or none for -1.
+def attach(
+    lanes: object, lane: int, machine: int = ..., sockets: Sequence[int] = ..., key: bytes = ..., /
+) -> int:
+    """Drop a lane's connection and all that it holds, and give it these two sockets, if any.
 
     Returns a number for the new connection.
     """
+
+def set_patience(lanes: object, patience_us: int, /) -> None:
+    """The least time without an acknowledgement after which a lane turns to its other socket."""
 
 def send(lanes: object, lane: int, is_bulk: bool, header: bytes, parts: Sequence[Any], /) -> int:
     """Queue a frame, on the large lane beside a main `lane` if it is large bulk, and return its size."""

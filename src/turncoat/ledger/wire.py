@@ -6,8 +6,8 @@ replayed or dropped unnoticed. Frames are not encrypted. Calls block and release
 
 A sender may leave a payload *bare*, without its tag, if the receiver will believe only the payload's hash.
 
-No round of a step waits for a channel. So in a host, large payloads for another computer are background,
-which yields the link to the frames of exchange/mesh.py.
+No round of a step waits for a channel. So in a host, large requests to another computer are background,
+which yields the link to the frames of exchange/mesh.py. Answers are not, since a recovery waits for them.
 """
 
 import contextlib
@@ -25,12 +25,12 @@ from blake3 import blake3
 from turncoat.kernels._lanes import SMALL_BYTES, await_link
 from turncoat.spec.seeds import derive
 from turncoat.system.files import LEAST_DIRECT_BYTES, as_bytes
+from turncoat.system.tcp import keep_queue_short, repeat_soon
 
 MAX_HEADER_BYTES = 1 << 28
 MAX_PAYLOAD_BYTES = 1 << 32
 CHUNK_BYTES = 1 << 22  # hashed and copied while it is in cache
 READ_AHEAD_BYTES = 1 << 17
-UNSENT_BYTES = 1 << 20  # in the kernel, where they can no longer yield. Fewer cost more turns at the GIL
 MAX_BUFFERS = 512  # in one write; the system's limit is 1024
 HANDSHAKE_S = 2.0
 _SIZES = struct.Struct("<IQ")
@@ -61,13 +61,14 @@ class Channel:
         self._buffer = memoryview(bytearray(READ_AHEAD_BYTES))
         self._ahead = self._buffer[:0]  # read from the socket, and not yet used
         self.is_urgent = False  # then it does not yield
-        self._is_distant, timeout_s = False, sock.gettimeout()
+        self._is_distant = self._is_background = False
+        timeout_s = sock.gettimeout()
         try:
             if sock.family != socket.AF_UNIX:
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self._is_distant = sock.getsockname()[0] != sock.getpeername()[0]
             if self._is_distant:
-                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+                repeat_soon(sock)
             sock.settimeout(min(timeout_s or HANDSHAKE_S, HANDSHAKE_S))
             mine = os.urandom(32)
             sock.sendall(mine)
@@ -95,7 +96,9 @@ class Channel:
             sock = unless_sent.enter_context(socket.create_connection((address, port), timeout_s))
             sock.sendall(scope)
             unless_sent.pop_all()
-        return cls(sock, secret, purpose, caller=True)
+        channel = cls(sock, secret, purpose, caller=True)
+        channel.put_in_background()
+        return channel
 
     @classmethod
     def accept(cls, sock: socket.socket, secret: bytes, purpose: str) -> "Channel":
@@ -111,6 +114,11 @@ class Channel:
             _expect_bytes(len(part))
         sock.settimeout(timeout_s)
         return scope
+
+    def put_in_background(self) -> None:
+        if self._is_distant:
+            keep_queue_short(self.socket)
+            self._is_background = True
 
     def send(self, header: bytes, *parts: Any, bare: bool = False) -> None:
         """Send a header, and contiguous buffers that arrive joined as one payload."""
@@ -139,7 +147,7 @@ class Channel:
         yield [*batch, memoryview(tag.digest())] if size and not bare else batch
 
     def _write(self, views: list[memoryview]) -> None:
-        is_background, written = self._is_distant and sum(map(len, views)) > SMALL_BYTES, 0
+        is_background, written = self._is_background and sum(map(len, views)) > SMALL_BYTES, 0
         while views:
             if is_background and not self.is_urgent:
                 await_link(written)

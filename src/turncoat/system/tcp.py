@@ -1,12 +1,30 @@
-"""What Linux counts of TCP connections."""
+"""How Linux is to treat TCP connections, and what it counts of them."""
 
+import contextlib
 import socket
 import struct
 from collections.abc import Iterable
 
 _COUNTS = struct.Struct("=100xI16xQ8xI76xI")  # tcpi_total_retrans, _bytes_acked, _segs_out and _dsack_dups
 _LAST_ACK = struct.Struct("=56xI")  # tcpi_last_ack_recv, in ms ago
+_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt, in microseconds
 _WRAP = 1 << 32
+TCP_RTO_MIN_US = 45  # from Linux 6.15
+LEAST_TIMEOUT_US = 20_000
+QUEUED_BYTES, NEAR_US = 1 << 20, 10_000
+
+
+def repeat_soon(connection: socket.socket) -> None:
+    """Have a lost packet sent again sooner than after 200 ms, if the kernel allows."""
+    with contextlib.suppress(OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_TIMEOUT_US)
+
+
+def keep_queue_short(connection: socket.socket) -> None:
+    """For the background: what the kernel has taken can no longer yield. A far peer needs more under way."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)
+    if _ROUND_TRIP.unpack(info.ljust(_ROUND_TRIP.size, b"\0"))[0] < NEAR_US:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, QUEUED_BYTES // 2)  # Linux doubles it
 
 
 class _Connection:

@@ -15,12 +15,13 @@
 #define SMALL_BYTES (3 << 17) /* such a frame costs less to copy than to ask Python for its place */
 
 #include "isa.h"
-#include "lanes_frames.h"
+#include "lanes_twins.h"
 
 enum { MAIN, LARGE, BACKGROUND, INCOMING, LANES_PER_PEER = 2 * INCOMING }; /* parts of a lane's index */
 #define MAIN_THREADS 2 /* one for each direction, so that nothing small waits for what is large */
 #define MAX_EVENTS 64
 #define LOOK_US 2000 /* between looks at the lanes whose bytes are unacknowledged or held */
+#define CALM_LOOK_US 15000 /* likewise, while neither a repeat nor the background waits for the next */
 #define BELL UINT32_MAX
 
 typedef struct {
@@ -40,6 +41,7 @@ typedef struct Lanes {
     Mailbox for_python;
     int lane_count, large_threads;
     uint64_t connections;
+    _Atomic int patience_us;
     Lane *each;
     Thread *threads;
 } Lanes;
@@ -80,67 +82,90 @@ static void tell_python(Lanes *lanes, Queue *items) {
 }
 
 /* Nothing is ever sent back on a lane, so to its sender anything readable is its end. */
-static void watch(Thread *thread, int index, int operation) {
-    Lane *lane = &thread->lanes->each[index];
-    uint32_t events = lane->stage == PAUSED ? 0 : EPOLLIN | (has_unwritten(lane) && !lane->is_held ? EPOLLOUT : 0);
-    struct epoll_event event = {events, {.u32 = index}};
-    if (operation == EPOLL_CTL_MOD && events == lane->events) return;
-    if (epoll_ctl(thread->epoll, operation, lane->socket, &event)) abort();
-    lane->events = events;
-}
-
-static void reset(Thread *thread, int index, Queue *for_python) {
-    Lane *lane = &thread->lanes->each[index];
-    if (lane->socket >= 0) {
-        watch(thread, index, EPOLL_CTL_DEL); /* a child that is being started may hold the socket too */
-        setsockopt(lane->socket, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
-        close(lane->socket);
+static void watch(Thread *thread, Lane *lane, int operation) {
+    for (int which = 0; which < 2; which++) {
+        Twin *twin = &lane->twins[which];
+        uint32_t events = lane->is_incoming ? EPOLLIN * may_read(lane, twin)
+                                            : EPOLLIN | EPOLLOUT * (has_unwritten(lane, twin) && !lane->is_held);
+        struct epoll_event event = {events, {.u32 = 2 * lane->frames.lane + which}};
+        if (operation == EPOLL_CTL_MOD && events == twin->events) continue;
+        if (epoll_ctl(thread->epoll, operation, twin->socket, &event)) abort();
+        twin->events = events;
     }
-    for (Item *item; (item = pop(&lane->unsent)) || (item = pop(&lane->sending));) discard(item, for_python);
-    if (lane->item) discard(lane->item, for_python);
-    count_as_under_way(lane, 0);
-    *lane = (Lane){.socket = -1, .is_incoming = index % LANES_PER_PEER >= INCOMING};
-    lane->is_large = index % INCOMING != MAIN, lane->is_background = index % INCOMING == BACKGROUND;
-    expect(lane, AT_SIZES, &lane->sizes, sizeof(Sizes));
 }
 
-static void take_turn(Thread *thread, int index, uint32_t events, Queue *for_python) {
-    Lane *lane = &thread->lanes->each[index];
-    if (lane->socket < 0) return;
-    int is_well = lane->is_incoming ? lane->stage != PAUSED && read_some(lane, index, for_python)
-                                    : events == EPOLLOUT && (!has_unwritten(lane) || write_some(lane, for_python));
+static void close_lane(Thread *thread, Lane *lane, Queue *for_python) {
+    if (!lane->is_open) return;
+    watch(thread, lane, EPOLL_CTL_DEL); /* a child that is being started may hold the sockets too */
+    for (Twin *twin = lane->twins; twin < lane->twins + 2; twin++) {
+        setsockopt(twin->socket, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+        close(twin->socket);
+    }
+    for (Item *item; (item = pop(&lane->frames.unsent));) discard(item, for_python);
+    drop_batches(&lane->frames, UINT64_MAX, for_python);
+    if (lane->frames.item) discard(lane->frames.item, for_python);
+    count_as_under_way(lane, 0);
+    *lane = (Lane){0};
+}
+
+static void open_lane(Thread *thread, Lane *lane, const Item *order) {
+    Frames *frames = &lane->frames;
+    lane->is_open = 1, lane->is_incoming = order->lane % LANES_PER_PEER >= INCOMING;
+    lane->is_background = order->lane % INCOMING == BACKGROUND;
+    *frames = (Frames){order->lane, order->machine, order->lane % INCOMING != MAIN, order->connection};
+    set_key(frames, order->key);
+    expect(frames, AT_SIZES, &frames->sizes, sizeof(Sizes));
+    for (int which = 0; which < 2; which++)
+        lane->twins[which] = (Twin){order->sockets[which], .prefix_left = lane->is_incoming * sizeof(Stretch)};
+    watch(thread, lane, EPOLL_CTL_ADD);
+}
+
+static void look_later(Thread *thread) {
+    int64_t now = now_us();
+    int is_calm = thread->lanes->patience_us > CALM_LOOK_US && now - background_held_at_us > CALM_LOOK_US;
+    thread->look_at_us = least(thread->look_at_us ?: INT64_MAX, now + (is_calm ? CALM_LOOK_US : LOOK_US));
+}
+
+static void after_turn(Thread *thread, Lane *lane, int is_well, Queue *for_python) {
     if (is_well) {
-        if (!lane->is_incoming && !thread->look_at_us) thread->look_at_us = now_us() + LOOK_US;
-        watch(thread, index, EPOLL_CTL_MOD);
+        if (!lane->is_incoming) look_later(thread);
+        watch(thread, lane, EPOLL_CTL_MOD);
         return;
     }
     if (!lane->is_incoming) {
         Item *item = new_item(BROKEN, 0);
-        item->machine = lane->machine, item->connection = lane->connection;
+        item->machine = lane->frames.machine, item->connection = lane->frames.connection;
         push(for_python, item);
     }
-    reset(thread, index, for_python);
+    close_lane(thread, lane, for_python);
+}
+
+static void take_turn(Thread *thread, Lane *lane, int which, uint32_t events, Queue *for_python) {
+    Twin *twin = &lane->twins[which];
+    if (!lane->is_open) return;
+    int is_well = !lane->is_incoming     ? events == EPOLLOUT && (!has_unwritten(lane, twin) || write_some(lane, twin))
+                  : may_read(lane, twin) ? read_some(lane, twin, for_python)
+                                         : events == EPOLLIN;
+    after_turn(thread, lane, is_well, for_python);
 }
 
 static void obey(Thread *thread, Queue orders, Queue *for_python) {
     for (Item *item; (item = pop(&orders));) {
-        int index = item->lane;
-        Lane *lane = &thread->lanes->each[index];
+        Lane *lane = &thread->lanes->each[item->lane];
         if (item->kind == ATTACH) {
-            reset(thread, index, for_python);
-            lane->socket = item->socket, set_key(lane, item->key);
-            lane->machine = item->machine, lane->connection = item->connection;
-            if (lane->socket >= 0) watch(thread, index, EPOLL_CTL_ADD);
+            close_lane(thread, lane, for_python);
+            if (item->sockets[0] >= 0) open_lane(thread, lane, item);
             free(item);
-        } else if (lane->socket < 0 || (item->kind == RESUME && item->connection != lane->connection)) {
+        } else if (!lane->is_open || (item->kind == RESUME && item->connection != lane->frames.connection)) {
             discard(item, for_python);
         } else if (item->kind == RESUME) {
-            expect_payload(lane, item);
-            watch(thread, index, EPOLL_CTL_MOD);
+            expect_payload(&lane->frames, item);
+            watch(thread, lane, EPOLL_CTL_MOD);
         } else {
-            push(&lane->unsent, item);
-            int goes_on = orders.first && orders.first->kind == SEND && orders.first->lane == index;
-            if (!goes_on && !(lane->events & EPOLLOUT)) take_turn(thread, index, EPOLLOUT, for_python);
+            push(&lane->frames.unsent, item);
+            int goes_on = orders.first && orders.first->kind == SEND && orders.first->lane == item->lane;
+            if (!goes_on && !(lane->twins[lane->in_use].events & EPOLLOUT))
+                take_turn(thread, lane, lane->in_use, EPOLLOUT, for_python);
         }
     }
 }
@@ -151,10 +176,11 @@ static void look_around(Thread *thread, Queue *for_python) {
     thread->look_at_us = 0;
     for (int index = 0; index < lanes->lane_count; index++) {
         Lane *lane = &lanes->each[index];
-        if (thread_of(lanes, index) != thread) continue;
-        if (lane->unacknowledged) look_at_acknowledgements(lane, now);
-        if (lane->is_held) take_turn(thread, index, EPOLLOUT, for_python);
-        if (lane->unacknowledged) thread->look_at_us = now + LOOK_US;
+        if (thread_of(lanes, index) != thread || !(lane->frames.oldest || lane->is_held)) continue;
+        look_at_acknowledgements(lane, now, for_python);
+        if (tries_again(lane, now, lanes->patience_us) || lane->is_held)
+            after_turn(thread, lane, write_some(lane, &lane->twins[lane->in_use]), for_python);
+        if (lane->frames.oldest) look_later(thread);
     }
 }
 
@@ -172,10 +198,11 @@ static void *serve(void *argument) {
         int timeout_ms = thread->look_at_us ? ms_until(thread->look_at_us) : -1;
         int count = epoll_wait(thread->epoll, events, MAX_EVENTS, timeout_ms), is_rung = 0;
         for (int i = 0; i < count; i++) {
-            if (events[i].data.u32 == BELL)
+            uint32_t twin = events[i].data.u32;
+            if (twin == BELL)
                 is_rung = 1;
             else
-                take_turn(thread, events[i].data.u32, events[i].events, &for_python);
+                take_turn(thread, &thread->lanes->each[twin / 2], twin % 2, events[i].events, &for_python);
         }
         if (is_rung) { /* last, since the events above are those of the sockets before these orders */
             eventfd_read(thread->mailbox.bell, &(eventfd_t){0});
@@ -217,7 +244,6 @@ static PyObject *lanes_start(PyObject *module, PyObject *arguments) {
         !(lanes->threads = calloc(MAIN_THREADS + large_threads, sizeof(Thread))))
         return PyErr_NoMemory();
     lanes->lane_count = peers * LANES_PER_PEER, lanes->large_threads = large_threads;
-    for (int i = 0; i < lanes->lane_count; i++) lanes->each[i].socket = -1;
     int is_started = open_mailbox(&lanes->for_python);
     for (int i = 0; is_started && peers && i < MAIN_THREADS + large_threads; i++)
         is_started = start_thread(lanes, &lanes->threads[i]);
@@ -234,17 +260,29 @@ static Lanes *lanes_with(PyObject *capsule, int lane) {
 static PyObject *lanes_attach(PyObject *module, PyObject *arguments) {
     PyObject *capsule;
     Lanes *lanes;
-    int lane, machine, socket;
-    const char *key;
-    Py_ssize_t key_bytes;
-    if (!PyArg_ParseTuple(arguments, "Oiiiy#", &capsule, &lane, &machine, &socket, &key, &key_bytes)) return NULL;
+    int lane, machine = 0, socket = -1, twin = -1;
+    const char *key = "";
+    Py_ssize_t key_bytes = 0;
+    if (!PyArg_ParseTuple(arguments, "Oi|i(ii)y#", &capsule, &lane, &machine, &socket, &twin, &key, &key_bytes))
+        return NULL;
     if (!(lanes = lanes_with(capsule, lane))) return NULL;
     if (socket >= 0 && key_bytes != sizeof(Value)) return PyErr_Format(PyExc_ValueError, "a key has 32 bytes");
     Item *item = new_item(ATTACH, 0);
-    item->lane = lane, item->machine = machine, item->socket = socket, item->connection = ++lanes->connections;
+    item->lane = lane, item->machine = machine, item->connection = ++lanes->connections;
+    item->sockets[0] = socket, item->sockets[1] = twin;
     memcpy(&item->key, key, least(key_bytes, sizeof(Value)));
     post(lanes, item);
     return PyLong_FromUnsignedLongLong(lanes->connections);
+}
+
+static PyObject *lanes_set_patience(PyObject *module, PyObject *arguments) {
+    PyObject *capsule;
+    Lanes *lanes;
+    int patience_us;
+    if (!PyArg_ParseTuple(arguments, "Oi", &capsule, &patience_us)) return NULL;
+    if (!(lanes = PyCapsule_GetPointer(capsule, "lanes"))) return NULL;
+    lanes->patience_us = patience_us;
+    Py_RETURN_NONE;
 }
 
 static void release(Item *item) {
@@ -353,17 +391,18 @@ static PyObject *lanes_tag(PyObject *module, PyObject *arguments) {
     Py_ssize_t key_bytes, bytes;
     int before = isa_limit;
     if (!PyArg_ParseTuple(arguments, "y#y#i", &key, &key_bytes, &data, &bytes, &isa_limit)) return NULL;
-    Lane lane = {0};
-    memcpy(&lane.key, key, least(key_bytes, sizeof(Value)));
-    set_key(&lane, lane.key);
-    absorb(&lane, (const uint8_t *)data, bytes);
+    Frames frames = {0};
+    memcpy(&frames.key, key, least(key_bytes, sizeof(Value)));
+    set_key(&frames, frames.key);
+    absorb(&frames, (const uint8_t *)data, bytes);
     isa_limit = before;
-    return PyBytes_FromStringAndSize((const char *)&lane.chain, TAG_BYTES);
+    return PyBytes_FromStringAndSize((const char *)&frames.chain, TAG_BYTES);
 }
 
 static PyMethodDef functions[] = {
     {"start", lanes_start, METH_VARARGS},
     {"attach", lanes_attach, METH_VARARGS},
+    {"set_patience", lanes_set_patience, METH_VARARGS},
     {"send", lanes_send, METH_VARARGS},
     {"await_link", lanes_await_link, METH_VARARGS},
     {"deliver", lanes_deliver, METH_VARARGS},

@@ -1,4 +1,4 @@
-/* One lane: frames in one direction over one socket that never blocks. Only its own thread touches it.
+/* A lane's frames, as bytes in one direction. Only the lane's own thread touches them.
  *
  * A frame is Sizes, a header and a tag, and then any payload and another tag. Each block of these bytes is
  * hashed with NH, which is ten times as fast as BLAKE3 without AVX-512, and the hashes are folded into a chain
@@ -7,13 +7,9 @@
  */
 #pragma once
 
-#include <errno.h>
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
+#include <sys/uio.h>
 
 #include "blake3.h"
-#include "lanes_link.h"
 
 #define KERNELS "nh_kernels.h"
 #include "each_isa.h"
@@ -22,7 +18,6 @@
 #define TURN_BYTES (4 * HASHED_BYTES) /* hashed and copied while in cache, before another lane's turn */
 #define MAX_RANGES 64                 /* in one write */
 #define TAG_BYTES sizeof(Value)
-#define STUCK_US 50000 /* without an acknowledgement, after which a lane's bytes no longer keep the link busy */
 #define MAX_HEADER_BYTES ((size_t)1 << 28)
 #define MAX_PAYLOAD_BYTES ((size_t)1 << 32)
 
@@ -40,7 +35,7 @@ typedef enum {
 typedef struct Item {
     struct Item *next;
     Kind kind;
-    int lane, machine, socket;
+    int lane, machine, sockets[2];
     uint64_t connection;
     Value key;      /* to attach with, or a payload's tag */
     Py_ssize_t count;
@@ -56,36 +51,36 @@ typedef struct {
 
 typedef enum { AT_SIZES, AT_HEADER, AT_PAYLOAD, AT_TAG, PAUSED } Stage;
 
+/* The bytes of one turn, which are kept until they are acknowledged. */
+typedef struct Batch {
+    struct Batch *next;
+    uint64_t start, end;
+    Queue items; /* that end in it */
+    int range_count;
+    struct iovec ranges[MAX_RANGES];
+} Batch;
+
 typedef struct {
-    int socket, machine, is_incoming, is_large, is_background;
-    uint32_t events;
+    int lane, machine, is_large;
     uint64_t connection;
     Value key, chain, nh_key[NH_KEY_BYTES / sizeof(Value)];
     Stage stage;
-    size_t hashed; /* of the current payload */
+    size_t hashed;     /* of the current payload */
+    uint64_t position; /* how many bytes have been put in batches, or taken in */
 
-    Queue unsent, sending; /* the first is partly in `ranges` at most; those wholly are released after it */
+    Queue unsent; /* the first is partly in batches at most */
     Py_ssize_t part;
     size_t part_offset;
-    struct iovec ranges[MAX_RANGES];
-    int written, range_count;
-    int is_held;                     /* in the background, while the link is busy */
-    int64_t unacknowledged, counted; /* bytes, as last seen; and those of them in `step_bytes_under_way` */
-    int64_t moved_at_us;             /* the last write, or sight of an acknowledgement */
+    Batch *oldest, *newest;
 
     Item *item; /* being received */
     Sizes sizes;
     uint8_t *at; /* where the next bytes of this stage go */
     size_t needed;
-} Lane;
+} Frames;
 
+static inline size_t most(size_t a, size_t b) { return a > b ? a : b; }
 static inline size_t least(size_t a, size_t b) { return a < b ? a : b; }
-
-static int64_t now_us(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_MONOTONIC, &time);
-    return time.tv_sec * 1000000 + time.tv_nsec / 1000;
-}
 
 static void push(Queue *queue, Item *item) {
     item->next = NULL;
@@ -99,9 +94,14 @@ static Item *pop(Queue *queue) {
     return item;
 }
 
+static void *room_for(size_t bytes) {
+    void *room = malloc(bytes);
+    if (!room) abort(); /* the supervisor restarts the host */
+    return room;
+}
+
 static Item *new_item(Kind kind, size_t bytes) {
-    Item *item = malloc(sizeof(Item) + bytes);
-    if (!item) abort(); /* the supervisor restarts the host */
+    Item *item = room_for(sizeof(Item) + bytes);
     memset(item, 0, sizeof(Item));
     item->kind = kind;
     return item;
@@ -117,197 +117,177 @@ static void discard(Item *item, Queue *for_python) {
 static uint8_t *own_payload(Item *item) { return item->bytes + item->sizes.header + TAG_BYTES; }
 
 /* Of at most a chunk. */
-static Value keyed_digest(const Lane *lane, const void *data, size_t bytes) {
+static Value keyed_digest(const Frames *frames, const void *data, size_t bytes) {
     Value digest;
-    Hashing hashing = begin_hashing(bytes, (const uint8_t *)&lane->key);
+    Hashing hashing = begin_hashing(bytes, (const uint8_t *)&frames->key);
     hash_chunks(&hashing, data, 0, bytes, data, &digest);
     return digest;
 }
 
-static void set_key(Lane *lane, Value key) {
-    lane->key = key;
-    for (uint64_t i = 0; i < NH_KEY_BYTES / sizeof(Value); i++) lane->nh_key[i] = keyed_digest(lane, &i, sizeof i);
+static void set_key(Frames *frames, Value key) {
+    frames->key = key;
+    for (uint64_t i = 0; i < NH_KEY_BYTES / sizeof(Value); i++) frames->nh_key[i] = keyed_digest(frames, &i, sizeof i);
 }
 
-static void absorb(Lane *lane, const uint8_t *data, size_t bytes) {
+static void absorb(Frames *frames, const uint8_t *data, size_t bytes) {
     for (size_t at = 0; at < bytes;) {
         struct {
             Value chain;
             uint64_t bytes, hashes[HASHED_BYTES / NH_BYTES][NH_PASSES];
-        } link = {lane->chain, least(HASHED_BYTES, bytes - at)};
+        } link = {frames->chain, least(HASHED_BYTES, bytes - at)};
         size_t runs = 0;
         for (size_t end = at + link.bytes, run; at < end; at += run) {
             uint8_t padded[NH_BYTES];
             const uint8_t *from = data + at;
             size_t whole = ((run = least(NH_BYTES, end - at)) + NH_LINE - 1) / NH_LINE * NH_LINE;
             if (whole != run) memset(padded + run, 0, whole - run), from = memcpy(padded, from, run);
-            DISPATCH(nh)(from, whole, (const uint8_t *)lane->nh_key, link.hashes[runs++]);
+            DISPATCH(nh)(from, whole, (const uint8_t *)frames->nh_key, link.hashes[runs++]);
         }
-        lane->chain = keyed_digest(lane, &link, (uint8_t *)(link.hashes + runs) - (uint8_t *)&link);
+        frames->chain = keyed_digest(frames, &link, (uint8_t *)(link.hashes + runs) - (uint8_t *)&link);
     }
 }
 
-static int is_authentic(const Lane *lane, const void *tag) {
+static int is_authentic(const Frames *frames, const void *tag) {
     volatile uint8_t difference = 0;
-    for (size_t i = 0; i < TAG_BYTES; i++) difference |= ((uint8_t *)&lane->chain)[i] ^ ((uint8_t *)tag)[i];
+    for (size_t i = 0; i < TAG_BYTES; i++) difference |= ((uint8_t *)&frames->chain)[i] ^ ((uint8_t *)tag)[i];
     return !difference;
 }
 
-static int would_block(void) { return errno == EAGAIN || errno == EINTR; }
-
 /* Sending */
 
-static size_t add_range(Lane *lane, void *data, size_t bytes) {
-    lane->ranges[lane->range_count++] = (struct iovec){data, bytes};
-    return bytes;
+static void add_range(Batch *batch, void *data, size_t bytes) {
+    batch->ranges[batch->range_count++] = (struct iovec){data, bytes};
+    batch->end += bytes;
 }
 
 /* The payload's next bytes, where they lie, or in a copy if they span several of its parts. */
-static uint8_t *next_block(Lane *lane, Item *item, size_t bytes) {
+static uint8_t *next_block(Frames *frames, Item *item, size_t bytes) {
     Item *copy = NULL;
     for (size_t got = 0; got < bytes;) {
-        Py_buffer *view = &item->views[lane->part];
-        uint8_t *source = (uint8_t *)view->buf + lane->part_offset;
-        size_t taken = least(bytes - got, view->len - lane->part_offset);
-        if ((lane->part_offset += taken) == (size_t)view->len) lane->part++, lane->part_offset = 0;
+        Py_buffer *view = &item->views[frames->part];
+        uint8_t *source = (uint8_t *)view->buf + frames->part_offset;
+        size_t taken = least(bytes - got, view->len - frames->part_offset);
+        if ((frames->part_offset += taken) == (size_t)view->len) frames->part++, frames->part_offset = 0;
         if (taken == bytes) return source;
-        if (!copy) push(&lane->sending, copy = new_item(SEND, bytes));
+        if (!copy) push(&frames->newest->items, copy = new_item(SEND, bytes));
         if (taken) memcpy(copy->bytes + got, source, taken);
         got += taken;
     }
     return copy->bytes;
 }
 
-static void fill_ranges(Lane *lane) {
-    size_t total = 0;
-    lane->written = lane->range_count = 0;
-    for (Item *item; (item = lane->unsent.first) && total < TURN_BYTES && lane->range_count + 2 <= MAX_RANGES;) {
-        if (lane->stage == AT_SIZES) {
+static void add_batch(Frames *frames) {
+    Batch *batch = room_for(sizeof(Batch));
+    *batch = (Batch){.start = frames->position, .end = frames->position};
+    *(frames->oldest ? &frames->newest->next : &frames->oldest) = batch;
+    frames->newest = batch;
+    for (Item *item; (item = frames->unsent.first);) {
+        if (batch->end - batch->start >= TURN_BYTES || batch->range_count + 2 > MAX_RANGES) break;
+        if (frames->stage == AT_SIZES) {
             size_t bytes = sizeof(Sizes) + item->sizes.header;
-            absorb(lane, (uint8_t *)&item->sizes, bytes);
-            memcpy(item->bytes + item->sizes.header, &lane->chain, TAG_BYTES);
-            total += add_range(lane, &item->sizes, bytes + TAG_BYTES);
-            lane->stage = AT_PAYLOAD, lane->hashed = lane->part = lane->part_offset = 0;
+            absorb(frames, (uint8_t *)&item->sizes, bytes);
+            memcpy(item->bytes + item->sizes.header, &frames->chain, TAG_BYTES);
+            add_range(batch, &item->sizes, bytes + TAG_BYTES);
+            frames->stage = AT_PAYLOAD, frames->hashed = frames->part = frames->part_offset = 0;
         } else {
-            size_t bytes = least(HASHED_BYTES, item->sizes.payload - lane->hashed);
-            uint8_t *block = next_block(lane, item, bytes);
-            absorb(lane, block, bytes);
-            total += add_range(lane, block, bytes), lane->hashed += bytes;
+            size_t bytes = least(HASHED_BYTES, item->sizes.payload - frames->hashed);
+            uint8_t *block = next_block(frames, item, bytes);
+            absorb(frames, block, bytes);
+            add_range(batch, block, bytes), frames->hashed += bytes;
         }
-        if (lane->hashed == item->sizes.payload) {
-            item->key = lane->chain;
-            if (lane->hashed) add_range(lane, &item->key, TAG_BYTES);
-            lane->stage = AT_SIZES;
-            push(&lane->sending, pop(&lane->unsent));
+        if (frames->hashed == item->sizes.payload) {
+            item->key = frames->chain;
+            if (frames->hashed) add_range(batch, &item->key, TAG_BYTES);
+            frames->stage = AT_SIZES;
+            push(&batch->items, pop(&frames->unsent));
         }
     }
+    frames->position = batch->end;
 }
 
-static void count_as_under_way(Lane *lane, int64_t bytes) {
-    if (!lane->is_background) step_bytes_under_way += bytes - lane->counted;
-    lane->counted = bytes;
+/* The one with this byte, which is made if it is the next. */
+static Batch *batch_at(Frames *frames, uint64_t offset) {
+    if (offset == frames->position && frames->unsent.first) add_batch(frames);
+    if (offset == frames->position) return NULL;
+    Batch *batch = offset >= frames->newest->start ? frames->newest : frames->oldest;
+    while (batch->end <= offset) batch = batch->next;
+    return batch;
 }
 
-static int has_unwritten(const Lane *lane) { return lane->unsent.first || lane->written < lane->range_count; }
+/* Up to the end of that byte's batch. Returns how many. */
+static int ranges_from(Frames *frames, uint64_t offset, struct iovec *ranges) {
+    Batch *batch = batch_at(frames, offset);
+    size_t skipped = offset - batch->start, first = 0;
+    while (skipped >= batch->ranges[first].iov_len) skipped -= batch->ranges[first++].iov_len;
+    memcpy(ranges, batch->ranges + first, (batch->range_count - first) * sizeof *ranges);
+    ranges->iov_base = (uint8_t *)ranges->iov_base + skipped, ranges->iov_len -= skipped;
+    return batch->range_count - first;
+}
 
-/* One turn. False if the connection has broken. */
-static int write_some(Lane *lane, Queue *for_python) {
-    if ((lane->is_held = lane->is_background && is_background_held())) return 1;
-    if (lane->written == lane->range_count) fill_ranges(lane);
-    struct msghdr message = {.msg_iov = lane->ranges + lane->written, .msg_iovlen = lane->range_count - lane->written};
-    ssize_t sent = sendmsg(lane->socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (sent < 0) return would_block();
-    (lane->is_background ? on_background_wrote : on_step_wrote)(sent);
-    count_as_under_way(lane, lane->unacknowledged += sent);
-    lane->moved_at_us = now_us();
-    while (sent) {
-        struct iovec *range = &lane->ranges[lane->written];
-        size_t taken = least(sent, range->iov_len);
-        range->iov_base = (uint8_t *)range->iov_base + taken, sent -= taken;
-        lane->written += !(range->iov_len -= taken);
+static void drop_batches(Frames *frames, uint64_t before, Queue *for_python) {
+    for (Batch *batch; (batch = frames->oldest) && batch->end <= before; free(batch)) {
+        for (Item *item; (item = pop(&batch->items));) discard(item, for_python);
+        frames->oldest = batch->next;
     }
-    if (lane->written == lane->range_count)
-        for (Item *item; (item = pop(&lane->sending));) discard(item, for_python);
-    return 1;
-}
-
-static void look_at_acknowledgements(Lane *lane, int64_t now) {
-    int bytes = 0;
-    ioctl(lane->socket, SIOCOUTQ, &bytes);
-    if (bytes < lane->unacknowledged) lane->moved_at_us = now;
-    lane->unacknowledged = bytes;
-    count_as_under_way(lane, now - lane->moved_at_us < STUCK_US ? bytes : 0);
 }
 
 /* Receiving */
 
-static void expect(Lane *lane, Stage stage, void *at, size_t bytes) {
-    lane->stage = stage, lane->at = at, lane->needed = bytes;
+static void expect(Frames *frames, Stage stage, void *at, size_t bytes) {
+    frames->stage = stage, frames->at = at, frames->needed = bytes;
 }
 
-static void expect_payload(Lane *lane, Item *item) {
-    lane->item = item, lane->hashed = 0;
-    expect(lane, AT_PAYLOAD, item->views ? item->views->buf : own_payload(item), item->sizes.payload);
+static void expect_payload(Frames *frames, Item *item) {
+    frames->item = item, frames->hashed = 0;
+    expect(frames, AT_PAYLOAD, item->views ? item->views->buf : own_payload(item), item->sizes.payload);
 }
 
-static void hand_over(Lane *lane, Kind kind, Queue *for_python) {
-    lane->item->kind = kind;
-    push(for_python, lane->item);
-    lane->item = NULL;
-    expect(lane, kind == WANTED ? PAUSED : AT_SIZES, &lane->sizes, sizeof(Sizes));
+static void hand_over(Frames *frames, Kind kind, Queue *for_python) {
+    frames->item->kind = kind;
+    push(for_python, frames->item);
+    frames->item = NULL;
+    expect(frames, kind == WANTED ? PAUSED : AT_SIZES, &frames->sizes, sizeof(Sizes));
 }
 
 /* `bytes` more of the current stage are in place. False if the sender is not who it should be. */
-static int advance(Lane *lane, int index, size_t bytes, Queue *for_python) {
-    Item *item = lane->item;
-    lane->at += bytes, lane->needed -= bytes;
-    if (lane->stage == AT_PAYLOAD) {
-        size_t unhashed = item->sizes.payload - lane->needed - lane->hashed;
-        size_t whole = lane->needed ? unhashed - unhashed % HASHED_BYTES : unhashed;
-        absorb(lane, lane->at - unhashed, whole);
-        lane->hashed += whole;
+static int advance(Frames *frames, size_t bytes, Queue *for_python) {
+    Item *item = frames->item;
+    frames->at += bytes, frames->needed -= bytes, frames->position += bytes;
+    if (frames->stage == AT_PAYLOAD) {
+        size_t unhashed = item->sizes.payload - frames->needed - frames->hashed;
+        size_t whole = frames->needed ? unhashed - unhashed % HASHED_BYTES : unhashed;
+        absorb(frames, frames->at - unhashed, whole);
+        frames->hashed += whole;
     }
-    if (lane->needed) return 1;
-    if (lane->stage == AT_SIZES) {
-        Sizes sizes = lane->sizes;
-        if (sizes.header > MAX_HEADER_BYTES || sizes.payload > (lane->is_large ? MAX_PAYLOAD_BYTES : SMALL_BYTES))
+    if (frames->needed) return 1;
+    if (frames->stage == AT_SIZES) {
+        Sizes sizes = frames->sizes;
+        if (sizes.header > MAX_HEADER_BYTES || sizes.payload > (frames->is_large ? MAX_PAYLOAD_BYTES : SMALL_BYTES))
             return 0;
-        lane->item = item = new_item(ARRIVED, sizes.header + TAG_BYTES + (lane->is_large ? 0 : sizes.payload));
-        item->sizes = sizes, item->lane = index, item->machine = lane->machine, item->connection = lane->connection;
-        expect(lane, AT_HEADER, item->bytes, sizes.header + TAG_BYTES);
-    } else if (lane->stage == AT_HEADER) {
-        absorb(lane, (uint8_t *)&item->sizes, sizeof(Sizes) + item->sizes.header);
-        if (!is_authentic(lane, item->bytes + item->sizes.header)) return 0;
-        if (item->sizes.payload && !lane->is_large)
-            expect_payload(lane, item);
+        frames->item = item = new_item(ARRIVED, sizes.header + TAG_BYTES + (frames->is_large ? 0 : sizes.payload));
+        item->sizes = sizes, item->lane = frames->lane;
+        item->machine = frames->machine, item->connection = frames->connection;
+        expect(frames, AT_HEADER, item->bytes, sizes.header + TAG_BYTES);
+    } else if (frames->stage == AT_HEADER) {
+        absorb(frames, (uint8_t *)&item->sizes, sizeof(Sizes) + item->sizes.header);
+        if (!is_authentic(frames, item->bytes + item->sizes.header)) return 0;
+        if (item->sizes.payload && !frames->is_large)
+            expect_payload(frames, item);
         else
-            hand_over(lane, item->sizes.payload ? WANTED : ARRIVED, for_python);
-    } else if (lane->stage == AT_PAYLOAD) {
-        expect(lane, AT_TAG, &item->key, TAG_BYTES);
+            hand_over(frames, item->sizes.payload ? WANTED : ARRIVED, for_python);
+    } else if (frames->stage == AT_PAYLOAD) {
+        expect(frames, AT_TAG, &item->key, TAG_BYTES);
     } else {
-        if (!is_authentic(lane, &item->key)) return 0;
-        hand_over(lane, ARRIVED, for_python);
+        if (!is_authentic(frames, &item->key)) return 0;
+        hand_over(frames, ARRIVED, for_python);
     }
     return 1;
 }
 
-/* One turn. Small frames come several to a call. A large lane reads no further than it has a place for. */
-static int read_some(Lane *lane, int index, Queue *for_python) {
-    uint8_t ahead[HASHED_BYTES];
-    for (size_t total = 0; total < TURN_BYTES && lane->stage != PAUSED;) {
-        struct iovec ranges[2] = {{lane->at, least(lane->needed, TURN_BYTES)}, {ahead, sizeof ahead}};
-        if (lane->is_large || lane->needed > TURN_BYTES) ranges[1].iov_len = 0;
-        struct msghdr message = {.msg_iov = ranges, .msg_iovlen = 2};
-        ssize_t got = recvmsg(lane->socket, &message, MSG_DONTWAIT);
-        if (got <= 0) return got < 0 && would_block();
-        size_t direct = least(got, ranges[0].iov_len);
-        if (!advance(lane, index, direct, for_python)) return 0;
-        for (size_t at = 0, taken; at < got - direct; at += taken) {
-            memcpy(lane->at, ahead + at, taken = least(lane->needed, got - direct - at));
-            if (!advance(lane, index, taken, for_python)) return 0;
-        }
-        if ((size_t)got < ranges[0].iov_len + ranges[1].iov_len) break;
-        total += got;
+static int take_in(Frames *frames, const uint8_t *data, size_t bytes, Queue *for_python) {
+    for (size_t at = 0, taken; at < bytes; at += taken) {
+        memcpy(frames->at, data + at, taken = least(frames->needed, bytes - at));
+        if (!advance(frames, taken, for_python)) return 0;
     }
     return 1;
 }
