@@ -150,11 +150,15 @@ class Faults:
 
     # The network
 
-    def _cut(self, pairs):
+    def _ways(self, pairs):
         if self._random.random() < 0.6:
             pairs += [(target, source) for source, target in pairs]
         elif self._random.random() < 0.5:
             pairs = [(target, source) for source, target in pairs]
+        return pairs
+
+    def _cut(self, pairs):
+        pairs = self._ways(pairs)
         self._world.log("fault", "cuts", pairs)
         self._world.network.cut(pairs)
         yield
@@ -182,6 +186,26 @@ class Faults:
         yield
         for way in ways:
             caps.pop((machine, way), None)
+
+    def flap_link(self, machine, others=None):
+        def flip(is_down):
+            if is_down or flapping:
+                (network.heal if is_down else network.cut)(pairs)
+                self._world.clock.after(up_s if is_down else down_s, flip, not is_down)
+
+        pairs = self._ways([(machine, other) for other in others or self._machines if other != machine])
+        down_s, up_s = self._random.choice([0.7, 1.0, 2.0]), self._random.choice([0.6, 1.0, 2.0])
+        network, flapping = self._world.network, True
+        flip(False)
+        yield
+        flapping = False
+
+    def flap_pair(self, machine):
+        return self.flap_link(machine, [(machine + 1) % len(self._machines)])
+
+    def drop_large(self, machine):
+        pairs = self._ways([(machine, other) for other in self._machines if other != machine])
+        return _together(*(_raised(self._world.network.only_small, pair) for pair in pairs))
 
     def reset_link(self, machine):
         pair = self._random.sample([machine, self._other(machine)], 2)

@@ -11,6 +11,7 @@ CONTROL, BULK = 0, 1
 UNACKNOWLEDGED_S = 3.0
 RECONNECT_S = 0.2
 BULK_BYTES = 250_000  # that each bulk frame stands for
+PACKET_BYTES = 1400
 
 
 class Network:
@@ -22,6 +23,7 @@ class Network:
         self.waits = {}  # by machine, a function that gives how long other programs delay a frame there
         self.bulk_bytes, self.bytes_per_s = BULK_BYTES, math.inf  # of each lane, without a cap
         self._free_at = Counter()
+        self.only_small = Counter()  # by sender and receiver, if large packets are dropped
 
     def sent_at(self, source, target, size):
         """When a frame that is sent now has passed the capped links on its way."""
@@ -74,6 +76,11 @@ class Lane:
         if self._receiver:
             world = self._world
             size = len(frame) if self._kind == CONTROL else world.network.bulk_bytes
+            if size > PACKET_BYTES and world.network.only_small[self._sender.machine, self._target]:
+                self._due_at = math.inf
+                world.clock.after(UNACKNOWLEDGED_S, self._time_out, self._connections)
+            if self._due_at == math.inf:  # and so is all behind it
+                return
             sent_at = world.network.sent_at(self._sender.machine, self._target, size)
             self._due_at = max(self._due_at, sent_at + world.latency_s(self._kind))
             self._frames.append((self._due_at, frame))
@@ -99,14 +106,13 @@ class Lane:
 
     def reset(self, notice_s):
         if self._receiver:
-            self._receiver = None
+            self._receiver, self._due_at = None, self._due_at if self._due_at < math.inf else 0.0
             self._frames.clear()
             self._sender.process.later(notice_s, self._notice, source="link")
 
     def _time_out(self, connection):
-        if connection == self._connections and not self._world.network.passes(
-            self._sender.machine, self._target
-        ):
+        passes = self._due_at < math.inf and self._world.network.passes(self._sender.machine, self._target)
+        if connection == self._connections and not passes:
             self.reset(0)
 
     def _notice(self):

@@ -328,7 +328,7 @@ class Agent:
         contacts.on_ping(self._machine, ping, now)
         due = self._pinging.take_due(now, self._peers if leading else contacts.leaders, has_news)
         if due and not leading:
-            ping = replace(ping, heard_ms=contacts.just_heard_ms(now))
+            ping = replace(ping, heard_ms=contacts.just_heard_ms(now), still_s=contacts.still_s)
         for machine in due:
             self._ports.send(machine, ping)
         if now - self._chores_at >= self._timing.ping_s:

@@ -30,6 +30,9 @@ class Contacts:
         self._heard_at: dict[int, float] = {}
         self._alive_at: dict[int, float] = {}  # when any host last heard each
         self._young_until: dict[int, float] = {}  # of hosts that have restarted
+        self.still_s = 0.0  # for which this host has not run, in all
+        self.regained_at: dict[int, float] = {}  # each one's first ping after a silence or a new connection
+        self._relinked: set[int] = set()  # since their last ping
         self._reachable = {machine}
         self._dead: set[int] = set()  # until their next ping
         self._gap_s = timing.silence_s / GAP_FACTOR
@@ -41,6 +44,9 @@ class Contacts:
     def on_ping(self, machine: int, ping: Ping, now: float) -> None:
         if self.pings.get(machine, ping).boot != ping.boot:
             self._young_until[machine] = now + YOUNG_S
+        if machine in self._relinked or now - self._heard_at.get(machine, now) > self._timing.dead_s:
+            self.regained_at[machine] = now
+            self._relinked.discard(machine)
         self._on_alive(machine, now, now)
         self._note_gap(self._gaps_s.pop(machine, 0.0))
         self._dead.discard(machine)
@@ -66,6 +72,7 @@ class Contacts:
         }
 
     def on_tick(self, gap_s: float) -> None:
+        self.still_s += gap_s if gap_s > 2 * self._timing.ping_s else 0.0
         self._gap_s *= 0.5 ** (gap_s / GAP_HALF_LIFE_S)
         self._note_gap(gap_s + 2 * self._timing.ping_s / GAP_FACTOR)
 
@@ -90,6 +97,7 @@ class Contacts:
 
     def on_link(self, machine: int, up: bool) -> None:
         (self._reachable.add if up else self._reachable.discard)(machine)
+        (self._relinked.add if up else self._relinked.discard)(machine)
 
     def excuse(self, paused_s: float) -> None:
         """This host did not run for a while, so the others' silence in that time is not theirs."""
@@ -142,6 +150,12 @@ class Contacts:
         is_shunned = all(m in ignored or machine in self.pings[m].deaf for m in partners)
         return 2 * len(partners) > len(self._machines) and is_shunned
 
+    def out_of_touch(self, now: float) -> set[int]:
+        """For the leader: whose pings are overdue or do not get through, even if they count as heard."""
+        since = now - self._timing.dead_s * self._timing.scale
+        late = {m for m, time in self._heard_at.items() if time < since and self._pings_often(m)}
+        return late.union(m for m in self.pings if not self._talks_with(m, now))
+
     def _talks_with(self, machine: int, now: float) -> bool:
         return self.hears(machine, now) and self.machine not in self.pings[machine].deaf
 
@@ -180,7 +194,7 @@ class Contacts:
                 may_join = admit and ping.ready and self.in_step(machine, now - self._timing.lag_s)
                 if members.get(machine) == ping.boot or may_join:
                     chosen.add(machine)
-        while conflicts := self._conflicts(chosen):
+        while conflicts := self.conflicts(chosen):
             # A newcomer goes first, then whoever is cut off from most, seems slowest, or spoke longest ago.
             ranks = {
                 m: (m not in members, count, suspicion(m), -self._heard_at[m])
@@ -189,7 +203,7 @@ class Contacts:
             chosen.remove(max(ranks, key=ranks.__getitem__))
         return {machine: self.pings[machine].boot for machine in sorted(chosen)}
 
-    def _conflicts(self, chosen: Collection[int]) -> dict[int, int]:
+    def conflicts(self, chosen: Collection[int]) -> dict[int, int]:
         """How many broken pairs each host other than this one is in."""
         conflicts: dict[int, int] = {}
         for machine in sorted(chosen):

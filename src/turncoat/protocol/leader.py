@@ -110,6 +110,7 @@ class Leader:
 
     def on_tick(self) -> None:
         now = self._ports.now()
+        self._membership.on_tick(now)
         if now - self._beat_at >= self._timing.beat_s:
             self._beat(now)
         if self._ending:

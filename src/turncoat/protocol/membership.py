@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from turncoat.protocol.contacts import Contacts
 from turncoat.protocol.host import Host
 from turncoat.protocol.lead import Lead
+from turncoat.protocol.link_outages import LinkOutages
 from turncoat.protocol.messages import Attempt, Begin, Trial, Vitals
 from turncoat.protocol.moves import Moves
 from turncoat.protocol.placement import assign_stripes, place_workers, working_machines
@@ -39,6 +40,7 @@ class Membership:
         self.begin: Begin | None = None
         self.relief = Relief(setting, timing, seen.status.slow, ports.now())
         self.moves = Moves(timing, contacts.pings)
+        self._outages = LinkOutages(timing, contacts)
         self._spared: set[int] = set()  # the members whose stripes this attempt has taken
         self._enough_at = ports.now()
         self._keepers_serve_until = -math.inf  # a replay
@@ -96,6 +98,11 @@ class Membership:
         if not absent or self.has_enough_workers() or not self._another_may_do_better(absent):
             self._enough_at = now
         return now - self._enough_at > self._timing.resign_s
+
+    def on_tick(self, now: float) -> None:
+        if self._outages.is_due(now):
+            for flapping in self._outages.look(self.members, self._benched, now):
+                self.relief.on_flapping(*flapping, now)
 
     def on_vitals(self, machine: int, vitals: Vitals, committed_at: float) -> None:
         now, step_s = self._ports.now(), self._step_s()

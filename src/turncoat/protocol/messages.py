@@ -56,6 +56,7 @@ class Ping(Tagged, frozen=True):
     congested: bool = (
         False  # its links keep dropping packets, so silences are TCP's waits more often than not
     )
+    still_s: float = 0.0  # for which it has not run, in all. Such silences are not its link's
 
 
 class Probe(Tagged, frozen=True):

@@ -149,6 +149,14 @@ class Relief:
         if chart.slow is not before:
             self._publish()
 
+    def on_flapping(self, machine: int, outages: int, over_s: float, now: float) -> None:
+        """It loses its workers at once, and its probation begins anew."""
+        detail = f"it flaps or drops large packets: {outages} outages in {over_s:.0f} s"
+        chart = self._charts[machine]
+        chart.reported_at, chart.score_s, chart.well_s = now, self._hopeless_s, 0.0
+        self._on_sign(machine, chart, Sign("link", detail, is_hung=True), 0.0)
+        self._publish()
+
     def forgive(self) -> None:
         """Give all work back. Slow is better than stalled."""
         for chart in self._charts.values():
