@@ -66,6 +66,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [etcd-client](etcd-client.md) | How do commits go on when an etcd member falls silent? |
 | [many-machines](many-machines.md) | What grew with the square of the machines, and what do 64 and 128 real ones show? |
 | [mesh](mesh.md) | How do frames move between hosts, without a thread for each peer? |
+| [packet-loss](packet-loss.md) | How does a step keep its speed when every link loses packets? |
 | [commit-cost](commit-cost.md) | Where did etcd's and the keepers' time go? |
 | [rejoining](rejoining.md) | How does a member return without a stale vote? |
 | [etcd-log-rot](etcd-log-rot.md) | How is rot in etcd's log told from a torn write? |
