@@ -50,6 +50,11 @@ class Balance:
         else:
             work()
 
+    def catch_up(self) -> None:
+        """Make the deferred checks now, while frames are awaited."""
+        while self._deferred:
+            self._deferred.pop(0)()
+
     def enter(self, given: Checksums, used: Checksums) -> None:
         """For all slices, and for those held here. All hosts make the same entries in one order."""
         self.sums = self.sums * SHIFT + given
@@ -65,8 +70,7 @@ class Balance:
 
     def closed(self, plans: Sequence[Array]) -> Checksums:
         """What to tell all hosts: one total, 1 + the first doubted slice, and a hash of the `plans`."""
-        while self._deferred:
-            self._deferred.pop(0)()
+        self.catch_up()
         digest = blake3()
         for plan in plans:
             digest.update(plan.tobytes())

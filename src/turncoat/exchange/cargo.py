@@ -84,6 +84,7 @@ def scatter(group: Group, make: Callable[[range], None], arrays: Sequence[Intege
         for rank, *parts in zip(others[first:], *split, strict=False):
             group.send(rank, call, parts, (sum(map(len, parts)),), purpose)
     make(own)
+    group.balance.catch_up()
     while places:
         arrived = group.receive_some(places, call, purpose, batch)
         unpack_rows(list(arrived.values()), [places.pop(rank) for rank in arrived], loads)

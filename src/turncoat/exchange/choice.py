@@ -9,10 +9,11 @@ from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import Layout
 from turncoat.worker.hooks import Lab
 
-ROUND_BYTES_PER_PEER = 75_000  # that would take as long as a round of small messages
-SUM_BYTES, GRID_SUM_BYTES = 3.0, 1.5  # of a packed value
-FLOAT_BYTES, SHORT_BYTES = 4.0, 1.3
-EXTRA_ROUNDS = 3  # whose time sums take beyond stripes, apart from the bytes and one for each iteration
+ROUND_BYTES_PER_PEER = 60_000  # that would take as long as a round of small messages
+MOMENT_BYTES, FINE_MOMENT_BYTES = 1.1, 2.0  # of a packed value: of many inputs on the grid, and otherwise
+SUM_BYTES, FINE_SUM_BYTES = 1.0, 3.0  # likewise
+POINT_BYTES, FINE_POINT_BYTES = 1.0, 4.0
+SPARED_ROUNDS, SPARED_FOR_THE_LAB = 5, 5  # by sums of one iteration. Each further one takes two of them back
 
 
 def may_use_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
@@ -29,10 +30,12 @@ def may_use_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
 
 def are_stripes_quicker(layout: Layout, defense: Defense, machines: int, held: int) -> bool:
     """Between computers, where `held` workers wait for the lab's vector. What both send is left out."""
-    precision, sums = defense.precision, defense.weighted_sums
+    is_coarse, sums = defense.precision == "grid" and layout.group > 1, defense.weighted_sums
     moments = 2 if held else 1  # the honest mean is always measured
-    sum_bytes = (sums + moments) * (GRID_SUM_BYTES if precision == "grid" else SUM_BYTES)
-    point_bytes = (sums - 1) * (SHORT_BYTES if precision == "short" else FLOAT_BYTES)
+    sum_bytes = moments * MOMENT_BYTES + sums * SUM_BYTES + (sums - 1) * POINT_BYTES
+    if not is_coarse:
+        sum_bytes = moments * FINE_MOMENT_BYTES + sums * FINE_SUM_BYTES + (sums - 1) * FINE_POINT_BYTES
     piece_bytes = (layout.slices - held) / machines + bool(held)
-    saved_bytes = (sum_bytes + point_bytes - piece_bytes) * layout.padded * (machines - 1) / machines
-    return saved_bytes + (EXTRA_ROUNDS + sums) * ROUND_BYTES_PER_PEER * (machines - 1) > 0
+    saved_bytes = (sum_bytes - piece_bytes) * layout.padded * (machines - 1) / machines
+    more_rounds = SPARED_ROUNDS + SPARED_FOR_THE_LAB * bool(held) - 2 * (sums - 1)
+    return saved_bytes > more_rounds * ROUND_BYTES_PER_PEER * (machines - 1)

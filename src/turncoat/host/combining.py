@@ -116,10 +116,11 @@ class Combining:
         self, group: Group, exchange: Exchange, version: Version, inputs: Mapping[int, Bytes], course: Course
     ) -> None:
         """With sums it takes four rounds: a table, the sums, the crafted vectors and the result."""
-        pieces = exchange.gather(group, {**inputs, **course.drafts})
-        if course.on_crafted:
-            if course.seal and isinstance(pieces, SpreadPieces):
+        with group.balance.deferring():
+            pieces = exchange.gather(group, {**inputs, **course.drafts})
+            if course.seal and course.copies and isinstance(pieces, SpreadPieces):
                 self._foresee(pieces, version, course)
+        if course.on_crafted:
             crafted = self._craft(group, self._step(version, pieces), self._rules.start_of(version.state))
             course.on_crafted(crafted, Seen(tuple(pieces.workers.tolist()), ()))
             copies = {worker: (rank, crafted[index]) for worker, (rank, index) in course.copies.items()}
@@ -150,7 +151,8 @@ class Combining:
                 data[: layout.scales_bytes] = 0
             return [(layout.scales(data)[cut], layout.pieces(data)[cut]) for data in crafted]
 
-        encoded = step.craft(room)
+        with group.balance.deferring():
+            encoded = step.craft(room)
         riders: list[Array] = [group.close_balance(), *(scales.copy() for scales, _ in encoded)]
         join = Join(group, [values for _, values in encoded], start, riders)
         group.settle(step.number, [each[0].view(np.uint64) for each in join.sections])
