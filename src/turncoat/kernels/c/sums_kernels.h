@@ -88,16 +88,35 @@ INLINE uint64_t PER_ISA(checksum)(const int32_t *values, int64_t width, const ui
     return sum;
 }
 
+typedef int64_t PER_ISA(longs) __attribute__((vector_size(4 * VECTOR_LANES)));
+
+/* A vector of values times their keys, added in pairs. Compilers would take products of 64 bits by 64. */
+INLINE PER_ISA(longs) PER_ISA(keyed)(const int32_t *values, const int16_t *keys) {
+#if ISA == ISA_AVX512
+    __m512i x = _mm512_loadu_si512(values), y = _mm512_cvtepi16_epi32(_mm256_loadu_si256((const void *)keys));
+    return (PER_ISA(longs))(_mm512_mul_epi32(x, y) + _mm512_mul_epi32(_mm512_srli_epi64(x, 32), _mm512_srli_epi64(y, 32)));
+#elif ISA == ISA_AVX2
+    __m256i x = _mm256_loadu_si256((const void *)values), y = _mm256_cvtepi16_epi32(_mm_loadu_si128((const void *)keys));
+    return (PER_ISA(longs))(_mm256_mul_epi32(x, y) + _mm256_mul_epi32(_mm256_srli_epi64(x, 32), _mm256_srli_epi64(y, 32)));
+#else
+    PER_ISA(longs) pairs = {0};
+    UNROLLED(k, VECTOR_LANES) pairs[k / 2] += (int64_t)values[k] * keys[k];
+    return pairs;
+#endif
+}
+
 /* Of the exact sums from `column` on. */
 INLINE __int128 PER_ISA(print_of)(const struct keys *keys, int key, const int32_t *rounded, const int32_t *rests,
                                   int shift, int64_t column, int count) {
     __int128 print = 0;
     for (int first = 0; first < count; first += SPAN) {
-        int64_t of_rounded = 0, of_rests = 0;
-        for (int k = 0; k < LEAST(SPAN, count - first); k++) {
-            of_rounded += (int64_t)rounded[first + k] * (int32_t)keys->of_column[key][k];
-            of_rests += (int64_t)rests[first + k] * (int32_t)keys->of_column[key][k];
+        PER_ISA(longs) lanes[2] = {{0}};
+        for (int k = 0; k < LEAST(SPAN, count - first); k += VECTOR_LANES) {
+            lanes[0] += PER_ISA(keyed)(rounded + first + k, keys->of_column[key] + k);
+            lanes[1] += PER_ISA(keyed)(rests + first + k, keys->of_column[key] + k);
         }
+        int64_t of_rounded = 0, of_rests = 0;
+        UNROLLED(lane, VECTOR_LANES / 2) of_rounded += lanes[0][lane], of_rests += lanes[1][lane];
         print += span_factor(keys, key, column + first) * ((__int128)of_rounded * (1 << shift) + of_rests);
     }
     return print;
