@@ -6,7 +6,7 @@ import pytest
 
 from tests.defenses.made import defense_of
 from turncoat.exchange.choice import are_stripes_quicker
-from turncoat.spec.layout import Layout
+from turncoat.spec.layout import Layout, group_for
 
 
 @pytest.mark.parametrize(
@@ -14,18 +14,20 @@ from turncoat.spec.layout import Layout
     [
         (512, 2_000_000, 1, 16, False),
         (512, 2_000_000, 1, 32, False),
-        (512, 2_000_000, 1, 64, True),
+        (512, 2_000_000, 1, 64, False),
         (2048, 2_000_000, 1, 64, False),
         (512, 2_000_000, 3, 16, False),
-        (512, 2_000_000, 3, 64, True),
+        (512, 2_000_000, 3, 64, False),
+        (512, 2_000_000, 8, 64, True),
         (512, 2_000_000, 20, 16, True),
         (4096, 2_000_000, 1, 128, False),
         (512, 60_000_000, 3, 16, False),
-        (512, 60_000_000, 3, 32, True),
-        (512, 60_000_000, 3, 64, True),
+        (512, 60_000_000, 6, 32, True),
+        (512, 60_000_000, 4, 64, True),
         (32, 60_000_000, 1, 16, True),
     ],
 )
 def test_stripes_win_with_many_machines_or_iterations(workers, size, iterations, machines, takes_stripes):
     defense = replace(defense_of(workers, iterations=iterations), precision="grid")
-    assert are_stripes_quicker(Layout(workers, size), defense, machines, workers // 4) == takes_stripes
+    layout = Layout(workers, size, group=group_for(workers, ()))
+    assert are_stripes_quicker(layout, defense, machines, workers // 4) == takes_stripes

@@ -17,7 +17,7 @@ AS_IF_APART = """
 from turncoat.exchange import choice
 from turncoat.exchange.mesh import Mesh
 
-choice.ROUND_BYTES_PER_PEER = 0  # or so small a model would always take stripes
+choice.ROUND_BYTES_PER_PEER = 0  # or so small a model would always take sums
 Mesh.is_on_one_computer = property(lambda _: False, lambda *_: None)
 """
 
