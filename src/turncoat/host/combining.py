@@ -74,8 +74,8 @@ class Combining:
         self._rules = Rules(manifest, bundle, lab)
         self._may_sum = may_use_sums(manifest.spec, self._rules.defense, lab)
         self._exchange: tuple[tuple[Attempt, bytes], Exchange] | None = None
-        self._pages, self._noted_basis = Pages(manifest.layout, arena.slots), b""
-        self._notebook: Notebook | None = None
+        self._pages = Pages(manifest.layout, arena.slots)
+        self._notebooks: dict[tuple[int, bytes], Notebook] = {}  # by step and basis. A step may be made again
         self._side = NEAR
         self.twins_in = self._rules.twins_in
         self._reserved = 0 if self._may_sum else reserved_bytes(manifest.layout, most_slices)
@@ -88,12 +88,17 @@ class Combining:
     def notebook_for(self, version: Version) -> Notebook | None:
         """For the inputs on top of a version, if sums can serve. Called on the loop's thread."""
         rules, standing = self._rules, version.standing
-        if self._may_sum and self._noted_basis != standing.basis:
+        key = standing.step, standing.basis
+        if self._may_sum and key not in self._notebooks:
+            self._notebooks = {at: each for at, each in self._notebooks.items() if at[0] < standing.step}
             wants_distances = rules.defense.rule.uses_start and rules.defense.scope == "whole"
             point = rules.start_of(version.state) if wants_distances else None
-            self._notebook = Notebook(self._pages, point, has_squares=bool(rules.lab.held(standing.step + 1)))
-            self._noted_basis = standing.basis
-        return self._notebook
+            self._notebooks[key] = Notebook(self._pages, point, has_squares=bool(rules.lab.held(standing.step + 1)))
+        return self._notebooks.get(key)
+
+    def forget(self, step: int) -> None:
+        """This step is committed."""
+        self._notebooks = {key: each for key, each in self._notebooks.items() if key[0] >= step}
 
     def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange:
         """What the preview and the seals on top of a version share. Called on the loop's thread."""

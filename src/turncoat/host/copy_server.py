@@ -26,9 +26,11 @@ from turncoat.host.parent_copies import (
     Put,
     Rebuild,
     Reply,
+    Share,
     decode_call,
 )
 from turncoat.host.quick_replay import QuickReplay
+from turncoat.host.trailing import Shares
 from turncoat.ledger.wire import Channel
 from turncoat.process.clean_process import Crashed, Killed
 from turncoat.protocol.audit import NotRepeatable
@@ -70,7 +72,9 @@ class CopyServer:
         scale: float = 1.0,
         quick: QuickReplay | None = None,
         work: RecoveryWork | None = None,
+        shares: Shares | None = None,
     ) -> None:
+        self._shares = shares
         self._quick, self._work = quick, work or RecoveryWork()
         self._inputs, self._folder, self._inbox = inputs, folder, inbox
         self._replay, self._directory, self._fail, self._scale = replay, directory, fail, scale
@@ -90,7 +94,7 @@ class CopyServer:
         reply = Reply()
         data: bytes | Bytes | None = None
         call, quick = decode_call(header), self._quick
-        if not isinstance(call, Put | Look):
+        if not isinstance(call, Put | Look | Share):
             self._work.note()
         match call:
             case Put(copy):
@@ -112,6 +116,8 @@ class CopyServer:
                 if quick:
                     copies += quick.understudies.copies()
                     reply = replace(reply, models=quick.recent.steps(), awaited=list(quick.awaited))
+            case Share() if self._shares:
+                reply, data = self._shares.serve(call)
             case Advance() if quick:
                 reply = quick.serve(call)
             case Newest(worker) if quick and (held := self._inbox.ask(quick.newest, worker)):

@@ -1,4 +1,4 @@
-"""Lets a host that has restarted take its workers home without their missing a step.
+"""Lets a host that was away take its workers home without their missing a step.
 
 Their parents change with every step, and take several steps to cross one link. So the host fetches them
 before it joins, and keeps them up to date by computing each input too. Its cores have nothing else to do.
@@ -7,21 +7,22 @@ before it joins, and keeps them up to date by computing each input too. Its core
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import chain, compress
 
 from turncoat.exchange.threads import Inbox, start_thread
-from turncoat.host.parent_copies import Holders, Newest
+from turncoat.host.parent_copies import Holders
 from turncoat.host.quick_replay import AT_ONCE, QuickReplay
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.record import Standing
+from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.timing import Timing
 from turncoat.system.milestones import reached
 
 FETCHES_AT_ONCE = 4
-FETCHING_S, FOLLOWING_S = 3.0, 10.0  # at most. They grow with the model
+FETCHING_S, FOLLOWING_S = 3.0, 6.0  # at most. They grow with the model
 
 
 class Homecoming:
@@ -35,65 +36,76 @@ class Homecoming:
         scale: float,
     ) -> None:
         self._agent, self._workers, self._quick = agent, workers, quick
-        self._holders, self._inbox, self._scale, self._recent = holders, inbox, scale, quick.recent
-        agent.is_fetching_parents = self._recent.is_following = True
-        start_thread("homecoming", self._run)
+        self._holders, self._inbox, self._scale = holders, inbox, scale
+        self._is_under_way = self._was_tried = False  # the second since the host was last a member
+        self._adopted_at = 0.0
+
+    def on_adopted(self, standing: Standing) -> None:
+        self._standing, self._adopted_at = standing, time.monotonic()
+        if self._agent.host.begin:
+            self._was_tried = False
+        elif not (self._was_tried or self._is_under_way) and self._lacking():
+            self._was_tried = self._is_under_way = True
+            self._agent.is_fetching_parents = self._quick.recent.is_following = True
+            start_thread("homecoming", self._run)
+
+    def _lacking(self) -> list[int]:
+        return [
+            w for w in self._workers if self._standing.parents[w] != NOTHING and not self._quick.newest(w)
+        ]
 
     def _run(self) -> None:
-        while not self._inbox.ask(lambda: self._agent.is_set):
-            time.sleep(Timing.tick_s)
+        def are_all_running() -> bool:
+            self._holders.look()
+            return self._holders.awaited.isdisjoint(self._workers)
+
+        is_wanted = partial(self._inbox.ask, lambda: self._agent.is_set and not self._agent.is_benched)
         with contextlib.closing(self._holders), ThreadPoolExecutor(AT_ONCE) as pool:
-            self._follow(pool)
-        self._agent.is_fetching_parents = self._recent.is_following = False
-        self._inbox.post(self._agent.host.nearly_back.clear)
+            if self._await(is_wanted, Timing.ping_s) and self._await(are_all_running, Timing.vitals_s):
+                self._follow(pool)
+        self._inbox.post(self._end)
+
+    def _await(self, condition: Callable[[], bool], poll_s: float) -> bool:
+        """For as long as the run goes on without this host."""
+        while (
+            not self._agent.host.begin and time.monotonic() - self._adopted_at < Timing.stall_s * self._scale
+        ):
+            if condition():
+                return True
+            time.sleep(poll_s)
+        return False
 
     def _follow(self, pool: ThreadPoolExecutor) -> None:
-        """Until the host has worked on a step."""
-        host, sources, began_at = self._agent.host, self._sources(), time.monotonic()
+        """Until the host has worked on a step. Workers who share a parent sent what the lab crafted."""
+        quick, began_at, lacking = self._quick, time.monotonic(), self._inbox.ask(self._lacking)
+        places = sorted(chain(*self._holders.copies.values()))
+        quick.runs_on = {copy.worker: machine for copy, machine in places if copy.worker in lacking}
+        senders = Counter(parents := self._standing.parents)
+        wanted = [worker for worker in lacking if senders[parents[worker]] == 1]
+        rounds = -(-len(wanted) // FETCHES_AT_ONCE)
+        batches = [wanted[first::rounds] for first in range(rounds)]  # neighbours run on one machine
         followed, is_complete = list[int](), True
-        while (sources or followed) and host.host_seal is None:
-            took_s = (time.monotonic() - began_at) / self._scale
-            if took_s > (FETCHING_S if sources else FOLLOWING_S):
+        while (batches or followed) and self._agent.host.host_seal is None:
+            if time.monotonic() - began_at > (FETCHING_S if batches else FOLLOWING_S) * self._scale:
                 return
-            fetches = {worker: pool.submit(self._fetch, worker, m) for worker, m in sources[:FETCHES_AT_ONCE]}
-            advance = partial(self._quick.advance_here, last=self._latest.step)
+            batch = batches.pop() if batches else []
+            fetches = pool.map(partial(quick.fetch_newest, self._holders), batch)
+            advance = partial(quick.advance_here, last=(step := self._standing.step))
             followed = list(compress(followed, pool.map(advance, followed)))
-            if fetches:
-                fetched = [worker for worker, fetch in fetches.items() if fetch.result()]
-                followed, sources = [*followed, *fetched], sources[FETCHES_AT_ONCE:]
-                is_complete &= len(fetched) == len(fetches)
-            elif self._agent.is_fetching_parents:
+            followed += (fetched := list(compress(batch, fetches)))
+            is_complete &= fetched == batch
+            if batch:
+                continue
+            if self._agent.is_fetching_parents and self._agent.lead and step >= self._agent.lead.step:
                 reached("the host has fetched its workers' parents")
-                self._inbox.ask(self._let_in, is_complete and 2 * len(followed) >= len(self._workers))
-            else:
-                time.sleep(Timing.tick_s)
-
-    @property
-    def _latest(self) -> Standing:
-        assert self._recent.latest
-        return self._recent.latest
-
-    def _sources(self) -> list[tuple[int, int]]:
-        """Workers, and the machines that run them. Those who share a parent sent what the lab crafted."""
-        lacking = self._inbox.ask(lambda: [w for w in self._workers if not self._quick.newest(w)])
-        if not (self._latest.step and lacking):
-            return []
-        until = time.monotonic() + FOLLOWING_S * self._scale
-        self._holders.look()
-        while self._holders.awaited.intersection(self._workers) and time.monotonic() < until:
-            time.sleep(Timing.poll_s * self._scale)
-            self._holders.look()
-        senders = Counter(parents := self._latest.parents)
-        alone = {worker for worker in lacking if senders[parents[worker]] == 1}
-        newest = {copy.worker: machine for copy, machine in sorted(chain(*self._holders.copies.values()))}
-        return [(worker, newest.get(worker, -1)) for worker in sorted(alone)]
-
-    def _fetch(self, worker: int, machine: int) -> bool:
-        if not ((answer := self._holders.call(machine, Newest(worker))) and answer[0].copies):
-            return False
-        self._quick.understudies.hold(answer[0].copies[0], answer[1])
-        return True
+                self._inbox.ask(self._let_in, is_complete and 2 * len(followed) >= len(wanted))
+            time.sleep(Timing.tick_s)
 
     def _let_in(self, are_awaited: bool) -> None:
         self._agent.is_fetching_parents = False
         self._agent.host.nearly_back.update(self._workers if are_awaited else ())
+
+    def _end(self) -> None:
+        self._agent.is_fetching_parents = self._quick.recent.is_following = self._is_under_way = False
+        self._agent.host.nearly_back.clear()
+        self._quick.runs_on = {}

@@ -33,6 +33,10 @@ class Inputs:
     def add(self, step: int, sent: Sent) -> None:
         self._steps.setdefault(sent.worker, {})[step] = sent
 
+    def forget(self, workers: Collection[int], step: int) -> None:
+        for worker in workers:
+            self._steps.get(worker, {}).pop(step, None)
+
     def at(self, worker: int, step: int) -> Sent:
         return self._steps[worker][step]
 

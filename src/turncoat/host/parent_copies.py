@@ -19,6 +19,7 @@ from msgspec import Struct
 from turncoat.exchange.mesh import Directory, visit
 from turncoat.ledger.client import SLOWEST_DISK_BYTES_PER_S
 from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.packed_aggregate import Packing
 from turncoat.ledger.wire import Channel
 from turncoat.protocol.statements import hash_of
 from turncoat.system.files import make_folder, names_in, write_atomically
@@ -160,6 +161,14 @@ class Newest(Call, frozen=True):
     worker: int
 
 
+class Share(Call, frozen=True):
+    """Send these slices of a step's aggregate."""
+
+    step: int
+    first: int
+    end: int
+
+
 class Failure(NamedTuple):
     """Of a replay."""
 
@@ -174,9 +183,10 @@ class Reply(Struct, frozen=True, array_like=True):
     failures: dict[bytes, Failure] = {}  # by digest
     models: list[int] = []  # the steps of those in its memory
     awaited: list[int] = []  # workers whose parents it is getting back
+    packing: Packing | None = None  # of a share
 
 
-decode_call = msgspec.msgpack.Decoder(Put | Get | Look | Rebuild | Advance | Newest).decode
+decode_call = msgspec.msgpack.Decoder(Put | Get | Look | Rebuild | Advance | Newest | Share).decode
 _decode_reply = msgspec.msgpack.Decoder(Reply).decode
 
 

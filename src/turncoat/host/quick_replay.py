@@ -6,6 +6,7 @@ Each worker's takes another route, so all machines share the gradients and the b
 import contextlib
 import logging
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
@@ -13,11 +14,12 @@ from typing import Any
 
 from turncoat.exchange.threads import Latest
 from turncoat.host.inputs import Inputs
-from turncoat.host.parent_copies import Advance, Copy, Get, Holders, Reply
+from turncoat.host.parent_copies import Advance, Copy, Get, Holders, Newest, Reply
 from turncoat.host.understudies import Understudies, Untrue
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING
 from turncoat.spec.layout import Bytes
+from turncoat.worker.hooks import Sent
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +37,7 @@ class QuickReplay:
         self._inputs, self._make_holders = inputs, make_holders
         self._tidier = Latest("tidy")
         self.awaited: set[int] = set()  # the workers here whose parents are being got back
+        self.runs_on: dict[int, int] = {}  # the machine of each worker who is about to come home
 
     def on_adopted(self, version: Version) -> None:
         self.recent.on_adopted(version)
@@ -62,6 +65,28 @@ class QuickReplay:
             return Reply()
         except OSError as error:
             return Reply(error=repr(error))
+
+    def fetch_newest(self, holders: Holders, worker: int) -> tuple[Copy, Bytes] | None:
+        """The parent of a worker who is about to come home, which is then held here."""
+        if not ((answer := holders.call(self.runs_on.get(worker, -1), Newest(worker))) and answer[0].copies):
+            return None
+        self.understudies.hold(answer[0].copies[0], answer[1])
+        return self.understudies.held(worker)
+
+    def take_home(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
+        """Those of these parents that a homecoming has at hand, each with the step that admitted it."""
+
+        def take(digest: bytes) -> list[tuple[int, Sent]]:
+            senders = [worker for worker in wanted if wanted[worker] == digest]
+            with contextlib.closing(self._make_holders()) as holders:
+                held = self.advance_here(senders[0], step) or self.fetch_newest(holders, senders[0])
+            if not held or held[0].digest != digest:
+                return []
+            return [(min(held[0].sent_step, step), self._inputs.take(w, digest, held[1])) for w in senders]
+
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            coming = Counter(digest for worker, digest in wanted.items() if worker in self.runs_on)
+            return [*chain(*pool.map(take, dict(coming.most_common())))]
 
     def advance_here(self, worker: int, last: int) -> tuple[Copy, Bytes] | None:
         """The worker's parent after step `last` or a later one, if this host alone can make it."""

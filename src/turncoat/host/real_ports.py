@@ -39,11 +39,12 @@ from turncoat.host.quick_replay import QuickReplay
 from turncoat.host.recent_models import RecentModels
 from turncoat.host.recovery import Recovery
 from turncoat.host.referees import Referees
-from turncoat.host.restoring import ArithmeticDiffers, Restoring
+from turncoat.host.restoring import GAIN, ArithmeticDiffers, Restoring
 from turncoat.host.rolling_copy import RollingCopy
 from turncoat.host.room_ahead import with_room_ahead
 from turncoat.host.services import Services
 from turncoat.host.teamwork import Teamwork
+from turncoat.host.trailing import Shares, Trailing
 from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
 from turncoat.host.understudies import Understudies
 from turncoat.host.window_copy import Confirmer, WindowCopy
@@ -76,7 +77,7 @@ from turncoat.protocol.messages import (
     Trial,
     Vitals,
 )
-from turncoat.protocol.model_turns import shifts_for
+from turncoat.protocol.model_turns import LEAST_MACHINES, shifts_for
 from turncoat.protocol.placement import most_stripes, place_workers, working_machines
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Conviction, Standing
@@ -234,9 +235,18 @@ class RealPorts:
             fork = partial(self._inbox.ask, fork_server.fork, BIRTH)
             understudies = Understudies(recent, self._arena, fork, config.cores, scale)
             self._quick = QuickReplay(understudies, self.inputs, holders)
+        self._shares = Shares(layout, scale) if len(machines) >= LEAST_MACHINES else None
         helpers = self._quick, gauges.recovery
         self._copy_server = CopyServer(
-            self.inputs, self.copies, self._inbox, config.replay, self._directory, self._fail, scale, *helpers
+            self.inputs,
+            self.copies,
+            self._inbox,
+            config.replay,
+            self._directory,
+            self._fail,
+            scale,
+            *helpers,
+            self._shares,
         )
         homes = place_workers(setting)
         self._recovery = Recovery(
@@ -256,9 +266,10 @@ class RealPorts:
         self._marks = LostMarks(spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed)
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
+        self._homecoming: Homecoming | None = None
         if self._quick and not config.leaving:
             home = [worker for worker, machine in enumerate(homes) if machine == self._machine]
-            Homecoming(self.agent, home, self._quick, holders(), self._inbox, scale)
+            self._homecoming = Homecoming(self.agent, home, self._quick, holders(), self._inbox, scale)
         has_peers = bool(self._peers(setting))
         self._handover = Handover(
             self._mesh, self._arena, self._inbox, self.timing, self.agent.donors, has_peers
@@ -270,6 +281,8 @@ class RealPorts:
             self._ledger.history(),
             self._handover,
             lambda step: log_rejoin(config.folder / ADOPTED_FOLDER, Rejoin(step)),
+            lambda head: self._trail(head, holders()),
+            lambda: self.agent.host.begin is None and not self.agent.is_benched,
         )
 
     def start(self, on_lead: Callable[[Lead], None]) -> None:
@@ -443,6 +456,13 @@ class RealPorts:
     def restore(self, version: Version | None) -> None:
         start_thread("restore", self._restore, [version])
 
+    def _trail(self, head: int, holders: Holders) -> Trailing | None:
+        """A member that has missed a commit is served sooner by a keeper."""
+        if not self._shares or self.agent.host.begin:
+            return None
+        donors = self._inbox.ask(self.agent.donors, max(0, head - GAIN))
+        return Trailing(self._manifest.layout.slices, holders, [m for m in donors if m not in self.agent.slow_links()])
+
     def _restore(self, start: list[Version | None]) -> None:
         """The version comes in a list, so that the thread's arguments do not keep its memory."""
         host = self.agent.host
@@ -481,8 +501,13 @@ class RealPorts:
         self.host_workers.adopt(version)
         if self._quick:
             self._quick.on_adopted(version)
+        if self._homecoming:
+            self._homecoming.on_adopted(version.standing)
+        if self._shares:
+            self._shares.on_adopted(version)
         self.inputs.prune(version.standing, self.agent.host.storing.owed)
         self.referees.forget(step)
+        self._combining.forget(step)
         self.phases.close(step, self._mesh.bytes_sent)
 
     def has_input(self, worker: int, digest: bytes) -> bool:
@@ -517,6 +542,8 @@ class RealPorts:
     def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
         step = version.standing.step + 1
         self.phases.open(step)
+        if not version.record_hash:  # or those on a candidate that has lost would keep their memory meanwhile
+            self.inputs.forget(parents, step)
         self._intake.ask(version, parents, patience_s, self._combining.notebook_for(version))
         self._ledger_calls.offer(version)
         if self.agent.host.begin:

@@ -22,7 +22,7 @@ from turncoat.host.gauges import RecoveryWork
 from turncoat.host.inputs import Inputs
 from turncoat.host.left_parents import LeftParents
 from turncoat.host.parent_copies import Failure, Holders, Rebuild
-from turncoat.host.quick_replay import AT_ONCE, QuickReplay
+from turncoat.host.quick_replay import QuickReplay
 from turncoat.host.troubles import RECOVER, Troubles
 from turncoat.protocol.messages import Begin
 from turncoat.protocol.record import Standing, last_mark
@@ -105,16 +105,7 @@ class Recovery:
         self._inbox.post(then)
 
     def _obtain_current(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
-        def take_followed(worker: int) -> tuple[int, Sent] | None:
-            assert quick
-            if not (held := quick.advance_here(worker, step)) or held[0].digest != wanted[worker]:
-                return None
-            return min(held[0].sent_step, step), self._inputs.take(worker, wanted[worker], held[1])
-
-        if not (quick := self._quick):
-            return self.obtain(step, wanted, is_past=False)
-        with ThreadPoolExecutor(AT_ONCE) as pool:
-            found = list(filter(None, pool.map(take_followed, filter(quick.understudies.held, wanted))))
+        found = self._quick.take_home(step, wanted) if self._quick else []
         rest = wanted.keys() - {sent.worker for _, sent in found}
         return found + self.obtain(step, {w: wanted[w] for w in rest}, is_past=False) if rest else found
 

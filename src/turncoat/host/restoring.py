@@ -3,7 +3,9 @@
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from turncoat.exchange.threads import start_thread
 from turncoat.host.handover import Handover
+from turncoat.host.trailing import Trailing
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.history import History
 from turncoat.ledger.versions import initial_version, newest_snapshot, next_version, snapshot_version
@@ -32,8 +34,11 @@ class Restoring:
         history: History,
         handover: Handover,
         on_whole: Callable[[int], None] = lambda step: None,
+        trail: Callable[[int], Trailing | None] = lambda head: None,
+        is_joining: Callable[[], bool] = bool,
     ) -> None:
         """`on_whole` is told each step whose state is about to be taken whole."""
+        self._trail, self._is_joining = trail, is_joining
         self._on_whole = on_whole
         self._spec, self._bundle = spec, bundle
         self._arena, self._history, self._handover = arena, history, handover
@@ -44,6 +49,16 @@ class Restoring:
         step = version.standing.step if version else 0
         if version is None and head > GAIN:
             self._handover.await_donor(GAIN + 1)
+        trailing = self._trail(head) if head > step else None
+        try:
+            versions, version = self._versions(version, head, trailing), None
+            yield from versions
+        finally:
+            if trailing:
+                start_thread("untrail", trailing.close)
+
+    def _versions(self, version: Version | None, head: int, trailing: Trailing | None) -> Iterator[Version]:
+        step = version.standing.step if version else 0
         if start := self._handed_over(step) or self._snapshot(step + GAIN, head):
             version = start
             yield version
@@ -53,10 +68,20 @@ class Restoring:
         del start  # it would keep its memory
         while version.standing.step < head:
             step = version.standing.step
-            version = self._handed_over(step) or self._next(version) or self._snapshot(step, head)
+            version = self._handed_over(step) or self._next(version, self._log_after(step, trailing))
+            version = version or self._snapshot(step, head)
             if version is None:
                 raise Unavailable(f"the aggregate of step {step + 1} has just been thinned")
             yield version
+        while self._is_joining() and (log := self._log_after(version.standing.step, trailing)):
+            version = self._next(version, log)
+            assert version
+            yield version
+
+    def _log_after(self, step: int, trailing: Trailing | None) -> memoryview | None:
+        if trailing is None or step == self._spec.steps:
+            return None
+        return trailing.log_of(step + 1, lambda step: self._history.outline(step).outcome.aggregate)
 
     def _handed_over(self, step: int) -> Version | None:
         if (version := self._handover.fetch(step + GAIN + 1)) is None:
@@ -86,8 +111,8 @@ class Restoring:
     def _shared(self, version: Version) -> Version:
         return version._replace(state=self._arena.share(version.state))
 
-    def _next(self, version: Version) -> Version | None:
-        after = next_version(self._spec, self._bundle, self._history, version, self._arena.take)
+    def _next(self, version: Version, log: memoryview | None) -> Version | None:
+        after = next_version(self._spec, self._bundle, self._history, version, self._arena.take, log=log)
         if after and outcome_of(after.state) != self._history.outline(step := after.standing.step).outcome:
             raise ArithmeticDiffers(
                 f"this machine's arithmetic differs: it gets another model at step {step}"

@@ -47,10 +47,11 @@ def next_version(
     version: Version,
     take: Take = np.empty,
     advance: Advance = advance_state,
+    log: memoryview | None = None,
 ) -> Version | None:
     """Its state is not held against the record: see `check_state`."""
     step = version.standing.step + 1
-    data, aggregate = history.record(step), history.aggregate(step)
+    data, aggregate = history.record(step), log or history.aggregate(step)
     if aggregate is None:
         return None
     record, state = decode_record(data), state_from_log(version.state, aggregate, take)

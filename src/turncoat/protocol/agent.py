@@ -64,6 +64,7 @@ class Agent:
         self._monitor = Monitor(timing, ports, machine, self._machines)
         self._epoch = 0  # the highest seen anywhere
         self._placement: list[int] = []  # in the latest attempt, with or without this host
+        self._last_words: dict[int, Ping] = {}  # of those whom the leader did not hear then
         self._broken: Attempt | None = None
         self._failure: Status | None = None
         self._workers_started = self._taking_over = self._took_part = False
@@ -83,7 +84,7 @@ class Agent:
     @property
     def ready(self) -> bool:
         """Whether this host could join an attempt."""
-        return self.is_set and not self.is_fetching_parents
+        return self.is_set and not (self.is_fetching_parents and self.host.begin is None)
 
     @property
     def is_set(self) -> bool:
@@ -92,11 +93,17 @@ class Agent:
         caught_up = any(time > oldest and self.host.step >= step for time, step in self._reads)
         return self._workers_started and caught_up and self._machine in self._machines
 
+    @property
+    def is_benched(self) -> bool:
+        slow = self.lead.status.slow if self.lead else ()
+        return any((each.machine, each.taken) == (self._machine, "workers") for each in slow)
+
     def donors(self, step: int) -> list[int]:
         """The machines that could hand over this step or a later one, the least burdened first."""
         now, contacts = self._ports.now(), self._contacts
         heard = {m: ping for m, ping in contacts.pings.items() if contacts.hears(m, now)}
         able = [m for m, ping in heard.items() if ping.step >= step and self._machine not in ping.deaf]
+        able = [m for m in able if heard[m] is not self._last_words.get(m)]
         after_this = sorted(set(able) - {self._machine}, key=lambda m: (m < self._machine, m))
         slow, keepers = self.slow_links(), self._setting.keepers
         return sorted(
@@ -194,6 +201,8 @@ class Agent:
         if begin.attempt.epoch < self._epoch:
             return
         self._took_part, self._placement = True, begin.placement
+        pings = self._contacts.pings
+        self._last_words = {m: pings[m] for m in pings.keys() & pings[leader].deaf} if leader in pings else {}
         self.host.on_begin(leader, begin)
         unheard = self._contacts.unheard(self._ports.now())
         if any(member.machine in unheard for member in begin.members):

@@ -59,6 +59,7 @@ class Arena:
         self._end = 0  # of the blocks
         self._backed_end = 0  # of the memory for which huge pages were asked
         self._inputs = 0  # blocks made for them
+        self._most_workers = 0  # that it was prepared for
         self._lock = threading.Lock()
 
     def take(self, shape: tuple[int, ...], dtype: DTypeLike, at_least: int = 0) -> NDArray[Any]:
@@ -82,8 +83,10 @@ class Arena:
 
     def prepare(self, workers: int) -> None:
         """Get the memory that this many workers will need, which would else slow the first steps. Blocks."""
-        size = self._input_bytes
-        while self._inputs < INPUTS_PER_WORKER * workers:
+        size, before = self._input_bytes, self._most_workers
+        self._most_workers = max(before, workers)
+        wanted = (self._inputs if before else 0) + INPUTS_PER_WORKER * (workers - before)
+        while self._inputs < wanted:
             with self._lock:
                 offset = self._extend(size, size, is_input=True)
             self._back(offset, offset + size)
