@@ -93,7 +93,9 @@ class Combining:
             self._notebooks = {at: each for at, each in self._notebooks.items() if at[0] < standing.step}
             wants_distances = rules.defense.rule.uses_start and rules.defense.scope == "whole"
             point = rules.start_of(version.state) if wants_distances else None
-            self._notebooks[key] = Notebook(self._pages, point, has_squares=bool(rules.lab.held(standing.step + 1)))
+            self._notebooks[key] = Notebook(
+                self._pages, point, has_squares=bool(rules.lab.held(standing.step + 1))
+            )
         return self._notebooks.get(key)
 
     def forget(self, step: int) -> None:

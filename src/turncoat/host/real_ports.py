@@ -461,7 +461,9 @@ class RealPorts:
         if not self._shares or self.agent.host.begin:
             return None
         donors = self._inbox.ask(self.agent.donors, max(0, head - GAIN))
-        return Trailing(self._manifest.layout.slices, holders, [m for m in donors if m not in self.agent.slow_links()])
+        return Trailing(
+            self._manifest.layout.slices, holders, [m for m in donors if m not in self.agent.slow_links()]
+        )
 
     def _restore(self, start: list[Version | None]) -> None:
         """The version comes in a list, so that the thread's arguments do not keep its memory."""

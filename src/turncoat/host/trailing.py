@@ -22,6 +22,7 @@ from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.layout import Bytes, Layout
 from turncoat.spec.memory import logged
+from turncoat.system.milestones import reached
 
 MOST_DONORS = 8
 KEPT_STEPS = 16
@@ -95,6 +96,7 @@ class Trailing:
         if all(each.result() is not None for each in wait(shares, return_when=FIRST_COMPLETED).done):
             digest, parts = digest_of(step), [each.result() for each in shares]
             if all(part is not None for part in parts) and hash_of(log := np.concatenate(parts)) == digest:
+                reached("the host has an aggregate from the other hosts")
                 return log.data
         return None
 
