@@ -111,11 +111,14 @@ class CopyServer:
             case Look():
                 with self._changed:  # first, so that a parent that is just done is in one list or both
                     rebuilding = list(self._rebuilding)
-                copies = [*self._inbox.ask(self._inputs.copies), *self._folder.copies()]
+                copies = [*(inputs := self._inbox.ask(self._inputs.copies)), *self._folder.copies()]
                 reply = Reply(copies=copies, rebuilding=rebuilding)
                 if quick:
                     copies += quick.understudies.copies()
-                    reply = replace(reply, models=quick.recent.steps(), awaited=list(quick.awaited))
+                    running = {copy.worker: copy.step for copy in sorted(inputs)}
+                    reply = replace(
+                        reply, models=quick.recent.steps(), running=running, awaited=list(quick.awaited)
+                    )
             case Share() if self._shares:
                 reply, data = self._shares.serve(call)
             case Advance() if quick:

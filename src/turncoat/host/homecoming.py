@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import chain, compress
+from itertools import compress
 
 from turncoat.exchange.threads import Inbox, start_thread
 from turncoat.host.parent_copies import Holders
@@ -78,8 +78,7 @@ class Homecoming:
     def _follow(self, pool: ThreadPoolExecutor) -> None:
         """Until the host has worked on a step. Workers who share a parent sent what the lab crafted."""
         quick, began_at, lacking = self._quick, time.monotonic(), self._inbox.ask(self._lacking)
-        places = sorted(chain(*self._holders.copies.values()))
-        quick.runs_on = {copy.worker: machine for copy, machine in places if copy.worker in lacking}
+        quick.runs_on = {w: machine for w, machine in self._holders.runs_on.items() if w in lacking}
         senders = Counter(parents := self._standing.parents)
         wanted = [worker for worker in lacking if senders[parents[worker]] == 1]
         rounds = -(-len(wanted) // FETCHES_AT_ONCE)
