@@ -14,6 +14,7 @@ from turncoat.protocol.agent import Agent
 from turncoat.protocol.messages import Ping
 from turncoat.protocol.pinging import FEW
 from turncoat.protocol.ports import Setting
+from turncoat.protocol.relief import Relief
 from turncoat.protocol.seal_relay import FAN_BYTES, LEAST_FAN
 from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import AuditSpec, Spec
@@ -72,6 +73,13 @@ def test_no_machine_sends_bytes_for_each_pair_of_worker_and_machine(workers, mac
     assert max(sent for _, sent in hosts) <= relayed_bytes + 1000 + 200 * workers / machines
     if workers / machines <= 64:  # or their inputs take long enough for more reports
         assert sum(count for count, _ in hosts) <= 4 * machines + 32 + 16
+
+
+def test_reports_that_wait_do_not_make_a_machine_look_late(monkeypatch):
+    measured = []
+    monkeypatch.setattr(Relief, "on_inputs", lambda self, halfway_s: measured.extend(halfway_s.values()))
+    Cluster(2048, 32).run_to(10)  # half of a machine's inputs take 27 ms
+    assert 0.026 < min(measured) <= max(measured) < 0.028 + Timing.tick_s
 
 
 @pytest.mark.parametrize("victim", ["leader", "any"])

@@ -6,7 +6,7 @@ step whose result turns out too short for that is combined again more finely.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 from typing import NamedTuple
 
@@ -34,11 +34,10 @@ Twins = tuple[tuple[int, ...], ...]  # sets of equal inputs, by their positions
 
 def twins_of(digests: Iterable[Hashable], group: int) -> Twins:
     """Those that are worth adding as one term. Only the grid does, and so only runs with groups."""
-    positions = defaultdict(list)
-    for position, digest in enumerate(digests if group > 1 else ()):
-        positions[digest].append(position)
-    twins = [tuple(each) for each in positions.values() if len(each) >= group]
-    return tuple(twins[: min(MOST_TWINS, len(positions) - 1)])
+    sent = list(digests) if group > 1 else []
+    counts = Counter(sent)
+    many = [digest for digest, count in counts.items() if count >= group][: min(MOST_TWINS, len(counts) - 1)]
+    return tuple(tuple(i for i, each in enumerate(sent) if each == digest) for digest in many)
 
 
 class Scales(NamedTuple):

@@ -128,7 +128,7 @@ class Intake:
             some = {live.worker: live for live in islice(lives, count)}
             self._live |= some
             self._services.host_workers.ask(some.values())
-            if count and some:
+            if some:
                 self._services.host_workers.flush()
 
     def _withdraw(self, worker: int) -> None:

@@ -146,7 +146,7 @@ class InputDeadline:
         if machine not in self._halfway_s and not self.previewing:
             self._counts[machine] += len(arrived.entries)
             if self._counts[machine] >= arrived.pending:
-                self._halfway_s[machine] = now - self._opened_at[machine]
+                self._halfway_s[machine] = arrived.halfway_s or now - self._opened_at[machine]
         for entry in arrived.entries:
             self.entries[entry.worker] = entry
         for subject in arrived.malformed:

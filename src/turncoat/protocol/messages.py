@@ -225,6 +225,7 @@ class Arrived(Tagged, frozen=True):
     at_work: bool = False  # see `Ports.is_at_work_on_inputs`. Also while a plug-in works on the preview
     withheld: int = 0  # see `Ports.withheld`. Counted only once the step has stalled
     open_s: float = 0.0  # since this attempt asked for the inputs
+    halfway_s: float | None = None  # from then until half were in, if no report said so at once
 
 
 class AtWork(Tagged, frozen=True):

@@ -39,6 +39,7 @@ class Round:
         self.changed = True
         self._opened_at: float | None = None
         self._open_s = 0.0
+        self._halfway_s: float | None = None
         self._report_at: float | None = None  # at the latest, if anything has changed
 
     def on_preview(self, shown: Collection[int], ports: Ports) -> None:
@@ -94,6 +95,8 @@ class Round:
         if now < self._report_at:
             owing, self.held = self.owing - self._late, ports.held(self.owing)
             if len(regular := owing - attendance.irregular(owing)) > ports.held(regular):
+                if self._halfway_s is None and len(self.entries) >= len(self.owing) - self.held:
+                    self._halfway_s = now - self._opened_at
                 return False
         self._open_s, self._report_at = now - self._opened_at, now + report_s
         return True
@@ -125,4 +128,5 @@ class Round:
             at_work=self._at_work,
             withheld=self._withheld,
             open_s=self._open_s,
+            halfway_s=self._halfway_s,
         )
