@@ -19,7 +19,7 @@ from turncoat.defenses.rules.centered_clip import CenteredClip
 from turncoat.exchange import summing, sums
 from turncoat.exchange.balance import Miscomputed
 from turncoat.exchange.cargo import Join
-from turncoat.exchange.foresight import Foresight
+from turncoat.exchange.foresight import FAR, NEAR, UNKNOWN, Foresight
 from turncoat.exchange.group import Group
 from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.kernels.combine import Block
@@ -111,7 +111,7 @@ def twins_on(path):
 
 WRITTEN = {  # what a call makes, from its arguments and its result
     "add_up": lambda addings, *_: np.frombuffer(ffi.buffer(addings[-1]._job.sums, 8), np.int32),
-    "trade": lambda group, summings, *_: summings[-1].parts,
+    "trade": lambda group, summings, *_: summings[-1].parts[-1],  # the first is its own
     "fill": lambda join, wholes, _: wholes[0],
     "limits": lambda *given: given[-1][1],
     "terms_of": lambda *given: given[-1].factors,
@@ -168,6 +168,31 @@ def test_they_do_so_too_where_huge_inputs_cancel(path, monkeypatch, tmp_path):
     assert np.concatenate(results).tobytes() == step_on(all_of(LAYOUT, inputs), defense, START).tobytes()
     rest = np.delete(LAYOUT.pieces(inputs) * LAYOUT.scales(inputs)[..., None], [6, 9], axis=0)
     np.testing.assert_allclose(np.concatenate(results)[:, 2], rest.sum(axis=0) / WORKERS, atol=1e-3)
+
+
+def on_guesses_of_the_radius(sides, monkeypatch, tmp_path):
+    """Whether hosts who guess these sides get the bits of one who has all."""
+
+    def gather(self, group, inputs, sound=Sums.gather):
+        self.side = sides[group.rank]
+        return sound(self, group, inputs)
+
+    defense = replace(defense_for(CLIP, WORKERS, tmp_path), precision="grid")
+    with monkeypatch.context() as patch:
+        patch.setattr(Sums, "gather", gather)
+        results, complaints = outcomes("guess", defense)
+    alone = step_on(all_of(LAYOUT, inputs_on("guess")), defense, START, twins=(TWINS,))
+    return complaints == (None,) * 3 and np.concatenate(results).tobytes() == alone.tobytes()
+
+
+@pytest.mark.parametrize(("most", "one"), [*product((NEAR, FAR, UNKNOWN), repeat=2)])
+def test_hosts_may_guess_the_radius_wrongly_or_differently(most, one, monkeypatch, tmp_path):
+    assert on_guesses_of_the_radius((most, one, most), monkeypatch, tmp_path)
+
+
+def test_hosts_that_trusted_every_guess_of_the_radius_would_get_other_bits(monkeypatch, tmp_path):
+    monkeypatch.setattr(Foresight, "serves", lambda self, *_: self.made[1])
+    assert not all(on_guesses_of_the_radius([side] * 3, monkeypatch, tmp_path) for side in (NEAR, FAR))
 
 
 ALWAYS = range(1000)
@@ -231,6 +256,20 @@ def test_every_host_finds_memory_that_changes_after_the_notes(spoil, monkeypatch
     monkeypatch.setattr(Notebook, "complete", complete)
     [complaint] = set([*outcomes("sums", defense_for(CLIP, WORKERS, tmp_path))][1])
     assert "slice 2 at step 7" in complaint
+
+
+@pytest.mark.parametrize(("path", "call"), [("sums", 0), ("sums", 2), ("guess", 0)])
+def test_every_host_finds_a_fault_in_the_part_that_a_host_keeps(path, call, monkeypatch, tmp_path):
+    monkeypatch.setitem(WRITTEN, "trade", lambda group, summings, *_: summings[-1].parts[0])
+    monkeypatch.setitem(FAULTS, "that", (path, CLIP, sums, "trade", [call]))
+    test_every_host_finds_a_fault_in("that", monkeypatch, tmp_path)
+
+
+def test_every_host_finds_a_fault_in_the_largest_of_uneven_weights(monkeypatch, tmp_path):
+    monkeypatch.setitem(globals(), "INPUTS", inputs := INPUTS.copy())
+    LAYOUT.scales(inputs)[6] *= 1e4
+    monkeypatch.setitem(FAULTS, "that", ("sums", CLIP, Adding, "largest", [0]))
+    test_every_host_finds_a_fault_in("that", monkeypatch, tmp_path)
 
 
 def test_every_host_finds_one_that_adds_soundly_in_other_units(monkeypatch, tmp_path):

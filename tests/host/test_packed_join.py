@@ -10,7 +10,7 @@ from turncoat.spec.layout import Layout
 
 @pytest.mark.parametrize("size", [1, 3, 25, 27, 64])
 @pytest.mark.parametrize(
-    ("packs", "has_like", "share"), [(False, True, 1), (True, False, 0.5), (True, True, 0.11)]
+    ("packs", "has_like", "share"), [(False, True, 1), (True, False, 0.52), (True, True, 0.11)]
 )
 def test_rounded_rows_are_packed_between_computers_and_others_travel_as_they_are(
     packs, has_like, share, size
@@ -27,5 +27,6 @@ def test_rounded_rows_are_packed_between_computers_and_others_travel_as_they_are
         assert [len(each[0]) for each in join.sections] == [8 * rank for rank in range(size)]
 
     (team := Team(layout, size, packs)).run(work)
-    assert sum(team.bytes_sent) == pytest.approx(share * (size - 1) * whole.nbytes, rel=0.2)
+    unpacked = (size - 1) * whole.nbytes
+    assert sum(team.bytes_sent) == pytest.approx(share * unpacked, abs=0.02 * unpacked)
     assert max(team.frames_sent) <= min(size - 1, 16)

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 import turncoat
-from turncoat.host.jobs import Jobs
+from turncoat.host.jobs import Job, Jobs
 from turncoat.system.hangs import HANG_LIMIT_VARIABLE
 
 
@@ -16,9 +16,9 @@ def test_only_a_hang_outlasts_its_job(tmp_path, monkeypatch, is_abandoned, body,
     monkeypatch.setenv(HANG_LIMIT_VARIABLE, "2")
     monkeypatch.setattr("turncoat.host.jobs.Pool", Mock(return_value=(pool := Mock())))
     jobs = Jobs(Mock(post=lambda call, *given: call(*given)), 1.0, fail := Mock())
-    jobs.start(lambda: turncoat.aggregate([[0.0]], file))
+    (job := Job(jobs, Mock())).start(lambda: turncoat.aggregate([[0.0]], file))
     if is_abandoned:
-        jobs.abandon()
+        job.abandon()
     run, *arguments = pool.submit.call_args.args
     run(*arguments)
     assert fail.called == (words == "hung" or not is_abandoned)

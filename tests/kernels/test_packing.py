@@ -74,13 +74,21 @@ def test_a_run_of_bytes_takes_the_bits_that_it_needs_and_never_grows(bits):
 
 
 @pytest.mark.parametrize("unit", [2.0**-149, 2.0**-10, 2.0**100])
-@pytest.mark.parametrize(("factor", "bits"), [(1, 4), (-0.3, 4), (0, 16), (np.nan, 16), (np.inf, 16)])
+@pytest.mark.parametrize(
+    ("factor", "bits"), [(1, 3.6), (-1, 3.6), (-0.3, 3.6), (0, 16), (np.nan, 16), (np.inf, 16)]
+)
 def test_floats_travel_as_their_differences_from_like_ones_if_that_helps(unit, factor, bits):
     random = np.random.default_rng(0)
     multiples = random.integers(20_000, 30_000, (2, 640))
     like = (multiples + random.integers(-3, 4, multiples.shape)) * unit * factor
     size = through_the_link((multiples * unit).astype(np.float32), like.astype(np.float32))
     assert unit < 1e-38 or size <= 2 * 10 * (1 + 8 * bits)
+
+
+def test_a_float_with_all_its_digits_comes_back_among_rounded_ones():
+    values = np.ones((2, 64), np.float32)
+    values[1, 5] = 0.1
+    assert through_the_link(values) <= 9 + values[1].nbytes
 
 
 @pytest.mark.parametrize("odd", [1e-4, np.nan, np.inf, -0.0])
