@@ -12,6 +12,7 @@ from numpy.testing import assert_allclose
 from tests.attacks.scene import SIZE, WORKERS, Scene
 from turncoat.defenses import combine, make_defense
 from turncoat.defenses.aggregate import aggregate
+from turncoat.lab import adversary
 from turncoat.lab.attacks import ATTACKS, CraftedAttack
 from turncoat.lab.attacks.shifts import standard_z
 
@@ -175,3 +176,19 @@ def test_crafting_survives_few_inputs_of_any_size(scope, seen, scale):
         scene.layout.scales(scene.inputs)[:] *= np.float32(scale)
         vectors = scene.lab.craft(1, scene.pieces().select(np.array(seen)), scene.start)
         assert np.isfinite(vectors).all(), attack
+
+
+def test_a_dropped_guess_that_ends_late_leaves_the_mean_of_the_next_crafting(monkeypatch):
+    """A host that alone lacked it would begin an exchange that the others skip, which ends the run."""
+
+    def overtaken(*given, sound=adversary.crafted):
+        monkeypatch.undo()
+        scene.lab.craft(1, scene.pieces(), scene.start)
+        return sound(*given)
+
+    scene = Scene({"name": "alie"}, "int8")
+    monkeypatch.setattr(adversary, "crafted", overtaken)
+    scene.lab.craft(1, scene.pieces().select(np.arange(0, len(scene.pieces()), 2)), scene.start)
+    monkeypatch.setattr(type(scene.pieces()), "mean", None)
+    mean = scene.lab.begin_honest_mean(1, scene.pieces())()
+    assert_allclose(mean.ravel()[:SIZE], scene.mean, atol=0.05)

@@ -4,7 +4,9 @@ A host's lab crafts on its own slices only, and a slice's bits do not depend on 
 measures the seal, reusing the honest mean if crafting saw the same inputs. It never loads PyTorch.
 """
 
+import itertools
 import math
+import threading
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache
@@ -73,6 +75,7 @@ class Adversary(Lab):
         traits = {name: guard.traits for name, guard in self._guards.items()}
         self._briefing = msgspec.msgpack.encode(_Briefing(self._spec, self.roster.seed, traits))
         self._means: dict[int, tuple[object, Floats]] = {}  # by the step's parity: of which inputs, and what
+        self._crafts, self._latest_craft, self._keeping = itertools.count(), 0, threading.Lock()
         self._crafters = [
             (coalition, coalition.attack)
             for coalition in self.roster.coalitions
@@ -133,7 +136,7 @@ class Adversary(Lab):
         """Attacks that try the defense come last, and know the vectors crafted before theirs."""
         made: list[Made] = []
         craftings = sorted(self.roster.plan(step).craftings, key=lambda each: each.reads_company)
-        absent = self._absent(step, before)
+        absent, number = self._absent(step, before), next(self._crafts)
         for turn, crafting in enumerate(craftings, 1):
             coalition, attack = crafting.coalition, crafting.attack
             visible = _positions(pieces, self.roster.honest if attack.sees == "all" else coalition.members)
@@ -152,8 +155,10 @@ class Adversary(Lab):
                 # Drafts are bare gradients, and momentum leaves this much of their spread.
                 view = view.narrowed(math.sqrt((1 - momentum) / (1 + momentum)))
             made.append(Made(crafting, senders, list(crafted(attack, coalition.guard, view))))
-            if attack.sees == "all" and view.measured_mean is not None:
-                self._means[step % 2] = _identity(step, view.pieces), view.measured_mean
+            with self._keeping:  # the thread of a dropped guess may end after its successor
+                if attack.sees == "all" and view.measured_mean is not None and number >= self._latest_craft:
+                    self._means[step % 2] = _identity(step, view.pieces), view.measured_mean
+                    self._latest_craft = number
         made.sort(key=lambda each: each.crafting.vectors.start)
         return [vector for each in made for vector in each.vectors]
 
