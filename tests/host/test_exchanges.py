@@ -17,7 +17,7 @@ AS_IF_APART = """
 from turncoat.exchange import choice
 from turncoat.exchange.mesh import Mesh
 
-choice.ROUND_BYTES_PER_PEER = 0  # or so small a model would always take sums
+choice.are_stripes_quicker = lambda layout, defense, machines, held: held > 0
 Mesh.is_on_one_computer = property(lambda _: False, lambda *_: None)
 """
 

@@ -32,6 +32,7 @@ class Join:
         if self._packs:
             sent = [pack_rows(part, self._like_for(group.held[group.rank]))[0] for part in sent]
         self._wait = cache(group.begin_gather("join", [*riders, *sent]))
+        group.on_joining()
 
     @property
     def sections(self) -> list[list[Bytes]]:

@@ -22,6 +22,7 @@ from turncoat.exchange.group import Group
 from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
 from turncoat.exchange.sums import SpreadPieces, Sums
+from turncoat.host.lull import Lull
 from turncoat.host.owner_work import Handout, hand_out_pieces, hand_out_sums
 from turncoat.host.statistics import next_statistics
 from turncoat.host.step import Encoded, Rules, Step
@@ -76,7 +77,7 @@ class Combining:
         self._exchange: tuple[tuple[Attempt, bytes], Exchange] | None = None
         self._pages = Pages(manifest.layout, arena.slots)
         self._notebooks: dict[tuple[int, bytes], Notebook] = {}  # by step and basis. A step may be made again
-        self._side = NEAR
+        self._side, self.lull = NEAR, Lull()
         self.twins_in = self._rules.twins_in
         self._reserved = 0 if self._may_sum else reserved_bytes(manifest.layout, most_slices)
 
@@ -123,6 +124,7 @@ class Combining:
         self, group: Group, exchange: Exchange, version: Version, inputs: Mapping[int, Bytes], course: Course
     ) -> None:
         """With sums it takes four rounds: a table, the sums, the crafted vectors and the result."""
+        group.on_joining = self.lull.begin
         with group.balance.deferring():
             pieces = exchange.gather(group, {**inputs, **course.drafts})
             if course.seal and course.copies and isinstance(pieces, SpreadPieces):
@@ -215,6 +217,7 @@ class Combining:
         join.fill([whole])
         built, sealed = step.build(state, combined, took_s), seal.result()
         sealed.on_built(built)
+        self.lull.wait()
         if not owners_go_first:
             ask_owners()
 

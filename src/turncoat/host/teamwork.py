@@ -79,6 +79,8 @@ class Teamwork:
         guess = self._new_guess(begin, version, sorted(present & likely - held), held)
         self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
         guess.missing = {worker for worker in guess.shown if begin.placement[worker] == self._machine}
+        if guess.start:
+            self._combining.lull.expect()
         self.on_input(-1)
 
     def on_input(self, worker: int) -> None:
