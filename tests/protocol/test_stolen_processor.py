@@ -30,6 +30,17 @@ def test_a_machine_that_is_robbed_of_a_fifth_of_its_processor_is_not_named_for_i
     assert [(slow.machine, slow.part) for slow in relief.slow] == [(2, "processor")]
 
 
+@pytest.mark.parametrize(("still", "input_s", "named"), [(0.3, 0.028, 1), (0.3, 0.015, 0), (0.1, 0.028, 0)])
+def test_a_robbed_machine_whose_inputs_are_slower_loses_its_workers(still, input_s, named):
+    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 4, [0, 1, 2]), Timing(), [], 0.0)
+    for report in range(12):
+        relief.on_inputs({0: 0.011, 1: 0.012, 2: input_s, 3: 0.011})
+        for machine in range(4):
+            vitals = Vitals(Timing.vitals_s, still if machine == 2 else 0.03, 0.004, 0.006, 0, 0.4, 0.001)
+            relief.on_vitals(machine, vitals, report * Timing.vitals_s, 0.19, 0.19)
+    assert [(slow.machine, slow.taken) for slow in relief.slow] == [(2, "workers")] * named
+
+
 def test_theft_in_pauses_too_short_to_see_counts_as_time_in_which_the_host_did_not_run(monkeypatch, tmp_path):
     def cpu_times(percpu):
         count = next(reads)

@@ -191,9 +191,12 @@ class Relief:
             return Sign("link", _beside("a large probe's round trip takes", *narrow))
         if (lossy := self._losses.judge(machine, is_named)) and (is_named or self._trials.holds_up(machine)):
             return Sign("link", f"it loses {lossy.share:.1%} of its packets, and others {lossy.usual:.1%}")
-        is_late = 0 < INPUT_FACTOR * usual.input_s < chart.input_s > usual.input_s + INPUT_SHARE * step_s
         # A machine without workers has no inputs to time, so there the cause alone keeps it out.
-        is_late |= chart.slow is not None and chart.slow.taken == "workers" and chart.slow.part != "link"
+        is_out = chart.slow is not None and chart.slow.taken == "workers" and chart.slow.part != "link"
+        is_slower = 0 < INPUT_FACTOR * usual.input_s < chart.input_s
+        is_late = is_out or (is_slower and chart.input_s > usual.input_s + INPUT_SHARE * step_s)
+        if (is_out or is_slower) and vitals.still > usual.still + 2 * ROBBED_SHARE:
+            return Sign("processor", f"it runs {1 - vitals.still:.0%} of the time, which delays its inputs")
         if is_late and vitals.busy >= min(FULL, BUSY_FACTOR * usual.busy) and usual.busy <= SPARE:
             return Sign(
                 "processor", f"its cores are {vitals.busy:.0%} busy, and the others' {usual.busy:.0%}"
