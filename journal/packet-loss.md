@@ -4,3 +4,5 @@ Question for real machines: in namespaces BBR takes three times as long as CUBIC
 what a nudge costs. Which congestion control, which least RTO and which wait before a nudge are best on 16 machines with their own cores?
 
 Second question: do twin connections keep 80% of the four-round step there without a least RTO, and with which patience?
+
+Third question: those machines had a quarter of their time stolen, and no whole job ran with losses. Does a job keep 80%, and does Reno beat BBR there?

@@ -36,6 +36,7 @@ CALLS = 3  # that may time out for each connection, once the peer has answered a
 RECONNECT_S = 0.2
 FEW_MISSING = 8  # peers; with more, each is called less often
 UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than TCP's backoff
+UNSENT_BYTES = 1 << 19  # in the kernel, all of which the other twin may have to repeat
 SILENT_S = 30  # before the receiving end of a lane is given up
 MAX_STRANGERS = 512  # connections that have not yet proved that they hold the cluster's secret
 VISIT = b"visit"  # the first frame of a connection that is no lane
@@ -200,6 +201,7 @@ class Mesh:
             unless_greeted.enter_context(sock)
             sock.settimeout(HANDSHAKE_S)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             channel = Channel(sock, self._cluster.secret, _purpose(self._run, peer), caller=True)
             if kind == BACKGROUND:
                 channel.put_in_background()

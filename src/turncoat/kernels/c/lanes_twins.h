@@ -111,8 +111,9 @@ static void look_at_acknowledgements(Lane *lane, int64_t now, Queue *for_python)
         int held; /* with the prefixes, so the estimate is on the safe side */
         if (twin->at < twin->end) needed = least(needed, twin->at);
         if (twin->at <= lane->acknowledged || ioctl(twin->socket, SIOCOUTQ, &held)) continue;
-        if (twin->at > lane->acknowledged + held)
-            lane->acknowledged = twin->at - held, lane->moved_at_us = now, lane->tries = 0;
+        if (twin->at <= lane->acknowledged + held) continue;
+        lane->acknowledged = twin->at - held, lane->moved_at_us = now, lane->tries = 0;
+        lane->in_use = twin - lane->twins; /* the one that is ahead, which may only have been slow */
     }
     drop_batches(&lane->frames, least(needed, lane->acknowledged), for_python);
     count_as_under_way(lane, now - lane->moved_at_us < STUCK_US ? unacknowledged(lane) : 0);
