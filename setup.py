@@ -40,4 +40,5 @@ def native_module(name: str) -> Extension:
 
 
 if __name__ == "__main__":
-    setup(ext_modules=[native_module(source.stem) for source in sorted(SOURCES.glob("*.c"))])
+    file_calls = Extension("turncoat.system._file_calls", ["src/turncoat/system/c/file_calls.c"])
+    setup(ext_modules=[file_calls, *(native_module(source.stem) for source in sorted(SOURCES.glob("*.c")))])

@@ -11,36 +11,22 @@ Only the chosen option was built. The others were ruled out from their manual pa
 | Option | Why or why not |
 | --- | --- |
 | A mount namespace, with the copy mounted over the original | Exact, also for absolute paths. But Landlock forbids mounts, so no job could have one, and most containers refuse it |
-| A supervisor that answers every call (seccomp_unotify(2)) | Sees native code and `stat`. But a process can have only one, an attack's process starts the defense's, and every import would wait for it |
+| A supervisor that answers every call (seccomp_unotify(2)) | Sees native code and `stat`, but is no barrier. It is used [beside Landlock](file-calls.md) |
 | A library in `LD_PRELOAD` | Must be in every process before it is known to run a plug-in |
 | **Landlock, and a private copy of the folder** | Binds native code, threads and other programs, needs no root, and nests inside a job's sandbox |
 
 Landlock cannot hide names, redirect, or say what it refused. Three small things make up for that, all in the plug-in's own process.
 
-- **Stand-ins.** The index lists what lies beside the plug-in, and each file that is not held becomes a sparse file of zeros. So
-  `exists` and `glob` give the answers of the day on which the run was made. Only those of specs and keys cannot be opened, for which root gives up its right to override modes. The listing
+- **Stand-ins.** The index lists what lies beside the plug-in, and each file that is not held becomes a sparse file that cannot be read, for which root gives up its right to override modes. So
+  `exists` and `glob` give the answers of the day on which the run was made. The listing
   stops at 2,000 entries, and a look into what it left out fails if the file is there.
-- **An audit hook** names the file of a refused `open`, and the call fails even if the plug-in catches that. Native code that is refused
-  outside the copy and swallows its error, like `cv2.imread`, is not noticed.
+- **An audit hook** names the file of a refused `open`, and the call fails even if the plug-in catches that.
 - **Absolute paths** to held files are redirected in Python's `open` and `os`. The plan was to refuse them. But they were the only way to name a
   file in 0.5.0, whose stored runs need the same redirection, and adding a file to `files` should be enough to mend a refusal.
 
-Whether a file exists at an absolute path *outside* the listed folders is still answered by the disk. Refusing that too would fail every second
-`savefig`, since Pillow asks before it writes. Freezing the answer would make `if not exists(log)` start the log again in every process.
+[file-calls](file-calls.md) tells how the same is done for native code, and for a look at a far path.
 
 A small simulation with two plug-ins took 4.2 s on one core of a busy machine, and 6.0 to 6.4 s with 1,900 files beside it.
-
-## How a native read of a stand-in is noticed
-
-Stand-ins were first unreadable. But a refused `open` leaves no trace, so h5py in a `try` gave the plug-in's default, and a job trained another model
-than `simulate`. Now they can be opened, and the call fails afterwards.
-
-| Option, with 2,000 stand-ins | After each call |
-| --- | --- |
-| Their times of access | 5 ms, and blind under `noatime`. Used only where inotify's limits are reached |
-| Links that all pass through one, whose time is looked at (not built) | One `lstat`, but `glob` and `exists` follow links too |
-| inotify, reading the events (not built) | Forks would take each other's events, and a user has 128 instances by default |
-| **inotify with watches that fire once, and no event read** | 2 µs. Forks share the instance, and its `fdinfo` shows which watch has gone |
 
 ## What a defense reads in its steps
 

@@ -1,5 +1,8 @@
 """Fixtures for tests that use the `turncoat` command as a researcher would."""
 
+import tempfile
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -32,6 +35,13 @@ def own_state_folder(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+@pytest.fixture
+def flag():
+    """A file by which a test can steer a plug-in. It lies in shared memory, which is not frozen."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder, "flag")
 
 
 @pytest.fixture

@@ -58,15 +58,6 @@ def test_an_input_that_a_model_gets_wrong_twice_alike_is_never_committed(experim
     holds(turncoat.Run(experiment.out).verify([2]))
 
 
-@known("away from its own folder a plug-in asks the disk")
-def test_a_run_verifies_after_a_file_that_its_defense_looks_for_has_appeared(experiment, tmp_path_factory):
-    flag = tmp_path_factory.mktemp("elsewhere") / "flag"
-    source = f"import os\ndef defend(rows):\n    return rows.mean(0) * (1 + os.path.exists({str(flag)!r}))"
-    experiment.simulated_hash(plug_in(experiment, "defense", source), "--set=steps=1")
-    flag.touch()
-    holds(turncoat.Run(experiment.out.with_name("simulated")).verify([1]))
-
-
 @known("a rule of Landlock holds its file")
 def test_a_sandbox_does_not_keep_the_room_of_a_deleted_file(tmp_path):
     own_mounts = ["unshare", "--map-root-user", "--mount"]

@@ -106,14 +106,14 @@ def test_the_workers_of_a_host_that_is_killed_at_the_end_adopt_the_last_step(exp
     ],
     ids=["segfault", "surrogate", "exit", "interrupt"],
 )
-def test_a_plugin_that_crashes_ends_the_run(experiment, tmp_path, mischief, words):
-    source = CRASHING_DEFENSE.replace("FLAG", repr(str(tmp_path / "flag"))).replace("MISCHIEF", mischief)
+def test_a_plugin_that_crashes_ends_the_run(experiment, flag, mischief, words):
+    source = CRASHING_DEFENSE.replace("FLAG", repr(str(flag))).replace("MISCHIEF", mischief)
     (experiment.spec.parent / "mine.py").write_text(source)
     experiment.spec.write_text(experiment.spec.read_text().replace("steps = 20", "steps = 20000"))
     experiment.add('[defense]\nfile = "mine.py"')
     launcher = experiment.launch("--machines", 1)
     experiment.await_step(2)
-    (tmp_path / "flag").touch()
+    flag.touch()
     assert launcher.wait(2 * PATIENCE_S) == 1
     summary = experiment.read("summary")
     assert summary["state"] == "failed" and words in summary["reason"]

@@ -121,10 +121,9 @@ MISCHIEF = {
     ("table", "source"), [("model", MODEL), ("defense", DEFENSE)], ids=["model", "defense"]
 )
 def test_a_broken_plugin_ends_the_run_and_convicts_nobody(
-    tmp_path, tmp_path_factory, monkeypatch, table, source, mischief
+    tmp_path, flag, monkeypatch, table, source, mischief
 ):
     code, expected = MISCHIEF[mischief]
-    flag = tmp_path_factory.mktemp("unfrozen") / "flag"
     (tmp_path / "mine.py").write_text(source.replace("FLAG", repr(str(flag))).replace("MISCHIEF", code))
     if mischief == "hangs":
         monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "5")
@@ -145,8 +144,7 @@ def test_a_broken_plugin_ends_the_run_and_convicts_nobody(
     eventually(lambda: not any(map(alive, processes)))
 
 
-def test_convictions_are_void_once_the_code_is_found_not_to_repeat_itself(tmp_path, tmp_path_factory):
-    flag = tmp_path_factory.mktemp("unfrozen") / "flag"
+def test_convictions_are_void_once_the_code_is_found_not_to_repeat_itself(tmp_path, flag):
     source = MODEL.replace("FLAG", repr(str(flag))).replace("MISCHIEF", MISCHIEF["wavers"][0])
     (tmp_path / "mine.py").write_text(source)
     spec = small_spec(tmp_path, steps=2000, model={"file": "mine.py"}, attack=[{"name": "ipm", "ids": [4]}])

@@ -51,10 +51,8 @@ def test_a_run_is_not_passed_off_as_that_of_changed_data(tmp_path):
     assert simulate(spec, tmp_path, run) == summary
 
 
-def test_a_run_without_a_score_has_failed_and_one_with_other_initial_values_is_another(
-    tmp_path, tmp_path_factory
-):
-    broken, start = tmp_path_factory.mktemp("unfrozen") / "broken", tmp_path / "start"
+def test_a_run_without_a_score_has_failed_and_one_with_other_initial_values_is_another(tmp_path, flag):
+    broken, start = flag, tmp_path / "start"
     (tmp_path / "model.py").write_text(OWN_MODEL.format(broken=str(broken), start=str(start)))
     broken.touch()
     start.write_text("0.1")

@@ -10,7 +10,7 @@ from safetensors.numpy import save_file
 
 import turncoat
 from tests.lab.small_runs import small_spec
-from tests.plugins.files import write
+from tests.plugins.files import UNNOTED, write
 from turncoat.replay.branching import Fork
 from turncoat.simulate.command import simulate
 from turncoat.spec import PluginError, SpecError
@@ -157,7 +157,7 @@ def test_a_file_elsewhere_is_refused_by_the_check_until_it_is_named(tmp_path, re
 def test_native_code_and_other_programs_read_no_file_elsewhere(tmp_path, tmp_path_factory):
     [file] = make(tmp_path_factory.mktemp("far"), {"k": "2"})
     fails = f"__import__('ctypes').CDLL(None).open({bytes(file)!r}, 0) < 0 and os.system('cat {file}')"
-    finished(tmp_path, f"assert {fails}\n" + IN_A_STEP.format(1))
+    finished(tmp_path, f"{UNNOTED}\nassert {fails}\n" + IN_A_STEP.format(1))
 
 
 def test_a_file_in_the_commands_folder_does_not_look_absent(tmp_path, tmp_path_factory, monkeypatch):
@@ -238,7 +238,7 @@ def test_no_file_with_the_audit_key_is_held_or_read(tmp_path, name):
     (tmp_path / "link").symlink_to("spec.toml")
     assert "accepts no spec, manifest or key" in outcome(tmp_path, IN_A_STEP.format(1), files=[name])
     fails = f"os.system('cat {name}') and os.system('cat {tmp_path / name}')"
-    finished(tmp_path, f"assert {fails}\n" + IN_A_STEP.format(1), files=["."])
+    finished(tmp_path, f"{UNNOTED}\nassert {fails}\n" + IN_A_STEP.format(1), files=["."])
 
 
 @pytest.mark.parametrize("rotten", ["file", "index"])

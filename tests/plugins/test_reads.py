@@ -1,8 +1,5 @@
 """Ordinary ways to use files give what they would outside a run, or an error that says how to mend it."""
 
-import os
-import subprocess
-
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
@@ -15,8 +12,6 @@ from tests.service.test_submitted_files import held, submitted
 from turncoat.bundle.held import contents_held
 from turncoat.results.files import read_summary
 from turncoat.spec import PluginError, SpecError
-from turncoat.system import openings
-from turncoat.system.scratch import UNTOUCHED
 
 CAUGHT = f"""
 def caught():
@@ -38,22 +33,6 @@ def test_a_native_read_fails_its_call_even_if_the_error_is_swallowed(tmp_path, r
     source = CAUGHT + IN_A_STEP.format(read)
     assert 'Add "k.st" to the spec\'s `files`, and run it into a new folder' in outcome(tmp_path, source)
     finished(tmp_path, source, "mended", files=["k.st"])
-
-
-@pytest.mark.parametrize("has_inotify", [True, False])
-def test_an_opening_is_seen_by_every_fork_and_a_look_is_none(tmp_path, monkeypatch, has_inotify):
-    files = [str(each) for each in make(tmp_path, {"a": "1", "b": "2"})]
-    for file in files:
-        os.utime(file, ns=UNTOUCHED)
-    if not has_inotify:
-        monkeypatch.setattr(openings._libc, "inotify_init1", lambda _: -1)
-    watched = openings.Openings(files)
-    subprocess.run(["ls", "-l", *files], check=True)
-    assert not watched.lately()
-    subprocess.run(["cat", files[1]], check=True)
-    if not (child := os.fork()):
-        os._exit(watched.lately() != files[1:])
-    assert os.waitpid(child, 0)[1] == 0 and watched.lately() == files[1:]
 
 
 def test_what_a_defense_or_an_attack_mentions_is_held_unasked(tmp_path):

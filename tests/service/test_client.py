@@ -144,10 +144,8 @@ def test_disk_is_set_aside_for_a_plug_ins_state_once_it_shows(cluster, tmp_path)
 
 
 @pytest.mark.cluster
-def test_a_job_whose_results_are_being_stored_cannot_be_deleted(
-    cluster, tmp_path, tmp_path_factory, monkeypatch
-):
-    gate = tmp_path_factory.mktemp("unfrozen") / "gate"
+def test_a_job_whose_results_are_being_stored_cannot_be_deleted(cluster, tmp_path, flag, monkeypatch):
+    gate = flag
     (tmp_path / "model.py").write_text(SLOW_TO_SCORE.format(gate=str(gate)))
     gate.touch()
     admin = cluster.admin

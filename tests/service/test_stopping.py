@@ -35,13 +35,11 @@ if ".bundle.partial" in sys.argv[0] and not gate.exists():
 
 
 @pytest.mark.cluster
-def test_a_job_that_is_being_prepared_at_down_runs_after_up(tmp_path):
-    gate = tmp_path / "writable" / "gate"  # a job makes no file right beside its cluster
-    gate.parent.mkdir()
+def test_a_job_that_is_being_prepared_at_down_runs_after_up(tmp_path, flag):
     with lasting_cluster(tmp_path, "--machines", 1) as cluster:
-        (cluster.spec.parent / "gated.py").write_text(GATED.format(gate=str(gate)))
+        (cluster.spec.parent / "gated.py").write_text(GATED.format(gate=str(flag)))
         [job] = cluster.admin.submit(cluster.spec, ["defense.file=gated.py"])
-        eventually(gate.exists)
+        eventually(flag.exists)
         cluster.on("down")
         assert not cluster.survivors()
         cluster.on("up")

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec
+from tests.plugins.files import UNNOTED
 from tests.service.lasting import ENDLESS, lasting_cluster
 from tests.spec.test_flaws import prepared
 from tests.support import eventually
@@ -20,9 +21,12 @@ from turncoat.system.sandbox import landlock_version
 
 pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("CI"), reason="needs Landlock")
 
-WAYS = """
+WAYS = f"""
 import ctypes, hashlib, os, sys, tempfile
 from pathlib import Path
+
+def go_unnoted():
+    {UNNOTED}
 
 def opens(path, flags):
     descriptor = ctypes.CDLL(None).open(os.fsencode(path), flags)
@@ -41,6 +45,7 @@ def in_memory(start, size, digest):
 LOOK = """
 if not hasattr(sys, "has_looked"):
     sys.has_looked = True
+    go_unnoted()
     found = [path for path in {shut!r} for flags in (os.O_RDONLY, os.O_WRONLY) if opens(path, flags)]
     found += [name for name, sign in {secrets!r}.items() if in_memory(*sign)]
     found += [name for name in os.environ if name == "TURNCOAT_TOKEN"]
@@ -84,6 +89,7 @@ class Look(CraftedAttack):
 attack = Look
 """
 IN_FILES = """
+        go_unnoted()
         manifests, secrets = [*Path({out!r}).rglob("manifest.json")], [*Path({state!r}).rglob("*.secret")]
         assert len(manifests) >= 3 and secrets  # the run's, and each machine's
         for path in [*manifests, *secrets, {spec!r}]:
@@ -97,12 +103,11 @@ IN_FILES = """
                         return True
 """
 READS_THE_MANIFEST = """
-import ctypes
-from pathlib import Path
 from turncoat.lab.attacks import CraftedAttack
 
 class attack(CraftedAttack):
     def craft(self, view):
+        go_unnoted()
         if ctypes.CDLL(None).open({manifest!r}, 0) >= 0:
             Path({found!r}).touch()
         return view.mean
@@ -234,7 +239,8 @@ def test_an_attack_does_not_find_the_audit_key_in_its_hosts_memory(experiment):
 def test_an_attack_cannot_open_the_manifest_in_simulate_or_verify(experiment, tmp_path):
     found, exposed = tmp_path / "found", []
     experiment.spec.with_name("look.py").write_text(
-        READS_THE_MANIFEST.format(found=str(found), manifest=bytes(experiment.out / "bundle/manifest.json"))
+        WAYS
+        + READS_THE_MANIFEST.format(found=str(found), manifest=bytes(experiment.out / "bundle/manifest.json"))
     )
     experiment.add('[[attack]]\nfile = "look.py"\ncount = 1\n')
     simulate = ["simulate", experiment.spec, "--out", experiment.out, "--set=steps=2", "--cores=1"]

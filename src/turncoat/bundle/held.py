@@ -35,7 +35,8 @@ def changed_file(bundle: Path, base: Path, table: str | None = None) -> str | No
     """One that has other contents beside the spec in `base`, or has appeared. Not one that is gone."""
     frozen = read_index(bundle / FOLDER)
     held = contents_held(bundle) if table is None else held_by_table(bundle).get(table, {})
-    held = dict.fromkeys(frozen.absent if frozen and table is None else (), "") | held
+    if frozen and table is None:
+        held = dict.fromkeys(filter(frozen.is_beside, frozen.absent), "") | held
     for place, digest in sorted(held.items()):
         now = os.path.normpath(base.resolve() / frozen.shown(place)) if frozen else place
         if not place.startswith(f"{HUBS}/") and digest_of(now) not in (digest, None):

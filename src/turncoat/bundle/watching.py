@@ -31,6 +31,7 @@ from turncoat.spec.frozen.index import (
 )
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import sandbox
+from turncoat.system.file_calls import LOOK, WRITE
 from turncoat.system.scratch import UNTOUCHED, new_scratch, temporary_root, tidy
 
 UPLOADED = ".frozen"  # in a submission
@@ -107,8 +108,18 @@ class Watcher:
                 kept = (each for each in files if not {"blobs", ".locks"} & {*each.parts})
                 seen |= {f"{HUBS}/{name}/{each}" for each in kept if (cache / each).is_file()}
             frozen.seen[place] = sorted({*frozen.seen.get(place, ()), *seen})
-            sought = {each for each in read if frozen.folders.get(os.path.dirname(each)) == "listed"}
-            frozen.absent = sorted(each for each in sought.union(frozen.absent) if not os.path.lexists(each))
+            self._keep_answers(read)
+
+    def _keep_answers(self, read: list[str]) -> None:
+        """To whether a file exists, unless it is one that a plug-in writes."""
+        frozen = self.frozen
+        asked, written = ({each[1:] for each in read if each.startswith(use)} for use in (LOOK, WRITE))
+        frozen.written = sorted((asked & written).union(frozen.written))
+        asked -= {*frozen.written}
+        frozen.others |= {each: os.path.getsize(each) for each in asked if os.path.isfile(each)}
+        asked |= {*filter(frozen.is_beside, read)}
+        absent = {each for each in asked.union(frozen.absent) if not os.path.lexists(each)}
+        frozen.absent = sorted(absent.union(frozen.absent if frozen.is_checked else ()))
 
     def _is_as_it_was(self, place: str) -> bool:
         """Not so a log, or a file that native code has written through its link."""

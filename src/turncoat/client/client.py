@@ -105,8 +105,9 @@ class Client:
         try:
             return self._put(path, pack(specs, base, machines))
         except BadRequest as error:  # only for a file that is lacking do the plug-ins run here too
-            if ADVICE not in str(error) or not any((seen := run_apart(seen_in_checks, specs, base)).values()):
+            if ADVICE not in str(error):
                 raise
+        seen = run_apart(seen_in_checks, specs, base)
         return self._put(path, pack(specs, base, machines, seen))
 
     def _put(self, path: str, package: bytes) -> list[str]:

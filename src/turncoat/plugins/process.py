@@ -28,7 +28,6 @@ from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import floats
-from turncoat.system.family import is_paused
 from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.system.installation import own_folders
 from turncoat.system.plugin_process import OURS, first_surroundings
@@ -319,7 +318,7 @@ def _await(sock: socket.socket, process: Process, clock: HangClock, name: str, l
             raise PluginError(f"{_read(last_words)}\n{name} {how}.".lstrip())
         if is_there:
             return
-        paused_looks = paused_looks + 1 if is_paused(process.pid) else 0
+        paused_looks = paused_looks + 1 if process.is_paused() else 0
         if paused_looks > PAUSED_LOOKS or process.has_ended():
             process.send_signal(signal.SIGKILL)
             raise _death(process, last_words)

@@ -5,7 +5,6 @@ plug-in can neither change nor hold up a job that has none.
 """
 
 from collections.abc import Callable, Collection
-from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -34,7 +33,7 @@ from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, file_settings, un
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
-from turncoat.spec.frozen.index import HUBS
+from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
 from turncoat.spec.shadowed import settings_in
@@ -168,8 +167,9 @@ def check_examples(spec: Spec, base: Path, bundle: Path, submitted: str) -> None
             raise SpecError("data", "gives other examples than when the job was submitted. Submit it again.")
 
 
-def seen_in_checks(specs: list[Spec], base: Path) -> dict[str, list[str]]:
-    """Runs in a clean process of a client, and returns the files that each plug-in reads beside it."""
+def seen_in_checks(specs: list[Spec], base: Path) -> Frozen:
+    """Runs in a clean process of a client, and returns what the plug-ins read and seek on its disk."""
+    is_checked = True
     with watching_files(specs, base, is_for_job=True) as watcher:
         kinds = {
             msgspec.json.encode(
@@ -178,12 +178,17 @@ def seen_in_checks(specs: list[Spec], base: Path) -> dict[str, list[str]]:
             for s in specs
         }
         for spec in kinds.values():
-            with suppress(SpecError, PluginError):  # the cluster's check decides
+            try:
                 check_here(spec, base)
+            except (SpecError, PluginError) as error:  # the cluster's check decides
+                is_checked &= ADVICE not in str(error)
         assert watcher
         watcher.learn()
-    seen = watcher.frozen.seen.items()
-    return {place: [each for each in read if not each.startswith(f"{HUBS}/")] for place, read in seen}
+    frozen = watcher.frozen
+    frozen.is_checked = is_checked
+    for read in frozen.seen.values():
+        read[:] = [each for each in read if not each.startswith(f"{HUBS}/")]
+    return frozen
 
 
 def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int]]:

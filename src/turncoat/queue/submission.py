@@ -45,9 +45,7 @@ class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     )  # empty ones
 
 
-def pack(
-    specs: Sequence[Spec], base: Path, machines: int | None = None, seen: Mapping[str, list[str]] = {}
-) -> bytes:
+def pack(specs: Sequence[Spec], base: Path, machines: int | None = None, seen: Frozen | None = None) -> bytes:
     """The body of a request that submits specs whose files lie relative to `base`.
 
     `seen` has what a check here saw each plug-in read.
@@ -92,12 +90,14 @@ def pack(
 
 
 def _frozen(
-    specs: Sequence[Spec], base: Path, names: Mapping[Path, str], seen: Mapping[str, list[str]]
+    specs: Sequence[Spec], base: Path, names: Mapping[Path, str], seen: Frozen | None
 ) -> Frozen | None:
     if not (plugins := sorted({file for spec in specs for file in plugin_files(spec).values()})):
         return None
     frozen = survey(base, plugins, sorted({name for spec in specs for name in spec.files}))
-    frozen.seen = dict(seen)
+    if seen:
+        frozen.seen, frozen.absent, frozen.written = seen.seen, seen.absent, seen.written
+        frozen.others, frozen.is_checked = seen.others | frozen.others, seen.is_checked
     for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
         hold_mentioned(frozen, spec)
     places = set[str]().union(*frozen.named.values(), *map(frozen.used_by, frozen.plugins.values()))

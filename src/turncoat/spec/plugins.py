@@ -17,7 +17,7 @@ from types import ModuleType
 from typing import Any
 
 from turncoat.spec.errors import PluginError, SpecError, suggestion
-from turncoat.spec.frozen.boundary import refused_read, source_of
+from turncoat.spec.frozen.boundary import begin_call, refused_read, source_of
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
 from turncoat.system.plugin_process import give_to_plugins, passing_settings
@@ -65,6 +65,7 @@ def running() -> Iterator[None]:
 @contextmanager
 def plugin_errors() -> Iterator[None]:
     """Turn whatever a researcher's code raises into a `PluginError` with its traceback."""
+    begin_call()
     try:
         yield
     except (PluginError, SpecError):

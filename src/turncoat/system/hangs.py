@@ -6,6 +6,7 @@ Sleep is sampled at each look, and processor time is read exactly.
 """
 
 import os
+import re
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -25,7 +26,8 @@ _TIMES = slice(
     11, 15
 )  # its own and its reaped children's, among the fields after the name in proc_pid_stat(5)
 _HELD_UP = {b"R", b"D", b"T", b"t"}  # a thread that is running is charged through its processor time
-_FROZEN = (b"do_freezer_trap", b"get_signal")  # where a frozen cgroup's process waits, as if asleep
+# Where a process waits as if asleep: in a frozen cgroup, or for the thread of file_calls.py in a paused one.
+_FROZEN = re.compile(rb"do_freezer_trap|get_signal|seccomp")
 
 
 def hang_limit_s() -> float:
@@ -51,7 +53,7 @@ class _Use:
                     self.states.add(_fields(thread)[0])
                     for child in (thread / "children").read_bytes().split():
                         self.add(int(child))
-            if (process / "wchan").read_bytes() in _FROZEN:
+            if _FROZEN.search((process / "wchan").read_bytes()):
                 self.states.add(b"T")
             self.written_bytes += int((process / "io").read_bytes().split()[3])
 

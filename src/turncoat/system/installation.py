@@ -14,6 +14,10 @@ from platformdirs import user_cache_path, user_config_path, user_state_path
 WITHOUT_A_HOME = Path("/var/tmp")  # which, unlike /tmp, outlasts a reboot
 SYSTEM = "/usr /lib /lib64 /bin /sbin /etc /etc/resolv.conf /proc /sys /var/cache /nix /snap /dev/shm"
 HARMLESS_DEVICES = [Path("/dev", name) for name in ("null", "zero", "full", "random", "urandom")]
+# What libraries keep for themselves in the user's cache and settings, and in the home folder.
+KEPT_BY_LIBRARIES = ("matplotlib", "fontconfig", "torch_extensions")
+KEPT_AT_HOME = (".fonts", ".local/share/fonts", ".nv", ".triton")
+NAMING_FOLDERS = ("PATH", "LD_LIBRARY_PATH", "MPLCONFIGDIR", "TORCH_EXTENSIONS_DIR")
 OUR_NEEDS = ("turncoat", "numpy", "torch")
 
 _FIRST_PATH = sys.path[:]  # before any plug-in has changed it
@@ -52,9 +56,12 @@ def python_folders() -> list[Path]:
 
 def installation() -> list[Path]:
     """With the libraries' own caches and settings."""
-    searched = os.pathsep.join(os.environ.get(name, "") for name in ("PATH", "LD_LIBRARY_PATH", "HF_HOME"))
+    searched = os.pathsep.join(os.environ.get(name, "") for name in NAMING_FOLDERS)
     folders = map(Path, [*SYSTEM.split(), *filter(os.path.isabs, searched.split(os.pathsep)), *_editable()])
-    return [*folders, *python_folders(), *HARMLESS_DEVICES, user_cache_path(), user_config_path()]
+    kept = [folder / name for folder in (user_cache_path(), user_config_path()) for name in KEPT_BY_LIBRARIES]
+    with suppress(RuntimeError):  # a user without a home
+        kept += [Path.home() / name for name in KEPT_AT_HOME]
+    return [*folders, *python_folders(), *HARMLESS_DEVICES, *kept]
 
 
 def secrets_folders() -> Iterator[Path]:

@@ -20,6 +20,7 @@ from typing import Any, Literal
 import msgspec
 
 from turncoat.system import sandbox
+from turncoat.system.file_calls import leave_unnoted
 from turncoat.system.files import write_atomically
 
 PR_SET_PDEATHSIG = 1
@@ -59,6 +60,7 @@ def spawn(
         options.setdefault("cwd", os.sep)
 
     def before_exec() -> None:
+        leave_unnoted()
         if rules is not None:
             sandbox.enter(rules)
         die_with_parent(pid)

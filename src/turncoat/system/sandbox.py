@@ -102,7 +102,8 @@ class Sandbox:
 
 def enter(rules: int) -> None:
     """Bind this process, which must have one thread, and all that it starts, for good."""
-    _restrict(rules, _KEPT_CAPABILITIES)
+    _keep_only(_KEPT_CAPABILITIES)
+    _restrict(rules)
     if landlock_version() < _SINCE_VERSION[_TRUNCATE]:
         refuse_truncation()
 
@@ -114,13 +115,15 @@ def read_only(readable: Collection[Path], hidden: Collection[Path]) -> list[Path
     """
     roots, shut = _resolved(readable), _resolved(hidden)
     allowed = [path for root in roots for path in _all_but(shut, root)]
+    needs_override = any(map(_is_anothers, {each for root in roots for each in (root, *root.parents)}))
+    kept = _KEPT_CAPABILITIES & ~(0 if needs_override else _OVERRIDE)
     if landlock_version():
         rules = _call(_CREATE_RULESET, struct.pack("=Q", _known(_READ | _REFER)), 8, 0)
         for path, rights in [(ROOT, _known(_REFER)), *((path, _READ) for path in allowed)]:
             _allow(rules, path, rights)
-        needs_override = any(map(_is_anothers, {each for root in roots for each in (root, *root.parents)}))
-        _restrict(rules, _KEPT_CAPABILITIES & ~(0 if needs_override else _OVERRIDE))
+        _restrict(rules)
         os.close(rules)
+    _keep_only(kept)
     return allowed
 
 
@@ -134,11 +137,14 @@ def _known(rights: int) -> int:
     return rights & ~sum(right for right, since in _SINCE_VERSION.items() if landlock_version() < since)
 
 
-def _restrict(rules: int, capabilities: int) -> None:
+def _keep_only(capabilities: int) -> None:
     header, sets = (ctypes.c_uint32 * 2)(_CAPABILITIES_VERSION, 0), (ctypes.c_uint32 * 6)()
     _checked(_capget(header, sets))
     sets[:] = [*(each & capabilities for each in sets[:3]), 0, 0, 0]
     _checked(_capset(header, sets))
+
+
+def _restrict(rules: int) -> None:
     _checked(_prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))))
     _call(_RESTRICT_SELF, rules, 0)
 

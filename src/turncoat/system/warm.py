@@ -90,6 +90,10 @@ class Process:
         (answers := select.poll()).register(self._source, select.POLLIN)
         return bool(answers.poll(0))
 
+    def is_paused(self) -> bool:
+        """Or its starter is, which may answer its calls to files."""
+        return is_paused(self.pid) or bool(self._starter and is_paused(self._starter))
+
     def let_go(self) -> None:
         """A starter then kills it, once no fork of this process holds it either."""
         if isinstance(self._source, socket.socket):

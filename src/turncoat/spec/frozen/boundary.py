@@ -25,6 +25,7 @@ from turncoat.spec.frozen.index import (
     Frozen,
     Watch,
     hub_caches,
+    hugging_face_home,
     read_index,
 )
 from turncoat.spec.frozen.pinned import Pinned
@@ -38,6 +39,7 @@ from turncoat.system.scratch import DYING_S, lock, new_scratch, temporary_root, 
 PLUGINS = "plugins"  # in a bundle, with a folder for each table
 SCRATCH = "scratch"  # in a run's folder
 SIMULATED_VARIABLE = "TURNCOAT_SIMULATED"  # names the bundle whose steps `simulate` makes
+REPLAY_VARIABLE = "TURNCOAT_REPLAYS"  # set where no call is made for the first time
 
 # Turncoat's own code in a model's process reads the bundle. What a data plug-in reads ends up in its arrays.
 Role = Literal["model", "data", "other"]
@@ -127,14 +129,17 @@ def _bind_to(view: View, path: Path, bundle: Path | None, role: Role, also: Iter
             _sources[Path(name)] = Source(view.root + place, text, partial(enter, frozen, view.root, place))
     if not _is_ours():
         return
-    _view, unfrozen = view, leave_own_folders()
+    _view, unfrozen, caches = view, leave_own_folders(), [*hub_caches().values()]
     _work_in(view.root + frozen.folder)
     for name in hub_caches():
         if os.path.isdir(cache := f"{view.root}{HUBS}/{name}"):
             os.environ.update({name: cache} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
     if role != "data":
         needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]
-        view.readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle)])
+        needed += [hugging_face_home(), *(caches if view.notes else ())]
+        stores = [hugging_face_home() / "datasets", *(() if view.notes else caches)]
+        readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle), *stores])
+        view.watch(readable, REPLAY_VARIABLE in os.environ)
     else:
         view.fixed = frozen.read_by_others(frozen.plugins[str(path)])
     import_from(view, unfrozen)
@@ -175,7 +180,7 @@ def _bundle_files(bundle: Path | None, role: Role) -> list[Path]:
 def _shut_in(needed: Iterable[str | Path], hidden: Iterable[str | Path]) -> tuple[str, ...]:
     """Returns all that can still be read, each with a final slash."""
     tempfile.tempdir = os.environ["TMPDIR"] = str(new_scratch(root := temporary_root())[0])
-    readable = [*installation(), *hub_caches().values(), root, *map(Path, needed)]
+    readable = [*installation(), root, *map(Path, needed)]
     return tuple(f"{path}/" for path in sandbox.read_only(readable, [*map(Path, hidden), *secrets_folders()]))
 
 
@@ -192,6 +197,11 @@ def tidy_up(run: Path | None = None) -> None:
         tidy(run / SCRATCH, DYING_S)
     with suppress(OSError):
         tidy(temporary_root(), DYING_S / 10)  # other commands' stay in use
+
+
+def begin_call() -> None:
+    if _view and _view.file_calls:
+        _view.file_calls.claim()
 
 
 def refused_read(told: str = "") -> str:

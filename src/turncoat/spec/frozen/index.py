@@ -40,16 +40,21 @@ class Frozen(Struct, kw_only=True):
     named: dict[str, list[str]] = {}  # by each entry of the spec's `files`
     imported: dict[str, list[str]] = {}  # by each plug-in's place
     seen: dict[str, list[str]] = {}  # likewise: what a check saw it read
-    others: dict[str, int] = {}  # the sizes of the files beside them
+    others: dict[str, int] = {}  # the sizes of the files beside them, and of any that a check saw them find
     folders: dict[str, Listing] = {}
     programs: list[str] = []  # the files that can be executed
     secrets: list[str] = []  # the others that can never be held
     links: list[str] = []  # the folders that are symbolic links, which the copy's are not
-    absent: list[str] = []  # the files beside them that a check saw them seek in vain
+    absent: list[str] = []  # what a check saw them seek in vain
+    written: list[str] = []  # and write by an absolute path
+    is_checked: bool = False  # whether a submission has these from its author's disk
 
     def roots(self, place: str) -> list[str]:
         """Where that plug-in's imports are sought, in order."""
         return [os.path.dirname(place), self.folder, *self.early_path, *self.late_path]
+
+    def is_beside(self, place: str) -> bool:
+        return self.folders.get(os.path.dirname(place)) == "listed"
 
     def used_by(self, place: str) -> set[str]:
         return {*self.imported.get(place, ()), *self.seen.get(place, ())}
@@ -84,11 +89,17 @@ class Watch(Struct, kw_only=True):
 
 def hub_caches() -> dict[str, Path]:
     """By the variable that moves each."""
-    given = os.environ.get
-    cache = given("XDG_CACHE_HOME") or "~/.cache"
-    of_old = given("HUGGINGFACE_HUB_CACHE") or f"{given('HF_HOME') or f'{cache}/huggingface'}/hub"
-    usual = {"HF_HUB_CACHE": of_old, "TORCH_HOME": f"{cache}/torch"}
-    return {name: Path(os.path.expanduser(given(name) or usual[name])).absolute() for name in usual}
+    of_old = _named("HUGGINGFACE_HUB_CACHE", hugging_face_home() / "hub")
+    of_torch = _named("TORCH_HOME", _named("XDG_CACHE_HOME", "~/.cache") / "torch")
+    return {"HF_HUB_CACHE": _named("HF_HUB_CACHE", of_old), "TORCH_HOME": of_torch}
+
+
+def hugging_face_home() -> Path:
+    return _named("HF_HOME", _named("XDG_CACHE_HOME", "~/.cache") / "huggingface")
+
+
+def _named(variable: str, usual: str | Path) -> Path:
+    return Path(os.path.expanduser(os.environ.get(variable) or usual)).absolute()
 
 
 def digest_of(path: str | Path) -> str | None:

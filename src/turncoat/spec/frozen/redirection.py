@@ -9,7 +9,7 @@ import io
 import os
 import sys
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from importlib.util import source_from_cache
 from typing import Any
@@ -18,7 +18,19 @@ Redirect = Callable[[str, bool], str]  # from a path, and whether it is opened o
 
 UNSEEN = "/proc/self/root"  # before a path, for a read of our own
 
-real_stat, real_access, _open, _os_open = os.stat, os.access, io.open, os.open
+_stat, _open, _os_open = os.stat, io.open, os.open
+
+
+def real_stat(path: str, follow_symlinks: bool = True) -> os.stat_result:
+    return _stat(UNSEEN + os.path.abspath(path), follow_symlinks=follow_symlinks)
+
+
+def real_path(path: str) -> str:
+    """As it is, if nothing is there."""
+    with suppress(OSError, ValueError), ExitStack() as held:
+        held.callback(os.close, place := _os_open(UNSEEN + path, os.O_PATH))
+        return os.readlink(f"/proc/self/fd/{place}")
+    return path
 
 
 def source_name(path: str) -> str:
@@ -53,7 +65,7 @@ def redirect_reads(redirect: Redirect) -> None:
         if named.get("dir_fd") or (found := moved(path, False)) is path:
             return function(path, *arguments, **named)
         named.pop("follow_symlinks", None)  # a link in the copy is not one at the path that was asked for
-        return (real_stat if function.__name__ == "lstat" else function)(found, *arguments, **named)
+        return (_stat if function.__name__ == "lstat" else function)(found, *arguments, **named)
 
     for module in (builtins, io, _io):
         vars(module)["open"] = partial(opening)

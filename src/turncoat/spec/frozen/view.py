@@ -1,8 +1,10 @@
 """One process's copy of a frozen folder, which it may write, and the reasons for the reads that fail.
 
-The copy has each file at its place below a root. A file that is not held has a stand-in of as many zeros, so
-it neither looks absent nor can appear later. A call that opens one fails, by whatever code and whatever it
-catches. Landlock stops reads outside the copy, and Python's are seen beforehand, so that they fail alike.
+The copy has each file at its place below a root. A file that is not held has a stand-in that cannot be read,
+so it neither looks absent nor can appear later. A call fails if it opens one, or finds a file that the copy
+lacks, by whatever code and whatever it catches. Python's reads are seen beforehand, and fail at once.
+
+So no call that was used has found a file outside the copy, and a replay is rightly told that there is none.
 """
 
 import errno
@@ -11,7 +13,6 @@ import re
 import shutil
 import stat
 import sys
-import time
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
@@ -20,15 +21,20 @@ from typing import Any
 import msgspec
 
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, rotten
-from turncoat.spec.frozen.redirection import UNSEEN, real_access, real_stat, source_name
+from turncoat.spec.frozen.redirection import UNSEEN, real_path, real_stat, source_name
 from turncoat.system import sandbox
-from turncoat.system.openings import Openings
+from turncoat.system.file_calls import LIST, LOOK, WRITE, FileCall, FileCalls
+from turncoat.system.installation import SYSTEM
 from turncoat.system.scratch import UNTOUCHED
 
 STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
-OPENING_S = 0.1  # in which another fork, which is opening a stand-in to write over it, has done so
+UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
+# Libraries and tools seek these unasked, and do without them.
+OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w*|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
 OUR_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[2]))}/.*\n(    .*\n)*')
 WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
+PROGRAM = "Run it by a relative path."
+ASKED = 'A log needs no entry: open it with "a", and it is new if `tell()` is 0.'
 
 
 class View:
@@ -39,17 +45,29 @@ class View:
         self.notes: Path | None = None  # of what is read, in a check
         self.refusals: list[OSError] = []
         self.fixed: Collection[str] = ()  # what it may not change, since other plug-ins have their own copies
-        self._opened: list[str] = []  # stand-ins. Each is noticed only once, so all later calls fail too
+        self.file_calls: FileCalls | None = None
+        self._is_replay = False
+        self._stand_ins: list[str] = []  # those whose opening would be neither refused nor seen
+        self._absent = set(frozen.absent)
         self._links = set() if store else {*offered, *frozen.files}
         self._caches = tuple(f"{cache}/" for cache in hub_caches().values())
-        self._written: set[str] = set()
+        self._written = set(frozen.written)
         self._is_job = sandbox.MARK in os.environ
         folders = (folder for folder, kind in frozen.folders.items() if kind != "left out")
-        for folder in {frozen.folder, *folders, *map(os.path.dirname, frozen.files)}:
+        for folder in {frozen.folder, *folders, *map(os.path.dirname, frozen.others | frozen.files)}:
             os.makedirs(self.root + folder, exist_ok=True)
+            if frozen.folders.get(folder) == "listed":
+                os.chmod(self.root + folder, stat.S_ISVTX | 0o700)
         for place in frozen.others | frozen.files:
             self._put(place)
-        self._openings = Openings([self.root + it for it in frozen.others if _is_stand_in(self.root + it)])
+
+    def watch(self, readable: tuple[str, ...], is_replay: bool) -> None:
+        """Once the process has been shut in."""
+        self.readable, self._is_replay = readable, is_replay
+        unwatched = [*UNWATCHED.split(), *(each for each in readable if each[:-1] not in self._links)]
+        self.file_calls = FileCalls(self.root, unwatched, self._absent - self._written, is_replay)
+        if not (self.file_calls.is_watching or os.geteuid()):
+            self._stand_ins = [*self.frozen.others]
 
     def sources(self) -> list[str]:
         """What this process reads for it, and so does that of a plug-in which it starts."""
@@ -71,7 +89,7 @@ class View:
         else:
             os.ftruncate(file := os.open(copy, os.O_WRONLY | os.O_CREAT), self.frozen.others[place])
             os.close(file)
-            mode = STAND_IN | (0o200 if place in self.frozen.secrets else mode)
+            mode = STAND_IN | mode & ~stat.S_IRUSR
         if not os.path.islink(copy):
             os.chmod(copy, mode)
         os.utime(copy, ns=UNTOUCHED, follow_symlinks=False)
@@ -88,8 +106,9 @@ class View:
                 if not is_opened:
                     self._miss(path.removeprefix(self.root), name)
         elif path not in self._written and (path in self._links or not f"{path}/".startswith(self.readable)):
-            is_known = not self.is_unknown(path)
-            if path in self.frozen.files or (is_known and (_found(self.root + path) or not _is_folder(path))):
+            if path in self.frozen.files or path in self._absent:
+                return self.root + path
+            if not self.is_unknown(path) and (_found(self.root + path) or not _is_folder(path)):
                 return self.root + path
         return name
 
@@ -102,6 +121,8 @@ class View:
                 raise error
 
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "os.mkdir":
+            self._absent.discard(os.path.abspath(os.fsdecode(arguments[0])))
         if event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
             return
         name = os.fsdecode(arguments[0] or ".")
@@ -117,19 +138,21 @@ class View:
             self._write(path, place)
         elif place != path:
             self._read(path, place, name)
-        elif not any(f"{each(path)}/".startswith(self.readable) for each in (str, os.path.realpath)):
-            is_optional = path.endswith(".pyc") or path.startswith(os.path.expanduser("~/."))
-            if not (is_optional or _is_folder(path)) and (self._is_job or _found(path)):
+        elif not self._is_readable(path):
+            is_likely = self._is_job and not path.startswith(os.path.expanduser("~/."))
+            if not (OPTIONAL.search(path) or _is_folder(path)) and (is_likely or _found(path)):
                 self.refuse(path)
         else:
             self._note(source_name(path))
+
+    def _is_readable(self, path: str) -> bool:
+        return any(f"{each(path)}/".startswith(self.readable) for each in (str, real_path))
 
     def _write(self, path: str, place: str) -> None:
         found = _found(path)
         if place == path:
             self._written.add(path)
         elif found and found.st_mtime_ns == UNTOUCHED[1] and place not in self.frozen.files:
-            self._notice()
             os.unlink(path)
         elif found and place in self._links and stat.S_ISLNK(found.st_mode):
             os.unlink(path)
@@ -160,7 +183,8 @@ class View:
 
     def is_unknown(self, place: str) -> bool:
         kinds = (self.frozen.folders.get(str(each)) for each in (place, *Path(place).parents))
-        return next(filter(None, kinds), None) != "listed"
+        is_settled = place in self._absent or place in self.frozen.others
+        return not is_settled and next(filter(None, kinds), None) != "listed"
 
     def _miss(self, place: str, name: str) -> None:
         """Only what is absent for the researcher too may look so."""
@@ -177,8 +201,10 @@ class View:
                 self.refuse(there, "A relative path starts at the spec's folder.")
 
     def refuse(self, place: str, more: str = "") -> None:
-        self.refusals.append(error := PermissionError(errno.EACCES, self._advice(place, more)))
-        raise error
+        """In a replay the file has appeared since, and is absent from the copy as it should be."""
+        if not self._is_replay:
+            self.refusals.append(error := PermissionError(errno.EACCES, self._advice(place, more)))
+            raise error
 
     def _advice(self, place: str, more: str = "") -> str:
         if place in self.frozen.secrets:
@@ -195,9 +221,41 @@ class View:
                 file.write(msgspec.json.encode(path) + b"\n")
 
     def _notice(self) -> None:
-        if any(map(_is_stand_in, opened := self._openings.lately())):
-            time.sleep(OPENING_S)
-            self._opened += [path.removeprefix(self.root) for path in filter(_is_stand_in, opened)]
+        """Refuse what the kernel was asked for in the call that has ended."""
+        calls = self.file_calls.lately() if self.file_calls else []
+        for path in {call.path for call in calls if call.use == WRITE}:
+            self._written.add(path)
+            self._note(WRITE + path, always=True)
+        with suppress(PermissionError):
+            for call in calls:
+                self._judge(call)
+            for place in self._stand_ins:
+                if _is_stand_in(copy := self.root + place) and real_stat(copy).st_atime_ns != UNTOUCHED[0]:
+                    self.refuse(place)
+
+    def _judge(self, call: FileCall) -> None:
+        use, is_there, path, name = call
+        place = path.removeprefix(self.root) or "/"
+        if use == WRITE or OPTIONAL.search(place) or place in self.frozen.secrets or self._is_searched(place):
+            return
+        if place != path:
+            if _is_stand_in(path):
+                self.refuse(place)
+            elif use == LIST or not (is_there or _found(path)):
+                self._miss(place, name)
+        elif self._is_readable(path) or (use == LOOK and path in self._written):
+            return
+        elif self.notes is not None and (use == LOOK or not is_there):
+            if self._store and not self.frozen.is_checked:
+                self.refuse(path)  # so that the client asks its own disk
+            self._note(LOOK + path, always=True)  # and the run keeps this answer
+        elif is_there or path in self.frozen.programs:
+            self.refuse(path, PROGRAM if path in self.frozen.programs else ASKED * (use == LOOK))
+
+    def _is_searched(self, place: str) -> bool:
+        """For modules, which imports.py answers for."""
+        folders = map(os.path.abspath, (*sys.path, *sys.path_importer_cache))
+        return _is_folder(place) and any(each.removeprefix(self.root) == place for each in folders)
 
     def verdict(self, told: str) -> str:
         """The error of a call that has ended, if any. `told` is its traceback, if it raised."""
@@ -205,25 +263,18 @@ class View:
         for place in self.fixed:
             if digest_of(UNSEEN + self.root + place) != self.frozen.files[place]:
                 return f"The data plug-in changes {place}, which a job's other plug-ins get as submitted.\n"
-        if not (told or self.refusals or self._opened):
+        if not (told or self.refusals):
             return ""
         self._check_all()
-        reasons = [*(each.strerror for each in self.refusals), *map(self._advice, self._opened)]
-        self.refusals = []
-        if advice := reasons[0] if reasons else self._explain(told):
+        refusals, self.refusals = self.refusals, []
+        if advice := refusals[0].strerror if refusals else self._explain(told):
             told = f"{advice}\n{OUR_FRAME.sub('', told)}"
         return told.replace(self.root, "")
 
     def _explain(self, told: str) -> str:
-        """For an error that may come from a read which nothing here has seen."""
+        """For a file beside the plug-in that was written after the run was made."""
         lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
-        if lost and _found(lost[1]):
-            return self._advice(lost[1], WRITTEN)
-        signs = "Permission", "No such file", "errno 13", "CalledProcessError"
-        if not any(each in told for each in signs):
-            return ""
-        where = "A plug-in runs in a frozen copy of its folder, where native code needs relative paths."
-        return f"{where} If it lacks a file of yours, add that {ADVICE}."
+        return self._advice(lost[1], WRITTEN) if lost and _found(lost[1]) else ""
 
 
 def _is_stand_in(path: str) -> bool:
@@ -238,4 +289,6 @@ def _found(path: str) -> os.stat_result | None:
 
 
 def _is_folder(path: str) -> bool:
-    return real_access(f"{path}/", os.F_OK)
+    with suppress(OSError, ValueError):
+        return stat.S_ISDIR(real_stat(path).st_mode)
+    return False

@@ -1,0 +1,79 @@
+"""Tells which files a plug-in has named to the kernel, from any code, thread or program.
+
+The thread of c/file_calls.c notes them in memory, for each process that makes a plug-in's calls. It finds the
+notes by the caller's limit on locks, which Linux ignores and hands on to every fork and program. A process
+can have only one such thread above it, so a plug-in that is started by another's process shares that one.
+"""
+
+import fcntl
+import mmap
+import os
+import resource
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from turncoat.system import _file_calls
+
+READ, LOOK, LIST, WRITE = "rldw"
+_RLIMIT_LOCKS = 10
+_NO_NOTES = 0, resource.RLIM_INFINITY
+
+
+class FileCall(NamedTuple):
+    use: str
+    is_there: bool
+    path: str
+    name: str  # as it was given
+
+
+class FileCalls:
+    def __init__(self, root: str, unwatched: Iterable[str], absent: Iterable[str], is_replay: bool) -> None:
+        """For good. A file's copy below `root` takes its place, and a replay finds no other file.
+
+        The sticky bit marks a file there that only stands in for one, and a folder that lacks no entry.
+        """
+        self._root, self._pid = _joined([root]), 0
+        limits = resource.getrlimit(_RLIMIT_LOCKS)
+        self.is_watching = limits == _NO_NOTES or (
+            limits[1] == resource.RLIM_INFINITY
+            and _file_calls.start(_joined([Path(root).parent, *unwatched]), _joined(absent), is_replay)
+        )
+        self.claim()
+
+    def claim(self) -> None:
+        """From now on the calls of this process, and of all that it starts, are told only here."""
+        if self.is_watching and self._pid != (pid := os.getpid()):
+            notes = os.memfd_create("turncoat-file-calls", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+            fcntl.fcntl(notes, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+            self._at, self._notes, self._pid = os.write(notes, self._root), notes, pid
+            self._lock = threading.Lock()
+            resource.setrlimit(_RLIMIT_LOCKS, (pid << 32 | notes, resource.RLIM_INFINITY))
+
+    def lately(self) -> list[FileCall]:
+        """Each once. Left out are those that found a held file or a folder, or wrote in the copy."""
+        if self._pid != os.getpid():
+            return []
+        with self._lock:
+            if (end := os.lseek(self._notes, 0, os.SEEK_END)) == self._at:
+                return []
+            with mmap.mmap(self._notes, end) as memory:
+                *notes, unfinished = memory[self._at :].split(b"\0")
+                self._at = end - len(unfinished)
+                if (pages := self._at // mmap.PAGESIZE - 1) > 0:
+                    memory.madvise(mmap.MADV_REMOVE, mmap.PAGESIZE, pages * mmap.PAGESIZE)
+        return [
+            FileCall(note[0], note[1] == "1", os.path.normpath(note[2:]), note[2:].split("/./", 1)[-1])
+            for note in map(os.fsdecode, dict.fromkeys(notes))
+        ]
+
+
+def _joined(paths: Iterable[str | Path]) -> bytes:
+    return b"".join(bytes(Path(each)) + b"\0" for each in paths)
+
+
+def leave_unnoted() -> None:
+    """In a fork that is to become one of Turncoat's own programs."""
+    if resource.getrlimit(_RLIMIT_LOCKS)[0] >= 1 << 32:
+        resource.setrlimit(_RLIMIT_LOCKS, _NO_NOTES)
