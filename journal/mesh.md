@@ -25,7 +25,7 @@ knows the earlier. A host announces again every 10 s only while it lacks a peer.
 
 ## Figures
 
-`python -m bench.mesh`, one all-to-all, in turns with 0.3.3. Zen 5, 16 cores at a load of 60 to 110, so the processor
+One all-to-all between processes on one computer, in turns with 0.3.3. Zen 5, 16 cores at a load of 60 to 110, so the processor
 time says more than the latency. Two turns on 4 machines, one on 16:
 
 | Machines × kB to each peer | 0.3.3: ms, and processor ms | Now |
@@ -41,3 +41,27 @@ the rest the kernel's copies and wake-ups. I expected OpenSSL's GHASH to halve t
 BLAKE3's 7.0. A universal hash such as NH would be several times faster, but would be cryptography of our own, for
 about a millisecond of a step. That held for AVX-512. Without it the hashing costs four times as much, so
 [NH was built after all](data-plane.md#what-each-change-gained).
+
+## Beside plain sockets
+
+All-to-all rounds, as median ms, and processor ms where known. Plain sockets neither hash nor keep what they read.
+
+| | Plain sockets | The mesh |
+| --- | --- | --- |
+| 16 machines of 4 cores: an empty round | 5 | 4.5 and 5.9 |
+| ... four rounds of 10.7 MB in all | 73 | 57 and 58, at 12 to 13 of processor time |
+| ... one of 90 MB, in frames of 6 MB | | 263 to 301 |
+| 16 of 8 with much time stolen, and [twin connections](packet-loss.md): empty; four rounds | 7; 154 | 12; 163 |
+| Processor ms in 16 namespaces: empty; four rounds | 0.6; 13 | 0.9 to 1.1; 19, and 0.5 to 1.0; 16 to 20 without twins |
+| ... in 64, which share four cores | 2.6; 19 | 3.6; 30, and 3.3; 25 without twins |
+
+The links set the pace. Of the mesh's processor time, hashing takes 9.5%, the copy of small frames 4%, and the kernel most of the rest.
+Hashing a payload once for all peers would be sound, with one NH key for each sender, since its hashes stay hidden under BLAKE3. It would save about 2%, and was not built.
+
+## The background
+
+Lent parents, copies and stored steps write only while under 128 KiB of the step's own bytes are unacknowledged, or else a sixteenth as much as those.
+The kernel's priorities were no option: they depend on the queueing discipline, and can starve a connection until it times out.
+
+With 3 MB beside a round of 40 MB, that round took 339 ms against 345, and 326 alone. With 4 MB beside four rounds of 10.7 MB, on a link with
+no idle time to move them to, there was no gain: 124 to 131 ms against 125 to 130. Each connection may have 1 MiB in the kernel that can no longer yield.
