@@ -110,6 +110,8 @@ exchanges are flat.
 
 ## Where they cross
 
+This is the rule of 0.5.0. Sums have since [halved](four-rounds.md), and win on 64 machines too.
+
 `auto` compares what only one of the two sends, in `exchange/choice.py`. For each parameter, stripes send a byte for each distinct input on a
 machine. Sums send 1.5 bytes for each iteration and each of the lab's moments, and 1.3 for each point between iterations. All members know the same
 numbers, so they choose anew in each step, and a test has a run change over midway. The headline on real machines, in ms:

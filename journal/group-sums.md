@@ -1,7 +1,7 @@
 # Sums that are rounded once for each group
 
 Workers are cut into groups by id. A group's weighted sum is exact and checked by fingerprints, and is then rounded once, at random. The rounded integers add up
-alike on any machines. The first section is about the code. The others are the design that came before it, from NumPy models and a prototype in C.
+alike on any machines. The first section is about the code as first built, which [four-rounds](four-rounds.md) then changed. The others are the design that came before it, from NumPy models and a prototype in C.
 
 ## What was built
 

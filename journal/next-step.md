@@ -1,7 +1,7 @@
 # The design of the next step
 
 This is the design as it was before any of it was built, and every figure is an estimate from the prototypes unless it says otherwise.
-Of its order of work, 1 to 3 and the second guess exist: see [one-computer](one-computer.md). One design serves one computer and many.
+[one-computer](one-computer.md) and [four-rounds](four-rounds.md) have what was built. One design serves one computer and many.
 [group-sums](group-sums.md) has its arithmetic.
 
 ## What must change
