@@ -1,13 +1,18 @@
 """Training, with a hash in place of every vector. A state is its `Outcome`, and an input its digest."""
 
 import msgspec
+import numpy as np
 
+from turncoat.defenses.rounding import twins_of
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Outcome, Standing, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of
+from turncoat.spec.layout import Layout
 from turncoat.spec.seeds import derive
 
 GENESIS = hash_of(b"genesis")
+VECTORS = 2  # that the lab crafts
+GROUP = 2  # so many equal inputs are twins
 
 
 def initial_version(spec):
@@ -20,9 +25,18 @@ def honest_input(version, worker, parent):
     return derive(version.state.model, version.standing.step + 1, worker, parent)
 
 
-def pool(state, inputs):
+def layout_of(spec):
+    return Layout(spec.workers, 1, most_stripes=spec.workers, group=GROUP)
+
+
+def twins_in(entries):
+    return twins_of((entry.digest for entry in entries), GROUP)
+
+
+def pool(scenario, version, inputs, twins):
     """All that a slice depends on. `inputs` are pairs of worker and digest."""
-    return derive(state.aggregate, *sorted(inputs))
+    convicted = version.standing.convicted if scenario.traits.learns else []
+    return derive(version.state.aggregate, convicted, twins, *sorted(inputs))
 
 
 def slice_of(pooled, index):
@@ -49,5 +63,14 @@ def sight(setting, version, inputs):
     return derive(version.state.model, convicted, *sorted(inputs))
 
 
-def crafted_input(seen, worker):
-    return derive(seen, worker)
+def crafted_vectors(spec, seen):
+    """Real bytes, since hosts hash them. Now and then they are equal, which nobody can foresee."""
+    vectors = np.zeros((VECTORS, layout_of(spec).input_bytes), np.uint8)
+    vectors[:, -len(seen) :] = np.frombuffer(seen, np.uint8)
+    vectors[:, -1] = range(VECTORS) if seen[0] % 8 else 0
+    return list(vectors)
+
+
+def crafted_input(vectors, worker, habits):
+    digest = hash_of(vectors[worker % VECTORS])
+    return derive(digest, worker) if habits & {"huge", "false_input"} else digest

@@ -72,10 +72,10 @@ class Lane:
         self._connections = 0
         self._connect_later()
 
-    def send(self, frame):
+    def send(self, frame, size=None):
         if self._receiver:
             world = self._world
-            size = len(frame) if self._kind == CONTROL else world.network.bulk_bytes
+            size = len(frame) if self._kind == CONTROL else size or world.network.bulk_bytes
             if size > PACKET_BYTES and world.network.only_small[self._sender.machine, self._target]:
                 self._due_at = math.inf
                 world.clock.after(UNACKNOWLEDGED_S, self._time_out, self._connections)

@@ -1,23 +1,29 @@
-"""One life of a machine's host: the real `Agent` behind fake `Ports`.
+"""One life of a machine's host: the real `Agent` and `Teamwork` behind fake `Ports`.
 
 It assumes of the state machines all that `turncoat.host` does, and fails where that would crash.
 """
 
 import math
 from functools import partial
+from types import SimpleNamespace
 
 import msgspec
 
-from tests.simulation.arithmetic import advance, honest_input, pool, sight, slice_of
+from tests.simulation.arithmetic import honest_input, layout_of
 from tests.simulation.clock import Process
+from tests.simulation.combining import Combining, Mesh, Threads
+from tests.simulation.lab import Lab
 from tests.simulation.ledger_calls import LedgerCalls
 from tests.simulation.network import BULK, CONTROL, Lane
 from tests.simulation.workers import Request, Workers
+from turncoat.exchange.mailbox import Part
+from turncoat.host.services import Services
+from turncoat.host.teamwork import Teamwork
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
 from turncoat.protocol.placement import place_workers, working_machines
-from turncoat.protocol.ports import Built, Readings
+from turncoat.protocol.ports import Readings
 from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
 
@@ -35,11 +41,7 @@ class Node:
         self.links = {peer: [Lane(world, self, peer, kind) for kind in (CONTROL, BULK)] for peer in peers}
         self._host_workers = host_workers = Workers(world, self)
         self._ledger_calls = ledger_calls = LedgerCalls(world, self)
-        self.place, self.cancel_inputs, self.ask_inputs = (
-            host_workers.place,
-            host_workers.cancel_inputs,
-            host_workers.ask_inputs,
-        )
+        self.place, self.cancel_inputs = host_workers.place, host_workers.cancel_inputs
         self.take_over, self.beat, self.commit = (
             ledger_calls.take_over,
             ledger_calls.beat,
@@ -48,12 +50,12 @@ class Node:
         self.hash_snapshot, self.has_input = ledger_calls.hash_snapshot, inputs.has
         self.step_of_input = inputs.step_of
 
-        self._generation = self._dismissals = 0  # of the work that has not been abandoned, and of the checks
+        self._dismissals = 0
         self._requests = []
         self._borrowed = set()
-        self._parts = {}  # what each machine sent, by ticket and topic
-        self._waiting = {}  # the machines whose parts are needed, and the call to make, likewise
-        self._pooled = {}  # by the ticket of each seal that has been combined
+        self._lent, self._borrowers = {}, {}  # by ticket and worker
+        self._handouts, self._handed_out = {}, {}  # by ticket, and those of the seal that is being checked
+        self.teamwork = self._new_teamwork()
 
         self.agent = Agent(scenario.setting, scenario.timing, self, machine, random.getrandbits(56))
         self.process.later(random.uniform(0.05, 0.4), self.agent.on_workers_started)
@@ -62,6 +64,24 @@ class Node:
         if scenario.setting.keeps_models and world.records:
             self.agent.is_fetching_parents = True
             self.process.later(random.uniform(0.05, 0.6), self._on_parents_fetched)
+
+    def _new_teamwork(self):
+        world, lab = self._world, Lab(self._world.scenario)
+        self._threads = threads = Threads(self)
+        manifest = SimpleNamespace(spec=world.spec, layout=layout_of(world.spec))
+        hooks = SimpleNamespace(after_hooks=lambda call: call())
+        return Teamwork(
+            Services(manifest, lab, None, self.inputs, hooks, threads.inbox),
+            self.machine,
+            Mesh(self.links),
+            self._host_workers,
+            SimpleNamespace(handouts=self._handouts, abandon=self._abandon_checks),
+            Combining(world, lab, threads),
+            threads,
+            phases=SimpleNamespace(end=lambda step, phase: None),
+            at=lambda step, phase: None,
+            may_work=lambda: True,
+        )
 
     def _on_parents_fetched(self):
         self.agent.is_fetching_parents = False
@@ -122,26 +142,17 @@ class Node:
         self.agent.on_link(machine, up)
 
     def on_bulk(self, machine, frame):
-        key, part = frame
-        self._parts.setdefault(key, {})[machine] = part
-        self._collect(key)
+        header, payload = frame
+        if isinstance(header, Part):
+            self.teamwork.mailbox.put(machine, header, payload)
+            self._threads.wake()
+        else:
+            self._lent[header] = payload
+            self._pass_on_parent(header)
 
-    def _await(self, key, machines, then):
-        self._waiting[key] = machines, then
-        self._collect(key)
-
-    def _collect(self, key):
-        if key in self._waiting and len(self._parts.get(key, ())) == len(self._waiting[key][0]):
-            (machines, then), parts = self._waiting.pop(key), self._parts.pop(key)
-            self.work(0.1, self._unless_abandoned(then), [item for m in machines for item in parts[m]])
-
-    def _all_gather(self, begin, key, part, then):
-        machines = [member.machine for member in begin.members]
-        for machine in machines:
-            if machine != self.machine:
-                self.links[machine][BULK].send((key, part))
-        self._parts.setdefault(key, {})[self.machine] = part
-        self._await(key, machines, then)
+    def _pass_on_parent(self, key):
+        if key in self._lent and key in self._borrowers:
+            self.work(0.1, self._borrowers.pop(key), self._lent.pop(key))
 
     # The ledger and the workers
 
@@ -156,6 +167,10 @@ class Node:
     def adopt(self, version):
         self._world.on_adopt(self, version)
         self.inputs.prune(version.standing)
+
+    def ask_inputs(self, version, parents, patience_s):
+        self._host_workers.ask_inputs(version, parents, patience_s)
+        self.teamwork.on_asked(self.agent.host.begin, version)
 
     def recover_parents(self, standing, workers):
         def sent_step(worker):
@@ -197,87 +212,67 @@ class Node:
     # The work of one ticket
 
     def abandon(self):
-        self._generation += 1
-        self._waiting, self._pooled = {}, {}
+        self.teamwork.abandon()
+
+    def _abandon_checks(self):
+        self._handouts.clear()
         self.dismiss()
 
     def dismiss(self):
         self._dismissals += 1
         for request in self._requests:
             request.withdrawn = True
-        self._requests, self._borrowed = [], set()
+        self._requests, self._borrowed, self._handed_out = [], set(), {}
 
     def _unless_dismissed(self, call):
         dismissals = self._dismissals
         return lambda *args: call(*args) if dismissals == self._dismissals else None
 
-    def _unless_abandoned(self, call):
-        generation = self._generation
-        return lambda *args: call(*args) if generation == self._generation else None
-
-    def _own_inputs(self, begin, step, workers):
-        return [(w, self.inputs.digests[w][step]) for w in workers if begin.placement[w] == self.machine]
-
     def preview(self, begin, version, preview):
-        def on_seen(inputs):
-            self._host_workers.release(sight(self._world.scenario.setting, version, inputs))
-            self.agent.host.on_previewed()
-
-        shown = [w for w in preview.workers if "held" not in self._world.scenario.habits(w, preview.step)]
-        inputs = self._own_inputs(begin, preview.step, shown)
-        show = partial(self._all_gather, begin, (preview.ticket, "preview"), inputs, on_seen)
-        self.work(0.3, self._unless_abandoned(show))
+        self.teamwork.preview(begin, version, preview, self.agent.host.on_previewed)
+        guess = self.teamwork._guess
+        self._decided(preview.ticket, guess.job, "combines" if guess.sealed else "crafts")
 
     def combine(self, begin, version, seal):
-        ticket, began_at = seal.ticket, self.now()
         self._world.recomputable.require(
             contents_of(seal.entries) == seal.contents, "a host has other entries"
         )
-        member = next(member for member in begin.members if member.machine == self.machine)
-        slices = range(member.first_stripe, member.end_stripe)
+        self.teamwork.combine(begin, version, seal, partial(self._on_host_seal, seal.ticket))
+        self._decided(seal.ticket, self.teamwork._unnoted[-1], "combines")
 
-        def on_pieces(inputs):
-            self._pooled[ticket] = pool(version.state, inputs)
-            hashes = [slice_of(self._pooled[ticket], index) for index in slices]
-            then = partial(on_slices, dict(zip(slices, hashes, strict=True)), self.now() - began_at)
-            self._on_host_seal(ticket, HostSeal.on_combined, slices)
-            self._all_gather(begin, (ticket, "slices"), hashes, then)
-
-        def on_slices(own, took_s, hashes):
-            state = advance(version.state, hashes)
-            self._on_host_seal(ticket, HostSeal.on_built, Built(state, state, own.get, 0, took_s))
-            note = msgspec.msgpack.encode((contents_of(seal.entries), list(slices)))
-            self.work(0.1, self._unless_abandoned(self._on_host_seal), ticket, HostSeal.on_noted, note)
-
-        inputs = self._own_inputs(begin, version.standing.step + 1, [entry.worker for entry in seal.entries])
-        self._all_gather(begin, (ticket, "pieces"), inputs, on_pieces)
+    def _decided(self, ticket, job, course):
+        decision = course, job.group._ticket.number
+        self._world.log(self.machine, "answers", ticket, "with the job that", *decision)
+        self._world.live.on_decided(ticket, decision)
 
     def lend_parent(self, ticket, machine, worker, digest):
         assert self.inputs.has(worker, digest)
-        self.links[machine][BULK].send(((ticket, worker), [digest]))
+        self.links[machine][BULK].send(((ticket, worker), digest))
 
     def ask_peer(self, ticket, version, claim, lender):
         self._world.on_draw_shown(version)
 
         @self._unless_dismissed
-        def ask(parents):
-            self._borrowed.add((claim.subject, parents[0]))
+        def ask(parent):
+            self._borrowed.add((claim.subject, parent))
             then = partial(self._on_host_seal, ticket, HostSeal.on_peer, claim.signer)
-            self._ask(Request(claim, honest_input(version, claim.subject, parents[0]), then))
+            self._ask(Request(claim, honest_input(version, claim.subject, parent), then))
 
         if lender is None:
-            ask([self._parent(claim.subject, claim.given)])
+            ask(self._parent(claim.subject, claim.given))
         else:
-            self._await((ticket, claim.subject), [lender], ask)
+            self._borrowers[ticket, claim.subject] = ask
+            self._pass_on_parent((ticket, claim.subject))
 
     def ask_owners(self, ticket, claims):
+        self._handed_out = self._handouts.pop(ticket)
         for claim in claims:
             then = partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
-            self._ask(Request(claim, slice_of(self._pooled[ticket], claim.subject), then))
+            self._ask(Request(claim, self._handed_out[claim.subject], then))
 
     def recheck_slice(self, ticket, index):
         self._referee(
-            slice_of(self._pooled[ticket], index),
+            self._handed_out[index],
             partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index),
         )
 

@@ -7,11 +7,13 @@ import msgspec
 from tests.simulation.arithmetic import (
     advance,
     crafted_input,
+    crafted_vectors,
     honest_input,
     pool,
     sight,
     slice_of,
     snapshot_hash,
+    twins_in,
 )
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.messages import Begin, Found, Propose
@@ -145,7 +147,8 @@ class Recomputable(Checker):
 
     def on_commit(self, record, before, lab):
         spec, standing, step = self.spec, before.standing, f"step {record.step}"
-        pooled = pool(before.state, [(entry.worker, entry.digest) for entry in record.entries])
+        inputs = [(entry.worker, entry.digest) for entry in record.entries]
+        pooled = pool(self.world.scenario, before, inputs, twins_in(record.entries))
         state = advance(before.state, [slice_of(pooled, index) for index in range(spec.workers)])
         self.require(record.outcome == state, f"{step} is not the aggregate of its inputs")
         workers = [entry.worker for entry in record.entries]
@@ -182,11 +185,10 @@ class Recomputable(Checker):
         habits, step = self.world.scenario.habits, record.step
         held = [entry for entry in record.entries if "held" in habits(entry.worker, step)]
         others = [(entry.worker, entry.digest) for entry in record.entries if entry not in held]
-        if not (self.spec.audit.expel and record.convictions):
+        if held and not (self.spec.audit.expel and record.convictions):
+            vectors = crafted_vectors(self.spec, sight(self.world.scenario.setting, before, others))
             for entry in held:
-                follows = entry.digest == crafted_input(
-                    sight(self.world.scenario.setting, before, others), entry.worker
-                )
+                follows = entry.digest == crafted_input(vectors, entry.worker, habits(entry.worker, step))
                 self.require(
                     follows, f"in step {step} worker {entry.worker} saw other inputs than the seal's"
                 )
@@ -238,9 +240,15 @@ class Live(Checker):
     def __init__(self, world):
         super().__init__(world)
         self.committed_at = 0.0
+        self.decisions = {}  # by the ticket of each preview and seal
         scenario = world.scenario
         lasting = any(fault.lasts for fault in scenario.faults)
         self._limit_s = RECOVERY_S + lasting * scenario.timing.away_s
+
+    def on_decided(self, ticket, decision):
+        """Members who differ wait for each other until the leader gives the attempt up."""
+        first = self.decisions.setdefault(ticket, decision)
+        self.require(decision == first, f"members answer {ticket} with {first} and with {decision}")
 
     def is_over(self):
         world, status = self.world, self.world.ledger.lead.status

@@ -1,12 +1,13 @@
 """What a seed stands for: a cluster, a spec, who lies how, and which faults strike when."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from msgspec import structs
 
 from tests.simulation.faults import DISK_LOSSES, LASTING, MOMENTS, PASSING, SLOW, Fault
+from tests.simulation.lab import Traits
 from tests.simulation.plots import bend
 from tests.simulation.workers import Liar
 from turncoat.protocol.ports import Setting
@@ -23,6 +24,7 @@ PLOT_SHARE = 0.3
 PATIENT_SEEDS = range(
     5_000_000, 6_000_000
 )  # workers stay with an absent machine, which hides no lost message
+GUESSING_SEEDS = range(6_000_000, 7_000_000)  # the lab holds some workers, and others spoil the guesses
 PARTIAL_SEEDS = range(7_000_000, 8_000_000)  # only some workers are drawn for a step
 MOVING_SEEDS = range(8_000_000, 9_000_000)  # the workers of a machine that is down move at once
 TRAILING_SEEDS = range(9_000_000, 10_000_000)  # a commit takes as long as several steps
@@ -60,6 +62,7 @@ class Scenario:
     gradient_s: float
     latency_s: float
     disk_s: float
+    traits: Traits = field(default_factory=Traits)
 
     def habits(self, worker, step):
         liar = self.liars.get(worker)
@@ -98,14 +101,18 @@ def make_scenario(seed):
     if random.random() < PLOT_SHARE:
         bend(random, scenario)
     scenario.setting = _as_if_large(Random(f"ahead {seed}"), scenario.setting)
+    scenario.traits = _traits(Random(f"traits {seed}"), scenario.setting)
+    if seed in GUESSING_SEEDS:
+        scenario.liars = _spoilers(random, scenario.setting.spec)
+        scenario.traits = scenario.traits._replace(lull=Random(f"lull {seed}").choice([0, 2, 10]))
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
-    if seed in MOVING_SEEDS or seed in TRAILING_SEEDS[1::3]:
+    if seed in MOVING_SEEDS or seed in TRAILING_SEEDS[1::3] or seed in GUESSING_SEEDS[::5]:
         scenario.setting = replace(scenario.setting, keeps_models=True)
-    if seed in TRAILING_SEEDS:
+    if seed in TRAILING_SEEDS or seed in GUESSING_SEEDS[::2]:
         scenario.setting = replace(scenario.setting, most_ahead=random.randint(1, 4))
         scenario.gradient_s, scenario.latency_s, scenario.disk_s = 0.004, 0.0003, 0.02
-    if seed in PARTIAL_SEEDS or seed in TRAILING_SEEDS[2::3]:
+    if seed in PARTIAL_SEEDS or seed in TRAILING_SEEDS[2::3] or seed in GUESSING_SEEDS[::3]:
         spec = scenario.setting.spec
         worker = WorkerSpec(participation=random.randint(4, max(4, spec.workers // 2 + 1)) / spec.workers)
         scenario.setting = replace(scenario.setting, spec=structs.replace(spec, worker=worker))
@@ -122,6 +129,29 @@ def _as_if_large(random, setting):
         seals_early=random.random() < 0.7,
         heeds_convictions=setting.spec.audit.expel or random.random() < 0.3,
     )
+
+
+def _traits(random, setting):
+    is_plain = setting.seals_early or random.random() < 0.3
+    return Traits(
+        stripes_from=random.choice([None, None, None, None, 0, 2]),
+        may_craft_in_vain=is_plain,
+        learns=setting.heeds_convictions and random.random() < 0.3,
+        has_drafts=not is_plain and random.random() < 0.5,
+    )
+
+
+def _spoilers(random, spec):
+    """As many liars as the run must bear, and a slow worker. Most only copy the lab's vectors."""
+    known = [h for h in (*LIES, *ABSENCES, "slow", "slow") if (h, spec.exchange.late) != ("silent", "wait")]
+    workers = random.sample(range(spec.workers), spec.workers - quorum(spec.workers) + 1)
+    liars = dict.fromkeys(
+        workers[2:], Liar(("held",), random.choice([1, 1, 3]), random.choice([0.7, 1.0, 1.0]))
+    )
+    habits = (*random.choice([(), (), ("held",)]), random.choice(known))
+    liars[workers[0]] = Liar(habits, random.randint(1, spec.steps), 0.4)
+    liars[workers[1]] = Liar(random.choice([("slow",), ("slow", "held")]), 1, random.choice([0.0, 0.3]))
+    return dict(sorted(liars.items()))
 
 
 def _with_slow_machines(random, scenario):

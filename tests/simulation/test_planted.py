@@ -3,12 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation.arithmetic import twins_in
 from tests.simulation.faults import Fault
-from tests.simulation.promises import Breach
-from tests.simulation.scenario import TRAILING_SEEDS, OddTiming, Scenario, make_scenario
+from tests.simulation.promises import Breach, Live
+from tests.simulation.scenario import GUESSING_SEEDS, TRAILING_SEEDS, OddTiming, Scenario, make_scenario
 from tests.simulation.test_seeds import ALL_SEEDS
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
+from turncoat.exchange.balance import Miscomputed
+from turncoat.host import guess, teamwork
+from turncoat.host.guess import Guess
+from turncoat.host.teamwork import Teamwork
 from turncoat.protocol import input_deadline, leader
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Case
@@ -25,7 +30,7 @@ from turncoat.protocol.seal_relay import SealRelay
 from turncoat.spec.schema import Spec
 
 BUGS = []
-TRAILING = TRAILING_SEEDS[0]
+TRAILING, GUESSING = TRAILING_SEEDS[0], GUESSING_SEEDS[0]
 
 
 def against(promise, likely_seed=0):
@@ -67,7 +72,7 @@ def a_refusal_counts_as_stored(patch):
     )
 
 
-@against("Durable", 77)
+@against("Durable", 3)
 def incarnations_are_not_compared(patch):
     patch("tests.simulation.ledger.Ledger.still_incarnate", lambda self, acks: True)
 
@@ -122,12 +127,12 @@ def one_referee_is_enough(patch):
     )
 
 
-@against("Fair", 551)
+@against("Fair", 273)
 def a_new_leader_forgets_convictions(patch):
     patch(Case, "restore", ignore)
 
 
-@against("Recomputable", 230)
+@against("Recomputable", 23)
 def a_silent_peer_passes_its_target(patch):
     original = Case.on_peer
     patch(
@@ -160,7 +165,7 @@ def a_dead_leader_is_never_replaced(patch):
     patch(Agent, "_should_take_over", lambda self, lead, now: not lead.epoch and original(self, lead, now))
 
 
-@against("Live", 190)
+@against("Live", 38)
 def a_lost_message_goes_unnoticed(patch):
     after(patch, Agent, "on_link", lambda self, *_: setattr(self, "_broken", None))
 
@@ -170,7 +175,7 @@ def a_stall_is_not_reported(patch):
     patch(Leader, "_patience_for_status_s", lambda self: float("inf"))
 
 
-@against("Live", 5_000_279)
+@against("Live", 5_000_256)
 def an_overdue_proposal_is_awaited_for_ever(patch):
     original = Host.on_lead
     patch(Host, "on_lead", lambda self, lead, overdue: original(self, lead, 0))
@@ -243,12 +248,12 @@ def peers_are_asked_before_the_last_step_is_judged(patch):
     after(patch, HostSeal, "__init__", lambda self, *_: self._is_checked or self._start_audits())
 
 
-@against("Recomputable", 56)
+@against("Recomputable", 6_000_113)
 def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
     patch(LeaderSeal, "ends_attempt", False)
 
 
-@against("Recomputable", 225)
+@against("Recomputable", 321)
 def an_early_seal_is_judged_without_the_last_convictions(patch):
     patch(Case, "rest_on", ignore)
 
@@ -259,12 +264,92 @@ def a_seal_lacks_what_it_adds_to_its_preview(patch):
     patch(SealRelay, "on_seal", lambda self, seal: original(self, replace(seal, added=[])))
 
 
+@against("Recomputable", 6_000_004)
+def a_wrong_guess_of_the_preview_is_trusted(patch):
+    def is_shown(self, standing, preview, original=Guess.is_shown):
+        common = sorted(set(self.shown).intersection(preview.workers))
+        return original(self, standing, preview.of(preview.ticket, preview.step, common))
+
+    patch(Guess, "is_shown", is_shown)
+
+
+def judge_another_seal(patch, entries_of):
+    def is_right(self, standing, seal, original=Guess.is_right):
+        return original(self, standing, replace(seal, entries=entries_of(self, seal.entries)))
+
+    patch(Guess, "is_right", is_right)
+
+
+@against("Recomputable", 6_000_024)
+def a_guess_that_lacks_a_sealed_input_is_trusted(patch):
+    judge_another_seal(patch, lambda self, entries: [e for e in entries if e.worker in self._workers])
+
+
+@against("Recomputable", 6_000_004)
+def held_workers_are_trusted_to_sign_the_labs_vectors(patch):
+    def as_crafted(self, entries):
+        crafted = {w: self.crafted[0][i].digest for w, i in self.copies.items()} if self.crafted else {}
+        return [replace(each, digest=crafted.get(each.worker, each.digest)) for each in entries]
+
+    judge_another_seal(patch, as_crafted)
+
+
+@against("Recomputable", 6_000_140)
+def a_guess_of_the_twins_is_trusted(patch):
+    def is_right(self, standing, seal, original=Guess.is_right):
+        self.twins = twins_in(seal.entries)
+        return original(self, standing, seal)
+
+    patch(Guess, "is_right", is_right)
+
+
+@against("Recomputable", 6_000_032)
+def a_guess_outlives_a_conviction(patch):
+    after(patch, Guess, "__init__", lambda self, *_: setattr(self, "_heeds_convictions", False))
+
+
+@against("Recomputable", 6_000_068)
+def a_late_draft_is_forgotten(patch):
+    after(patch, Teamwork, "_start", lambda self, guess, *_: setattr(guess, "undrafted", ()))
+
+
+@against("Live", 6_000_051)
+def a_guess_is_made_without_a_quorum(patch):
+    patch(guess, "quorum", lambda workers: 0)
+
+
+@against("Live", 6_000_001)
+def a_host_guesses_only_if_it_has_workers_to_ask(patch):
+    def on_asked(self, begin, version, original=Teamwork.on_asked):
+        if any(begin.placement[worker] == self._machine for worker in self._present(begin, version)):
+            original(self, begin, version)
+
+    patch(Teamwork, "on_asked", on_asked)
+
+
+@against("Live", 6_000_053)
+def a_host_keeps_a_guess_only_if_it_has_crafted_by_the_preview(patch):
+    original = Guess.is_shown
+    patch(Guess, "is_shown", lambda self, *given: bool(self.crafted) and original(self, *given))
+    patch(Live, "on_decided", ignore)  # so it is caught only if members really wait for each other
+
+
+@against("Live", 6_000_004)
+def a_guess_shares_its_frames_with_the_next_ticket(patch):
+    patch(teamwork, "_key", lambda ticket, is_ahead=False: ticket._replace(number=ticket.number + is_ahead))
+
+
+@against("Live", GUESSING)
+def a_seals_work_ends_with_its_candidate(patch):
+    after(patch, Teamwork, "on_asked", lambda self, *_: self._guess and [j.abandon() for j in self._unnoted])
+
+
 def breaches(seed):
     try:
         simulate(make_scenario(seed))
     except Breach as breach:
         return breach.promise
-    except (AssertionError, KeyError):  # a planted bug may also crash a host
+    except (AssertionError, KeyError, Miscomputed):  # a planted bug may also crash a host
         pass
     return None
 

@@ -49,7 +49,8 @@ def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind, mome
         world, events = run(seed, 49, [fault])
         assert max(after - before for before, after in pairwise(commit_times(events))) < 1.5
         last_short = max(record.step for record in world.records if record.left_out)
-        assert last_short < min(49, 45 + 3 * world.failed_replays)  # each takes up to 180 ms
+        out_s = commit_times(events)[last_short - 1] - next(event[0] for event in events if event[1] == kind)
+        assert last_short < 49 and out_s < 3.4 + 0.18 * world.failed_replays
 
 
 def test_an_election_in_etcd_does_not_delay_the_successor_of_a_leader_that_nobody_hears(monkeypatch):
@@ -88,10 +89,12 @@ def test_nobody_waits_for_a_machine_that_wakes_far_behind(monkeypatch, kind, dur
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_machine_that_is_let_in_and_then_cannot_catch_up_is_put_out_again(monkeypatch, seed):
+    """It never gets the newest step, so it is still behind when it is let in."""
+
     def lose_keepers(self, step):
         if self._node.agent.host.begin:
             cut_off.add(self)
-        return None if self in cut_off else fetch(self, step)
+        return None if self in cut_off or step == self._ledger.lead.step else fetch(self, step)
 
     fetch, cut_off = ledger_calls.LedgerCalls._fetch, set()
     monkeypatch.setattr(ledger_calls.LedgerCalls, "_fetch", lose_keepers)

@@ -9,11 +9,11 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.faults import DISK_LOSSES, PASSING
-from tests.simulation.scenario import PATIENT_SEEDS, TRAILING_SEEDS, make_scenario
+from tests.simulation.scenario import GUESSING_SEEDS, PATIENT_SEEDS, TRAILING_SEEDS, make_scenario
 from tests.simulation.world import simulate
 
 SEEDS = 2000
-ALL_SEEDS = [*range(SEEDS), *PATIENT_SEEDS[100:300], *TRAILING_SEEDS[:300]]
+ALL_SEEDS = [*range(SEEDS), *PATIENT_SEEDS[100:300], *TRAILING_SEEDS[:300], *GUESSING_SEEDS[:300]]
 CHUNK = 25
 
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tests.simulation.arithmetic import crafted_input, honest_input
 from turncoat.protocol.statements import NOTHING, Statement
 from turncoat.spec.seeds import derive
+from turncoat.worker.hooks import Sent
 
 HUGE_NORM = 100.0
 START_S = 0.3
@@ -40,6 +41,10 @@ class Inputs:
     def add(self, worker, step, digest):
         self.digests.setdefault(worker, {})[step] = digest
 
+    def at(self, worker, step):
+        digest = self.digests[worker][step]
+        return Sent(worker, digest, 0.0, digest, None)
+
     def has(self, worker, digest):
         return digest in self.digests.get(worker, {}).values()
 
@@ -56,12 +61,15 @@ class Inputs:
 
 
 class Workers:
+    """It is also the `Intake`. A draft is empty."""
+
     def __init__(self, world, node):
         self._world, self._node, self._habits = world, node, world.scenario.habits
         self._started_at = {}  # of each worker placed here
         self._asked = {}  # each worker's live request for an input
         self.held = {}
         self.patience_s = 0.0
+        self.drafts, self._basis, self._on_drafts = {}, None, None
 
     def place(self, workers):
         soon = self._world.clock.now + START_S * self._world.random.random()
@@ -69,6 +77,8 @@ class Workers:
 
     def ask_inputs(self, version, parents, patience_s):
         self.patience_s, standing = patience_s, version.standing
+        if standing.basis != self._basis:
+            self._basis, self.drafts = standing.basis, {}
         for worker, parent in parents.items():
             assert worker not in self._asked and worker not in self.held, "one request at most"
             assert parent == NOTHING or self._node.inputs.has(worker, parent)
@@ -76,21 +86,46 @@ class Workers:
             request = Request(claim, honest_input(version, worker, parent), partial(self._on_input, worker))
             if "held" in self._habits(worker, claim.step):
                 self.held[worker] = request
-            else:
-                self._asked[worker] = request
-                self.ask(request)
+                if worker in self.drafts or not self._world.scenario.traits.has_drafts:
+                    continue
+                request = Request(claim, request.truth, partial(self._on_draft, worker))
+            self._asked[worker] = request
+            self.ask(request)
 
     def cancel_inputs(self, workers):
         for worker in workers:
             self.held.pop(worker, None)
-            if request := self._asked.pop(worker, None):
-                request.withdrawn = True
+            self._withdraw(worker)
+        if self._on_drafts:
+            self._node.process.later(0, lambda: self.after_drafts(self._on_drafts))
 
-    def release(self, seen):
-        held, self.held = self.held, {}
+    def drafting(self):
+        return self.held.keys() & self._asked.keys()
+
+    def after_drafts(self, call):
+        self._on_drafts = call
+        if call and not self.drafting():
+            self._on_drafts = None
+            call()
+
+    def release(self, crafted, seen):
+        held, self.held, vectors = self.held, {}, [each.data for each in crafted]
         for worker, request in held.items():
+            self._withdraw(worker)
             self._asked[worker] = request
-            self.ask(request, crafted_input(seen, worker))
+            digest = crafted_input(vectors, worker, self._habits(worker, request.claim.step))
+            is_unseen = self._world.scenario.traits.has_drafts and worker not in seen.workers
+            self.ask(request, derive(digest, "without its draft") if is_unseen else digest)
+
+    def _withdraw(self, worker):
+        if request := self._asked.pop(worker, None):
+            request.withdrawn = True
+
+    def _on_draft(self, worker, signed):
+        del self._asked[worker]
+        if signed:
+            self.drafts[worker] = b""
+        self.after_drafts(self._on_drafts)
 
     def ask(self, request, crafted=None):
         claim, random = request.claim, self._world.random
@@ -99,7 +134,7 @@ class Workers:
             return
         wait_s = max(0.0, self._started_at[claim.signer] - self._world.clock.now)
         if "slow" in habits:
-            wait_s += self.patience_s * random.uniform(0.6, 1.2)
+            wait_s += self.patience_s * random.uniform(0.6, 3 if claim.signer in self.held else 1.2)
         size = 0 if "hasty" in habits else 0.1 if claim.kind == "slice" else 1
         self._node.process.later(wait_s + self._node.work_s(size), self._answer, request, habits, crafted)
 
@@ -121,6 +156,8 @@ class Workers:
             self._node.inputs.add(worker, step, signed.statement.result)
         norm = HUGE_NORM if "huge" in self._habits(worker, step) else 1.0
         self._node.agent.host.on_input(worker, signed, norm)
+        if signed:
+            self._node.teamwork.on_input(worker)
 
 
 def _result(claim, truth, habits):

@@ -225,9 +225,9 @@ class Combining:
         group.settle(step.number)
         sealed.on_noted(note)
 
-    def may_guess(self, exchange: Exchange) -> bool:
+    def may_guess(self, version: Version, group: Group) -> bool:
         """A plug-in would notice a call that comes to nothing, and so would the stripes' matrix."""
-        return not self._has_plugin and not isinstance(exchange, Stripes)
+        return not self._has_plugin and (group.size == 1 or self._takes_sums(version, group))
 
     @property
     def may_be_in_vain(self) -> bool:

@@ -16,7 +16,7 @@ from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined
 from turncoat.protocol.messages import Begin, Preview, Seal, Ticket
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import Standing, quorum
 from turncoat.worker.hooks import Seen
 
 
@@ -37,6 +37,7 @@ class Guess:
             w: -1 - index for w, index in (copies or {}).items()
         }
         self._workers = sorted(sources)
+        self.has_quorum = len(sources) >= quorum(services.manifest.spec.drawn)  # a defense may fail on fewer
         self.twins = twins_of(map(sources.get, self._workers), self._group) if copies else ()
         self.here: dict[int, bytes] = {}  # the digests that the work rests on. A worker has one in an attempt
         self.missing: set[int] = set()  # here, before it can begin

@@ -1,5 +1,6 @@
 """Runs a ticket's long work on threads, and drops its reports once the ticket is abandoned."""
 
+import asyncio
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -8,16 +9,20 @@ from turncoat.exchange.balance import Miscomputed
 from turncoat.exchange.group import Group
 from turncoat.exchange.mailbox import Abandoned
 from turncoat.exchange.threads import Inbox, Pool
+from turncoat.host.room_ahead import MOST_AHEAD
 from turncoat.plugins.process import never_answered, set_patience
 from turncoat.spec import PluginError
 
-THREADS = 8  # two jobs may be current; the others are abandoned and about to notice
+THREADS = MOST_AHEAD + 4  # for those steps, the next two, a hashing, and a job that is just abandoned
 
 
 class Jobs:
     def __init__(self, inbox: Inbox, scale: float, fail: Callable[[str], None]) -> None:
         set_patience(scale)
         self.inbox, self.fail, self.pool = inbox, fail, Pool("job", THREADS)
+
+    def later(self, delay_s: float, call: Callable[..., None], *args: Any) -> asyncio.TimerHandle:
+        return asyncio.get_running_loop().call_later(delay_s, call, *args)
 
 
 class Job:

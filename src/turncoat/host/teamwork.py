@@ -1,6 +1,9 @@
-"""Starts a ticket's preview or combine, and brings their results back to the loop's thread."""
+"""Starts a ticket's preview or combine, and brings their results back to the loop's thread.
 
-import asyncio
+Time and threads come only through `Jobs`, so the simulator drives this too.
+"""
+
+from asyncio import TimerHandle
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 from functools import partial
@@ -49,7 +52,7 @@ class Teamwork:
         )
         self._phases, self._at, self._may_work = phases, at, may_work
         self.mailbox = Mailbox()
-        self._draft_timer: asyncio.TimerHandle | None = None
+        self._draft_timer: TimerHandle | None = None
         self._unnoted: list[Job] = []  # of the seals whose work has not ended
         self._seal: Seal | None = None  # the latest, until it is abandoned
         self._sealed_in: Attempt | None = None
@@ -108,7 +111,7 @@ class Teamwork:
 
         self._release(guess)
         if self._services.manifest.spec.exchange.late == "drop" and intake.drafting():
-            self._draft_timer = asyncio.get_running_loop().call_later(intake.patience_s, show)
+            self._draft_timer = self._jobs.later(intake.patience_s, show)
         intake.after_drafts(show)
 
     def combine(
@@ -159,7 +162,7 @@ class Teamwork:
 
         report = job.reporter
         # Once the peers are named, and not yet woken.
-        asyncio.get_running_loop().call_soon(self._at, step, "audit")
+        self._jobs.later(0, self._at, step, "audit")
         reports = report(on_combined, waits=False), report(on_built), report(on_noted)
         sealed.set_result(Sealed(seal.entries, sent, *reports))
         if work:
@@ -186,12 +189,12 @@ class Teamwork:
     def _plan(self, guess: Guess, key: Ticket, needs_preview: bool) -> None:
         """It goes on to the combine only if the last guess was right, since a wrong one takes the cores."""
         job = self._new_job(guess.begin, guess.step, key)
-        exchange = self._combining.exchange_for(guess.begin.attempt, guess.version, job.group)
-        may_guess = self._combining.may_guess(exchange)
+        may_guess = guess.has_quorum and self._combining.may_guess(guess.version, job.group)
         is_apart = not guess.copies or guess.copies.keys().isdisjoint(guess.shown)
         if may_guess and is_apart and self._guessed_wrong_in != guess.begin.attempt:
             guess.sealed = Future()
         if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
+            exchange = self._combining.exchange_for(guess.begin.attempt, guess.version, job.group)
             guess.job, guess.start = job, partial(self._start, guess, job, exchange)
         else:
             job.abandon()

@@ -1,0 +1,138 @@
+"""What lies under the real `Teamwork`, with its real jobs, groups and mailbox: threads, and their work.
+
+A thread is a generator. It yields the size of some work to do, or None while it waits for frames or a seal.
+`Combining.work` here takes the turns of the real one in the same order, on digests in place of vectors.
+"""
+
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+
+from tests.simulation.arithmetic import advance, crafted_vectors, pool, sight, slice_of, twins_in
+from tests.simulation.network import BULK
+from turncoat.exchange.mailbox import Abandoned, Part
+from turncoat.host.jobs import THREADS
+from turncoat.protocol.ports import Built
+from turncoat.protocol.record import contents_of, quorum
+from turncoat.protocol.statements import hash_of
+from turncoat.worker.hooks import Seen
+
+SMALL = {"owners": 100, "balance": 100}  # bytes of the frames with these purposes
+
+_parts = msgspec.msgpack.Decoder(Part)
+
+
+class Mesh:
+    is_on_one_computer = False
+
+    def __init__(self, links):
+        self._links = links
+
+    def send_bulk(self, machine, header, arrays):
+        part = _parts.decode(header)
+        self._links[machine][BULK].send((part, arrays[0]), SMALL.get(part.purpose))
+
+
+class Threads:
+    """Stands for `Jobs`."""
+
+    inbox = SimpleNamespace(post=lambda call, *args: call(*args))
+
+    def __init__(self, node):
+        self._node, self._waiting, self.pool = node, [], self
+
+    def submit(self, call, *args):
+        self._node.work(0.01, call, *args)
+
+    def later(self, delay_s, call, *args):
+        calls = [call]
+        self._node.process.later(delay_s, lambda: calls and call(*args), source="timer")
+        return SimpleNamespace(cancel=calls.clear)
+
+    def run(self, thread):
+        try:
+            size = next(thread)
+        except (StopIteration, Abandoned):
+            return
+        if size is None:
+            self._waiting.append(thread)
+        else:
+            self._node.work(size, self.run, thread)
+
+    def wake(self):
+        threads, self._waiting = self._waiting, []
+        for thread in threads:
+            self.run(thread)
+        assert len(self._waiting) < THREADS, "no thread is left"
+
+    def result_of(self, future):
+        future.add_done_callback(lambda _: self._node.process.later(0, self.wake))
+        while not future.done():
+            yield None
+        return future.result()
+
+
+class Combining:
+    twins_in = staticmethod(twins_in)
+    lull = SimpleNamespace(expect=lambda: None)
+
+    def __init__(self, world, lab, threads):
+        self._world, self._scenario, self._lab, self._threads = world, world.scenario, lab, threads
+
+    def exchange_for(self, attempt, version, group):
+        return "sums" if self.may_guess(version, group) else "stripes"
+
+    def may_guess(self, version, group):
+        least = self._scenario.traits.stripes_from
+        return least is None or len(self._lab.held(version.standing.step + 1)) < least
+
+    def work(self, group, exchange, version, inputs, course):
+        self._threads.run(self._work(group, exchange, version, inputs, course))
+
+    def _work(self, group, exchange, version, inputs, course):
+        if course.on_crafted:
+            yield 0.3
+            shown = dict((yield from _gather(group, "preview", [*(inputs | course.drafts).items()])))
+            others = [(worker, digest) for worker, digest in shown.items() if digest]
+            crafted = crafted_vectors(self._world.spec, sight(self._scenario.setting, version, others))
+            course.on_crafted(crafted, Seen(tuple(sorted(shown)), ()))
+            here = {w: index for w, (rank, index) in course.copies.items() if rank == group.rank}
+            inputs = inputs | {worker: hash_of(crafted[index]) for worker, index in here.items()}
+        if course.seal:
+            yield from self._combine(group, exchange, version, inputs, course.twins, course.seal)
+
+    def _combine(self, group, exchange, version, inputs, twins, seal):
+        world, slices, began_at = self._world, group.held[group.rank], self._world.clock.now
+        everyone = yield from _gather(group, "pieces", [*inputs.items()])
+        is_enough = seal.done() or len(everyone) >= quorum(world.spec.drawn)
+        world.live.require(is_enough, f"a defense may fail on a guess of {len(everyone)} inputs")
+        pooled = pool(self._scenario, version, everyone, twins)
+        own, took_s = {index: slice_of(pooled, index) for index in slices}, world.clock.now - began_at
+        if self._scenario.traits.learns:
+            yield from self._threads.result_of(seal)
+        if owners_go_first := seal.done() and not (group.others and exchange == "sums"):
+            seal.result().on_combined(slices, own)
+        state = advance(version.state, (yield from _gather(group, "slices", [*own.values()])))
+        sealed = yield from self._threads.result_of(seal)
+        sealed.on_built(Built(state, state, own.get, 0, took_s))
+        if self._scenario.traits.lull:
+            yield self._scenario.traits.lull
+        if not owners_go_first:
+            yield from _gather(group, "owners", [])
+            sealed.on_combined(slices, own)
+        yield 0.1
+        yield from _gather(group, "balance", [])
+        sealed.on_noted(msgspec.msgpack.encode((contents_of(sealed.entries), list(slices))))
+
+
+def _gather(group, purpose, items):
+    """Everyone's items, in the order of the ranks."""
+    call, mine = group.next_call(), np.frombuffer(msgspec.msgpack.encode(items), np.uint8)
+    for rank in group.others:
+        group.send(rank, call, [mine], mine.shape, purpose)
+    came = {group.rank: mine}
+    while len(came := came | group.receive_some(group.others, call, purpose, least=0)) < group.size:
+        yield None
+    yield 0.0 if purpose in SMALL else 0.1
+    return [item for rank in range(group.size) for item in msgspec.msgpack.decode(came[rank])]
