@@ -7,20 +7,21 @@ import os, sys
 if "host_main" in " ".join(sys.orig_argv):
     from turncoat.host.combining import Combining
 
-    def combine(self, group, exchange, version, inputs, seal, sound=Combining.combine):
+    def rot(self, group, exchange, version, inputs, *more, sound=Combining.METHOD):
         if version.standing.step == 5:
             slot = self._arena.slot(inputs[0])
             self._layout.pieces(self._arena.slots)[slot, 5, 0] ^= 1
-        sound(self, group, exchange, version, inputs, seal)
+        sound(self, group, exchange, version, inputs, *more)
 
-    Combining.combine = combine
+    Combining.METHOD = rot
 """
 
 
 @pytest.mark.cluster
-def test_an_input_that_changes_after_its_intake_is_never_committed(experiment):
+@pytest.mark.parametrize("method", ["work", "_combine"], ids=["before the lab crafts", "after that"])
+def test_an_input_that_changes_after_its_intake_is_never_committed(experiment, method):
     experiment.machines = None
-    experiment.plant(ROT)
+    experiment.plant(ROT.replace("METHOD", method))
     sets = "exchange.late=wait", "audit.expel=false", "attack=[{name='alie', ids=[1]}]"
     experiment.run(*(f"--set={each}" for each in sets), code=1)
     summary = experiment.read("summary")
