@@ -22,8 +22,10 @@ from turncoat.defenses.rounding import Rounding, Scales, Twins
 from turncoat.exchange.cargo import Join
 from turncoat.exchange.checked import plain, twice
 from turncoat.exchange.foresight import NEAR, Foresight
-from turncoat.exchange.group import Group, Sections
+from turncoat.exchange.group import Group
 from turncoat.exchange.summing import Summing, trade
+from turncoat.exchange.table import Table, merged_scales
+from turncoat.exchange.twins import fetch_twin
 from turncoat.kernels import combine as kernels
 from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, Terms
 from turncoat.kernels.notebook import Notebook
@@ -94,34 +96,18 @@ class _Known:
     after_use: list[Callable[[], None]] = field(default_factory=list)  # the checks of those
 
 
-def _merge_tables(tables: list[Sections]) -> list[Array]:
-    rows, scales, sides = (np.concatenate(each) for each in zip(*tables, strict=True))
-    return [
-        rows,
-        _merge_scales(scales.view(np.int32).reshape(len(tables), 2, -1)),
-        sides.view(float).min()[None],
-    ]
-
-
-def _merge_scales(summaries: Integers) -> Integers:
-    return np.stack((summaries[:, 0].max(axis=0), summaries[:, 1].sum(axis=0, dtype=np.int32)))
-
-
 class SpreadPieces(Pieces):
     """This host's slices of all inputs, although it has all slices of only its own workers' inputs."""
 
     def __init__(self, sums: Sums, group: Group, workers: Ids, slots: Ids) -> None:
-        """`workers` are those here, ascending. One round tells all that their first sums need to know."""
+        """`workers` are those here, ascending."""
         self.layout, self.slices, self.link = sums.layout, group.held[group.rank], group
         self._sums, self._group, self._slots = sums, group, slots
         is_noted = sums.notebook.point is not None
         totals = sums.totals(slots, sums.start)[0] if is_noted else np.zeros(len(slots))
         table = np.column_stack((workers, np.full(len(slots), group.rank), totals))
-        finish = group.begin_gather(
-            "table", [table, self._own_scales(), np.array([sums.side])], _merge_tables
-        )
-        rows, scales, [side] = _merge_tables(finish())
-        self._read_table(rows.view(float).reshape(-1, 3))
+        rows, scales, side = Table(table, self._own_scales(), sums.side).shared(group)
+        self._read_table(rows)
         self._known = _Known({self.workers.tobytes(): Scales(scales, len(self))}, sums.start, side)
 
     def _read_table(self, table: Doubles) -> None:
@@ -271,7 +257,7 @@ class SpreadPieces(Pieces):
         scales, key = self._known.scales, self.workers.tobytes()
         if key not in scales:
             scales[key] = Scales(
-                _merge_scales(np.stack(self._group.all_gather(self._own_scales()))), len(self)
+                merged_scales(np.stack(self._group.all_gather(self._own_scales()))), len(self)
             )
         return scales[key]
 
@@ -292,31 +278,13 @@ class SpreadPieces(Pieces):
         return twins[key]
 
     def _fetch(self, row: int, out: Array) -> Floats:
-        """Fill `out` with the slices here of one input, and return their scales. Its host vouches."""
-        group, layout, sums, source = self._group, self.layout, self._sums, self._ranks[row]
+        source = self._ranks[row]
         slot = shared = self._known.everywhere.get(self.workers[row])
-        if source == group.rank:
+        if source == self._group.rank:
             slot = int(self._slots[np.count_nonzero(self._is_here[:row])])
-        data = sums.arena.slots[slot or 0]
-        pieces, scales, cut = layout.pieces(data), layout.scales(data), group.cuts[group.rank]
-        part, own, call = pieces[cut], scales[cut].copy(), group.next_call()
-        if shared is None and source == group.rank:
-            for rank in group.others:
-                sent = [each[group.cuts[rank]].reshape(-1).view(np.int8) for each in (scales, pieces)]
-                group.send(rank, call, sent, (sum(map(len, sent)),), "twin")
-        elif shared is None:
-            own, part = np.split(group.receive([source], call, "twin")[0], [own.nbytes])
-        kernels.copy(part.reshape(out.shape), out)
-
-        def enter() -> None:
-            given = np.zeros(layout.slices, np.uint64)
-            if slot is not None and source == group.rank:
-                given = checksums(pieces) + checksums(scales[:, None])
-                group.balance.doubt(np.flatnonzero(sums.notebook.changed_slices(slot)))
-            group.balance.enter(given, checksums(out) + checksums(own.reshape(len(out), -1)))
-
-        self._known.after_use.append(enter)
-        return own.view(np.float32)
+        scales, check = fetch_twin(self._group, self._sums.notebook, source, slot, shared is not None, out)
+        self._known.after_use.append(check)
+        return scales
 
     def terms_of(self, twins: Twins, weights: Doubles) -> Terms:
         terms, again = super().terms_of(twins, weights), super().terms_of(twins, weights)
