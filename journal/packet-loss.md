@@ -44,6 +44,8 @@ Up to 4 KiB go to the twin at once. Where the kernel allows, the least timeout i
 | Packets of 1,500 bytes, 0.5% of them lost: 8 namespaces, bound by their cores | 169, 171, 298 | 164, 168, 286 | 273, 276, 814 |
 | One round of 40 MB on 8 namespaces, 0.5% loss | 326, 326, 332 | 366, 361, 479 | |
 
+A whole job of 10 workers on 5 namespaces, with the least timeout, made 16.9 and 16.6 steps a second calm, and in turns with that 17.6 and 14.5 at 0.5% loss.
+
 Not built: sending every small frame twice, which doubles their packets to save 2 ms; and repeats by UDP, which leave the next frames stuck behind the hole.
 
 ## Keepers and etcd
@@ -76,5 +78,6 @@ Both seem well whenever they are heard. The second chokes on the next probe of 6
 | **The leader counts the times it loses touch with a host that kept running** | Chosen. Pings say for how long their sender has stood still |
 
 In namespaces, a link that dropped packets over 1,200 bytes was named after 3 outages in 10 s. At first an outage ended only after 0.15 s in touch.
-Such a link is in touch for 0.2 s or less at times, and in one of three runs it was never named. A second return within one outage now ends it too.
+Such a link is in touch for as little as 0.22 s, which is probably why one of three runs never named it. A second return within one outage now ends it too.
+On a leader that was a keeper too, naming took 17 s, and the longest gap was 2.4 s. A keeper that was down for 1 s in 3 was named after 8 s.
 A pair that flapped got its work back after each probation, since only members' conflicts counted. Now a benched machine's do as well.
