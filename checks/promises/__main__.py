@@ -64,7 +64,9 @@ def _read(record: Path, spec_file: Path, sets: list[str] | None) -> Evidence:
 
     spec = load_spec(spec_file, sets or ())
     attackers = set(Roster(spec, spec_file.parent).attackers)
-    return read_evidence(record, spec.workers, attackers, spec.exchange.late == "wait")
+    return read_evidence(
+        record, spec.workers, attackers, spec.exchange.late == "wait", spec.worker.participation
+    )
 
 
 def _until_signalled() -> threading.Event:

@@ -113,6 +113,12 @@ class Evidence:
     rejoins: dict[str, list[Rejoin]] = field(default_factory=dict)  # by copy of a host's log of them
     away_s: float = Timing.away_s  # before the cluster restarts a machine's workers elsewhere
     waits_for_all: bool = False  # as with late = "wait"
+    participation: float = 1.0
+
+    @property
+    def drawn(self) -> int:
+        """The workers who are asked in each step, before any top-up."""
+        return math.floor(self.participation * self.workers + 0.5)
 
     def gaps(self) -> Iterator[tuple[Step, float]]:
         """Each step, with the time at which the next committed or, if one was due, the record ended."""
@@ -137,7 +143,9 @@ def read_log(path: Path) -> list[Adoption]:
     return [entry for entry in read_adoptions(path) if entry.joined or any(entry.record + entry.model)]
 
 
-def read_evidence(folder: Path, workers: int, attackers: set[int], waits_for_all: bool) -> Evidence:
+def read_evidence(
+    folder: Path, workers: int, attackers: set[int], waits_for_all: bool, participation: float = 1.0
+) -> Evidence:
     logs = sorted((folder / WORKERS).rglob("adopted/*.log"))
     rejoins = sorted((folder / WORKERS).rglob(f"adopted/{REJOINS_FILE}"))
     return Evidence(
@@ -152,4 +160,5 @@ def read_evidence(folder: Path, workers: int, attackers: set[int], waits_for_all
         read_lines(folder / SAMPLES, Sample),
         {str(path.relative_to(folder)): salvage_lines(path, Rejoin) for path in rejoins},
         waits_for_all=waits_for_all,
+        participation=participation,
     )

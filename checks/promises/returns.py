@@ -55,7 +55,7 @@ class Absences:
         self._left_out = {line.step: line.left_out for line in evidence.metrics if line.left_out is not None}
 
     def away(self, step: Step) -> set[int]:
-        left_out = self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.workers else [])
+        left_out = self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.drawn else [])
         return {*left_out, *self._moved.get(step.step, ())}
 
     def _away_since_the_last(self, fault: Fault, before: list[Step]) -> set[int]:

@@ -100,7 +100,7 @@ def fair(evidence: Evidence) -> Iterator[str]:
 def bounded(evidence: Evidence) -> Iterator[str]:
     """The half of Recomputable that needs no recomputation. `turncoat verify` holds the other."""
     for step in evidence.recall.steps:
-        if step.inputs <= 2 * evidence.workers // 3:
+        if step.inputs <= 2 * evidence.drawn // 3:
             yield f"step {step.step} was committed with only {step.inputs} inputs"
     for line in evidence.metrics:
         if line.bound is not None and line.distance is not None and not line.distance <= line.bound:

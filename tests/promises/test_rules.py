@@ -71,6 +71,16 @@ def commit_too_few(evidence):
     change(evidence.answers["client"][0].steps, 0, inputs=4)
 
 
+@pytest.mark.parametrize(
+    ("drawn", "quorum"), [(4, 3), (4.4, 3), (4.5, 4), (6, 5), (9, 7), (10, 7), (100, 67)]
+)
+def test_a_draw_needs_over_two_thirds_of_its_own_number(drawn, quorum):
+    for inputs in (quorum - 1, quorum):
+        recall = Recall(1, [Step(1, "", "", inputs, 0)], [], [])
+        evidence = Evidence(100, set(), recall, {}, {}, participation=drawn / 100)
+        assert any(RULES["Bounded"](evidence)) == (inputs < quorum)
+
+
 DOCTORINGS = {
     "Complete record": {
         "a worker has no log": lambda e: log_of(e),
