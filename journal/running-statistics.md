@@ -39,8 +39,23 @@ So a report begins with a mark, and an input without one has no say.
 
 ## Limits
 
-A step in which most reports are false can set the statistics to anything. With partial participation a draw can be such a step. They then
-return at BatchNorm's own rate. No built-in attack forges a report.
+A step in which half of the reports are false can set the statistics to anything. They then return at BatchNorm's own rate: 3·10³⁸ takes 840 steps.
+No built-in attack forges a report.
+
+With partial participation a draw can be such a step. If a third of many workers attack, half or more of a draw do so in 41% of the steps
+for 4 drawn, 21% for 10, and 4% for 32. With the default audits no forged report commits then: all inputs of up to 16 are recomputed, and in a larger draw
+16 spot checks miss a forging half less than once in 65,000 times. What is left is a run that turns the audits or their effect off, to measure a
+defense alone. No rule on the reports is sound there, so the median stays.
+
+| Option (none built) | Why not |
+| --- | --- |
+| Another rule on one step's reports | Two halves that each agree among themselves look alike |
+| A limit on each step's change | Honest changes have none: a variance starts at 1, and may belong at 10⁴ or 10⁻⁴. A limit bends every clean run, and attackers use it up in each step that they hold |
+| The median of the last k steps | It only lowers the chance, to 2% of the steps for 10 drawn and k = 11, and the first steps have no past |
+| The median of every worker's latest report | Sound once two thirds of all have reported, which takes 110 steps for 10 of 1,000. The reports are then 100 steps old on average, of other weights, and every clean run would score with them |
+| Take the report from a referee | Sound, but it is the audit that the run has turned off, and puts a gradient between the seal and the candidate |
+
+The same step is beyond the breakdown point of every defense, so what it does to the model is a true result of that experiment.
 
 ## What went wrong
 

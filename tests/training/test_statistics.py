@@ -2,10 +2,12 @@
 
 import copy
 import runpy
+from itertools import count
 
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.nn import functional
 
 import turncoat
@@ -13,6 +15,7 @@ from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.training.bundles import make_spec, make_task, new_input
 from turncoat.host.statistics import next_statistics
 from turncoat.kernels.examine import examine
+from turncoat.protocol.participation import line
 from turncoat.spec import SpecError, spec_to_dict
 from turncoat.spec.layout import Layout
 from turncoat.spec.schema import ModelSpec
@@ -106,6 +109,17 @@ def test_false_statistics_convict_and_wreck_nothing_even_if_nobody_is_expelled(b
         slack = 0.2 if "running" in name else 0
         torch.testing.assert_close(attacked[name], wanted[name], rtol=slack, atol=slack)
     assert verdict(run)[0]
+
+
+def test_the_default_audits_keep_out_the_statistics_of_a_draw_that_is_mostly_forgers(base):
+    task = {"model": {"file": "model.py"}, "workers": 16, "worker": {"participation": 0.25}, "steps": 3}
+    spec = small_spec(base, **task)
+    seed = next(k for k in count() if sum(worker < 4 for worker in line(replace(spec, seed=k), 1)[:4]) > 2)
+    attack = [{"file": "wrecker.py", "ids": [0, 1, 2, 3]}]
+    run, summary = simulated(base, **task, seed=seed, attack=attack, audit={})
+    assert sum(each.step == 1 for each in summary.convicted) > 2
+    for name, values in turncoat.Run(run).state_dict().items():
+        assert "running_var" not in name or 0 < values.min() <= values.max() < 10
 
 
 def test_a_minority_keeps_each_statistic_within_the_honest_range_and_an_empty_report_has_no_say():
