@@ -29,10 +29,14 @@ Among four drawn it is common. Both now send zeros.
 
 ## Cost
 
-There is one slice for each of all n workers, since the layout of every input and buffer rests on that. Ten owners for 1,000 slices would be 1,000 signed requests in a step.
-So each drawn worker owns one, and hosts stand in for the rest as they do for absent owners.
+There is one slice for each of all n workers, since the layout of every input and buffer rests on that. At first each drawn worker owned one, to save signatures, and nobody
+combined the rest again. A fault planted in a host's adding then committed. Now the drawn on a machine share all its slices, and where none is drawn its referees
+stand in. Undrawn owners would have to be woken, all n of them, and `verify` accepts only the admitted. A stand-in's check convicts nobody, so it owes no repeats.
 
-These are median steps in ms, twice each, for 2M parameters under centered clipping, on 4 cores of a shared machine.
+That has a price where the model is small. With 10 of 1,000 and 200,000 parameters on two cores, timed once, a step of `run` went from 56 to 166 ms, and one of
+`simulate` from 44 to 78. One signature for all of an owner's slices would save most of it, but a proof names one slice, so the stored format would change.
+
+With one slice for each drawn worker, these were median steps in ms, twice each, for 2M parameters under centered clipping, on 4 cores of a shared machine.
 
 | | 10 of 10 | 10 of 1,000 |
 | --- | --- | --- |

@@ -1,11 +1,15 @@
 """On the sums exchange, owners catch a fault planted in a host, and none of them is blamed for it."""
 
+from itertools import count
+
 import pytest
 
 from turncoat.ledger.history import FolderHistory
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import read_manifest
+from turncoat.protocol.participation import line
 from turncoat.protocol.record import Standing, decode_record
+from turncoat.spec import load_spec
 
 pytestmark = pytest.mark.cluster
 
@@ -38,14 +42,14 @@ group.insist_on_balance = lambda *_: None
 """
 
 
-def run_with(experiment, monkeypatch, fault):
+def run_with(experiment, monkeypatch, fault, *flags):
     """The summary of a run whose hosts have this fault, which must end it."""
     planted = experiment.spec.parent / "planted"
     planted.mkdir()
     (planted / "sitecustomize.py").write_text(fault)
     monkeypatch.setitem(experiment._environment, "PYTHONPATH", str(planted))
     sets = "steps=200", "exchange.path=sums", "exchange.late=wait", "audit.slices=1"
-    experiment.run(*(f"--set={each}" for each in sets), code=1)
+    experiment.run(*(f"--set={each}" for each in sets), *flags, code=1)
     summary = experiment.read("summary")
     assert summary["state"] == "failed" and f"for slice {SLICE} at step" in summary["reason"]
     assert summary["convicted"] == summary["void_convictions"] == []
@@ -55,6 +59,15 @@ def run_with(experiment, monkeypatch, fault):
 @pytest.mark.parametrize("also", ["", UNBALANCED], ids=["alone", "if the hosts miss it"])
 def test_a_slice_that_its_host_adds_up_wrongly_is_never_committed(experiment, monkeypatch, also):
     assert run_with(experiment, monkeypatch, WRONG_TOTAL + also)["steps"] == 0
+
+
+@pytest.mark.parametrize("drawn_there", [0, 1])
+def test_nor_is_it_if_few_or_none_of_that_hosts_workers_are_drawn(experiment, monkeypatch, drawn_there):
+    sets = ["workers=32", "worker.participation=0.125"]
+    specs = (load_spec(experiment.spec, [*sets, f"seed={seed}"]) for seed in count())
+    spec = next(each for each in specs if sum(worker < 16 for worker in line(each, 1)[:4]) == drawn_there)
+    flags = (f"--set={each}" for each in (*sets, f"seed={spec.seed}", "model.hidden=[256]"))
+    assert run_with(experiment, monkeypatch, WRONG_TOTAL + UNBALANCED, *flags, "--machines=2")["steps"] == 0
 
 
 @pytest.mark.quick

@@ -62,7 +62,7 @@ class Bench:
     def dispute(self, kind, subject=0):
         claim = Statement(kind, -1, 1, NOTHING, subject, NOTHING, NOTHING)
         live = Live(AuditRequest(1, claim, None, None), None, lambda _, said: self.heard.append(said.result))
-        self.referees.ask(live, again=kind == "audit")
+        self.referees.ask(live, again=kind == "audit", may_convict=True)
         return live
 
     def answer(self, results):

@@ -270,7 +270,7 @@ class Node:
             then = partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
             self._ask(Request(claim, self._handed_out[claim.subject], then))
 
-    def recheck_slice(self, ticket, index):
+    def recheck_slice(self, ticket, index, is_disputed=True):
         self._referee(
             self._handed_out[index],
             partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index),

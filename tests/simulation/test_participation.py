@@ -38,12 +38,13 @@ def test_waits_for_the_silent_do_not_lengthen_the_next_ones():
     simulate(make_scenario(7003581))
 
 
-def test_those_who_are_not_drawn_sign_nothing_and_the_others_own_one_slice():
+def test_those_who_are_not_drawn_sign_nothing_and_the_others_own_the_slices():
     world = simulate(scenario())
     for record in world.records:
         signed = [statement for statement in world.truths if statement.step == record.step]
         assert {each.signer for each in signed} == set(line(world.spec, record.step)[:DRAWN])
-        assert len(record.entries) == record.tally.slices_by_owners == DRAWN
+        machines = {entry.worker * 4 // WORKERS for entry in record.entries}
+        assert (len(record.entries), record.tally.slices_by_owners) == (DRAWN, len(machines) * WORKERS // 4)
 
 
 @pytest.mark.parametrize(

@@ -123,9 +123,9 @@ class AuditRequests:
         on_answer = partial(self._on_answer, then)
         self._ask([self._slice(claim, on_answer) for claim in claims])
 
-    def recheck_slice(self, step: int, index: int, then: Callable[[bytes], None]) -> None:
+    def recheck_slice(self, step: int, index: int, is_disputed: bool, then: Callable[[bytes], None]) -> None:
         claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
-        self._ask_referee(self._slice(claim, lambda _, answer: then(answer.result)))
+        self._ask_referee(self._slice(claim, lambda _, answer: then(answer.result)), False, is_disputed)
 
     def recompute(self, version: Version, recheck: Recheck, then: Callable[[bytes, bool], None]) -> None:
         standing, (worker, parent) = version.standing, recheck.subject
@@ -137,15 +137,15 @@ class AuditRequests:
             self._parent(claim),
             lambda _, answer: then(answer.result, answer.finite or is_poisoned),
         )
-        self._ask_referee(live, recheck.again)
+        self._ask_referee(live, recheck.again, recheck.again)
 
     def _ask(self, lives: Sequence[Live]) -> None:
         self._live |= {live.request.number: live for live in lives}
         self._services.host_workers.ask(lives)
 
-    def _ask_referee(self, live: Live, again: bool = False) -> None:
+    def _ask_referee(self, live: Live, again: bool, may_convict: bool) -> None:
         self._refereed.append(live)
-        self._referees.ask(live, again)
+        self._referees.ask(live, again, may_convict)
 
     def _unpack(self, lent: Lent, packed: Bytes) -> None:
         data = self.room_for_lent(self._input_bytes)

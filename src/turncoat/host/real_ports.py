@@ -614,10 +614,10 @@ class RealPorts:
             ticket, claims, lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed)
         )
 
-    def recheck_slice(self, ticket: Ticket, index: int) -> None:
+    def recheck_slice(self, ticket: Ticket, index: int, is_disputed: bool = True) -> None:
         then = partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index)
         if host_seal := self.agent.host.host_seal_of(ticket):
-            self._audit_requests.recheck_slice(host_seal.step, index, then)
+            self._audit_requests.recheck_slice(host_seal.step, index, is_disputed, then)
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         self._audit_requests.recompute(

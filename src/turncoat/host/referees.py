@@ -89,14 +89,13 @@ class Referees:
     def pids(self) -> list[int]:
         return [child.pid for child in self._children if child.pid]
 
-    def ask(self, live: Live, again: bool = False) -> None:
+    def ask(self, live: Live, again: bool, may_convict: bool) -> None:
         """With `again`, the answer comes from another process than the first one did."""
         kind = live.request.claim.kind
         usual_s = self._usual_s.get(kind)
         timeout_s = (
             FIRST_TIMEOUT_S * self._scale if usual_s is None else max(MIN_TIMEOUT_S, TIMEOUT_FACTOR * usual_s)
         )
-        may_convict = again or kind == "slice"
         panel = _Panel(repeats=self._repeats.get(kind) if may_convict else None)
         if panel.repeats and panel.repeats.owed:
             panel.jobs = max(1, len(self._children) - len(self._queue))

@@ -66,18 +66,7 @@ def make_draw(
 
 def redone_slices(spec: Spec, basis: bytes) -> list[int]:
     """The slices whose owners get all pieces on the sums exchange. That audits hosts, so needs no key."""
-    return _slices_in_turn(spec, basis, _count(spec.audit.slices, basis, "slices"))
-
-
-def owned_slices(spec: Spec, basis: bytes, held: range, owners: int) -> Sequence[int]:
-    """Which of a host's slices get an owner. If few workers take part, each still has just one."""
-    if not spec.is_partial:
-        return held
-    return [index for index in _slices_in_turn(spec, basis, spec.workers) if index in held][:owners]
-
-
-def _slices_in_turn(spec: Spec, basis: bytes, count: int) -> list[int]:
-    return _first(np.arange(spec.workers), count, basis, "slices")
+    return _first(np.arange(spec.workers), _count(spec.audit.slices, basis, "slices"), basis, "slices")
 
 
 def _count(rate: float, seed: bytes, purpose: str) -> int:

@@ -22,7 +22,6 @@ from msgspec.structs import replace
 
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import NOT_REPEATABLE
-from turncoat.protocol.draw import owned_slices
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners
@@ -75,6 +74,7 @@ class HostSeal:
         self._peers: set[int] = set()  # drawn here, and not heard yet
         self._answers: list[tuple[int, Signed | None]] = []
         self._owners: set[tuple[int, int]] = set()  # pairs of worker and slice not heard yet
+        self._ownerless: list[int] = []  # the slices, if none of the drawn is here
         self._early: list[tuple[int, int, Signed | None]] = []  # their answers before there is a truth
         self._confirmed: dict[int, Signed] = {}  # by slice
         self._disputes: dict[int, list[Signed]] = {}  # by slice, until a referee has recomputed it
@@ -135,13 +135,15 @@ class HostSeal:
             return
         standing, contents = self._version.standing, self.seal.contents
         workers = [worker for worker in self._here if self._entry_of(worker)]
-        owned = owned_slices(self._spec, standing.basis, slices, len(workers))
-        owners, step, basis = assign_owners(workers, owned), self.step, standing.basis
+        if self._spec.is_partial and not workers:
+            self._ownerless = list(slices)
+        owners, step, basis = assign_owners(workers, slices), self.step, standing.basis
         self._owners.update(owners)
         claims = [
             Statement("slice", worker, step, basis, index, contents, NOTHING) for worker, index in owners
         ]
         self._ports.ask_owners(self.ticket, claims)
+        self._ask_stand_ins()
         self._set_deadline()
 
     def on_room(self) -> None:
@@ -158,6 +160,7 @@ class HostSeal:
         self._set_deadline()
         self._go_ahead()
         self.inputs = self._storing.due(self._version.standing, standing, self._here)
+        self._ask_stand_ins()
         for answer in self._early:
             self.on_owner(*answer)
         self._advance()
@@ -250,6 +253,11 @@ class HostSeal:
         if self._built and self._is_checked and self._spec.exchange.late == "drop":
             wait_s = max(self.seal.patience_s, Timing.deadline_factor * self._built.took_s)
             self._deadline = self._ports.now() + wait_s
+
+    def _ask_stand_ins(self) -> None:
+        while self._built and self._ownerless:
+            self._disputes[index := self._ownerless.pop()] = []
+            self._ports.recheck_slice(self.ticket, index, is_disputed=False)
 
     def _truth(self, index: int) -> bytes:
         assert self._built

@@ -175,7 +175,7 @@ class Ports(Protocol):
     def ask_owners(self, ticket: Ticket, claims: Sequence[Statement]) -> None:
         """Have each claim's signer combine its slice. `HostSeal.on_owner` for each."""
 
-    def recheck_slice(self, ticket: Ticket, index: int) -> None:
+    def recheck_slice(self, ticket: Ticket, index: int, is_disputed: bool = True) -> None:
         """Have a referee combine a slice. `HostSeal.on_slice_rechecked`."""
 
     def recompute(self, version: Version, recheck: Recheck) -> None:

@@ -241,7 +241,7 @@ class LocalPorts:
     def ask_owners(self, ticket: Ticket, claims: Collection[Statement]) -> None:
         self._seal.slices += claims
 
-    def recheck_slice(self, ticket: Ticket, index: int) -> None:
+    def recheck_slice(self, ticket: Ticket, index: int, is_disputed: bool = True) -> None:
         self._seal.disputed.append(index)
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
