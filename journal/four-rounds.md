@@ -53,7 +53,7 @@ too short for it is made again: exactly, and then with 1, 4 or 16 digits of 9 bi
 ## On real machines
 
 Each cluster was for a question that one computer cannot answer, since its hosts share 32 cores and its links have no tail: what four rounds take, what the options
-below gain, and where large steps wait. The machines were virtual, and hypervisors stole up to half of some. Options were drawn anew within one run, and the figures are trimmed
+below gain, where large steps wait, and what lost packets and power cost the whole step. The machines were virtual, and hypervisors stole up to half of some. Options were drawn anew within one run, and the figures are trimmed
 means of the step in ms, good to about 4. These runs were not verified.
 
 | Option | 16 × 8 | 64 × 4 | Kept |

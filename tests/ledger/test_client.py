@@ -232,10 +232,10 @@ def test_an_aggregate_that_was_put_ahead_counts_only_if_it_is_the_records(shared
 
 
 def test_a_packed_aggregate_is_stored_as_it_was(shared, run, writer):
-    for keeper, first, is_packed in ((0, 1, True), (1, 0.1, False)):
-        data = np.array([first, *range(255)], np.float32).tobytes() + b"what a plug-in remembers"
+    for keeper, first, last in ((0, 1, 1), (1, 0.1, 1), (2, 0.1, 0.1)):
+        data = np.array([first, *range(254), last], np.float32).tobytes() + b"what a plug-in remembers"
         packing, parts = pack_aggregate(memoryview(data), (2, 128))
-        assert bool(packing) == (sum(map(len, parts)) < len(data) / 2) == is_packed
+        assert (bool(packing), sum(map(len, parts)) < len(data) / 2) == (last == 1, first == 1)
         writer.ledger.put_aggregate(keeper, 1, data, (2, 128))
         store_reader = StoreReader(shared.disk(keeper) / "store" / run)
         assert store_reader.read(Item(1, "aggregate", hash_of(data))) == data
