@@ -41,3 +41,8 @@ In the simulator, with steps under 80 ms, neither a commit nor a report that tak
 - **First convictions are rare.** The main job expels nobody, and audits 48 inputs a step. So its 128 attackers are first convicted over about 50 steps, and 1,024 over about 600, by count.
   Each voided the early seals. They now stay if nobody is expelled and no attack reads convictions. Only the outliers are drawn anew.
 - **Uploads may overtake each other**, since a keeper fetches what it lacks. It can fetch only committed steps. The simulator stalls without the order.
+
+## What it gained
+
+On 64 real machines the median step waits for no verdict and no commit: see [leader-cost](leader-cost.md#on-real-machines). It was not timed there apart from the new data rounds.
+Where cores are the limit it gains nothing. `examples/first.toml` on four hosts and 4 busy cores took 52 to 74 ms a step, and 62 to 72 without running ahead, in six turns.
