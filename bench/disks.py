@@ -41,10 +41,11 @@ def weigh(machine: Path, workers: int, aggregate_bytes: int) -> Counter[str]:
     for path in machine.glob("store/*/scratch/*"):
         with suppress(FileNotFoundError):
             found["scratch"] += path.stat().st_size // aggregate_bytes * BYTES["aggregate"]
+    holders = len(list(machine.parent.iterdir())) - 3  # whose copies would lie on 13
     for path in machine.glob("runs/*/copies-1/[0-9]*"):
         worker = int(path.name.split("_")[1])
         kind = {-1000: "aggregate", -1001: "snapshot"}.get(worker, "input")
-        found[f"host's {kind}"] += BYTES[kind] * (WORKERS // workers if worker >= 0 else 1)
+        found[f"host's {kind}"] += BYTES[kind] * (WORKERS // workers if worker >= 0 else 1) * holders // 13
     return found
 
 

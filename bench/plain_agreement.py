@@ -1,6 +1,6 @@
 """Compare a stored run of the headline with plain_headline.py, number by number, on the same batches.
 
-    turncoat simulate examples/headline.toml --out RUN --set steps=30 [--set exchange.encoding=float32]
+    turncoat simulate examples/headline.toml --out RUN --set steps=30 --set storage.ended_mb=1024
     python bench/plain_agreement.py RUN
 
 Both start each step from the run's model, but the witness keeps its own momenta and aggregate. `shift` is

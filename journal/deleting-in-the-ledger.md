@@ -25,6 +25,8 @@ Every place in `ledger/`, `launch/`, `server/node.py` and `server/up_down.py` th
 | `replicas._remove` | A run's folder | Only for a tombstone, in the confirmed cluster. Never for a missing head |
 | `store.remove_losers` | Files of a step that its record does not name | The log names that record, and it was read and hashed |
 | `store.raise_floor`, `_scratch_for` | Thins aggregates and passing snapshots, and writes over their files | Never past the checkpoint of a head that this copy has hashed. The rename is synced before the reuse |
+| `store.thin`, short of room | The aggregates and snapshots for the replay of lost parents | Only up to the step for which three hosts were seen to have each file, and never the checkpoint. The label gets the floor first |
+| `Store.__init__` | Files below the floor of an open copy's label | A thinning had begun on them |
 | `store.close` | Files beyond the log | The run has ended, or the incarnation has risen and the log was read through a write. So none can commit |
 | `Store.__init__` | Cuts the log at a damaged entry past `whole`; writes a damaged label anew | A majority logs it, or etcd still has it. A label of another format or run is refused |
 | `store.mend_log` | One entry, or the whole file around a bad sector | The entry fails its checksum, and another keeper gave a sound one |

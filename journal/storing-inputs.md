@@ -68,6 +68,8 @@ In a run of 32 workers with a machine wiped 10 steps after the mark at 200, its 
 
 ## Disk for 60M parameters
 
+This is the rule up to 0.5.0. [small-disks](small-disks.md) has the present one.
+
 Four marks of 30.7 GB were 123 of a keeper's 165 GB. None of these was measured at that size.
 
 | Option | Marks | Why not |

@@ -15,5 +15,6 @@ hashed blocks as the run goes on, since a mapped file that rots would make an ho
 
 The cells of a sweep start together, so the first holds a lock while it writes. The others wait for a bounded time, and then write their own.
 
-The cost is that local machines no longer have copies of their own from which a rotten one is mended. The user's file still has the tokens. A job's host keeps
-a real copy, because a job may write its own folder, and a link would let it spoil other jobs' data.
+The cost is that local machines no longer have copies of their own from which a rotten one is mended. The user's file still has the tokens.
+A job's host links to its node's copy. A job with plug-ins may write its own folder, and a hard link would let it spoil other jobs' data. So it gets
+a symbolic link, and a sandbox that may only read the target.

@@ -100,7 +100,7 @@ def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_byte
     copies = min(COPIES_OF_A_PARENT, 1 + steps // COPY_PERIOD) * inputs_bytes
     copies += bool(spec.attack) * 2 * min(steps, USUAL_WINDOW_STEPS) * inputs_bytes // spec.workers
     if hosts_hold_window(spec, 4 * layout_of(spec, size).padded, holders):
-        share = (copies + COPIES * newest(USUAL_WINDOW_STEPS)) // holders
+        share = (copies + COPIES * newest(WINDOW_STEPS)) // holders
         return Disk(kept, lasting + within(storage.aggregates_mb, held), saved + share, saved)
     host = saved + (copies + (hosts > 4) * newest(USUAL_WINDOW_STEPS - COPY_PERIOD)) // hosts
     return Disk(kept, lasting + within(storage.aggregates_mb, max(held, WINDOW_STEPS)), host, host)

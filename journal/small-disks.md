@@ -1,0 +1,52 @@
+# How does a job of 60M parameters fit on small disks?
+
+In 0.5.0 it left 43 GB on each keeper, took 80 while it ran, and waited for ever on 16 machines with 23 GB free. An aggregate is
+0.24 GB, a snapshot 0.48 and a mark 31. Durable names only the records, the lab's files and the checkpoint.
+
+## What is kept for good
+
+Only the last was built.
+
+| Option | GB | Why, or why not |
+| --- | --- | --- |
+| Spread the mark over the pool | 12 | Machines come and go, so it needs its own repair, collection and fetching |
+| Delete the mark when the job closes | 12 | It serves mostly `verify`, which comes later. The job would still need 80 GB |
+| **Store no mark, and fewer snapshots** | 5 | No new stored format, and no new deletion |
+
+The price is time. The last step is verified by a replay of 20,000 steps in place of 10,000, and 5 models can be read at once in place of 20.
+A spec cannot say whether it gave a default on purpose, so `kept_mb` is the way to get the old spacings.
+
+## What a running job needs
+
+Most of the rest was the window: 100 to 150 aggregates for the replay of lost parents, and up to 850 while workers are away.
+
+| Option | Why, or why not |
+| --- | --- |
+| Copy parents every 20 steps | 58 MB more from each machine in each step, and one absence still fills the keepers |
+| Hosts write the window, and keepers drop it unasked | The first plan. A power loss just after a snapshot loses the aggregates that hosts have yet to sync, and every replay then begins at step 1 |
+| Keepers never hold it | Large disks would lose the 850 steps for nothing |
+| **Copy, confirm in etcd, and drop only when short of room** | Chosen. With three copies, any two lost machines leave a short replay, as before |
+
+Keepers' machines take no copies then. The checkpoint and the scorer's backlog were up to 150 aggregates together, and are now 52. For that a
+snapshot comes every 25 steps, which is 4% more bytes into a keeper. Hosts hash and write each aggregate three times in place of once. Neither was timed.
+
+## Figures
+
+`bench/disks.py` runs real jobs of a tiny model under the large job's settings, and counts each file as its like at full size. Those sizes
+are from a simulation with 59,963,618 parameters and a run of 512 workers. Each column is one job.
+
+| GB | 20,000 steps, 3 machines with room to spare | 600 steps, 8 machines with 23 GB, a host killed every 130 steps |
+| --- | --- | --- |
+| A keeper in the end | **5.16**: 5 snapshots 2.40, records 1.97, bundle and etcd 0.43, an aggregate 0.24, the lab's files and results 0.12 | 1.21 |
+| A keeper at most, without its host's copies | 54.5, of which 15 waited in `scratch/` | 14.5, with 51 aggregates |
+| ... with the records and 4 snapshots of 20,000 steps | | 18.4, and 20.3 if its host saves its parents |
+| Another machine at most, as if the copies of 5 lay on 13 | | 20.5 |
+
+The scheduler sets aside 21.0 GB on a keeper and asks for 19.7 on the others. On one computer parents are copied over 45 steps in place of 12, which makes the
+window longer. No job of the full size has run on such disks. With `float32` inputs the estimates are 27 GB and about 50.
+
+## Small runs
+
+A small run's folder was mostly aggregates that fitted in the budget of 1,024 MB. They come back by a short replay.
+With 16 MB after the end, examples/first.toml leaves 76 MB from `simulate` in place of 188, and each further cell of a sweep 21 in place of 132. For three cells `sweep` said
+0.12 GB, and left 0.118.
