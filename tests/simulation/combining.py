@@ -4,6 +4,7 @@ A thread is a generator. It yields the size of some work to do, or None while it
 `Combining.work` here takes the turns of the real one in the same order, on digests in place of vectors.
 """
 
+from concurrent.futures import Future
 from types import SimpleNamespace
 
 import msgspec
@@ -13,6 +14,7 @@ from tests.simulation.arithmetic import advance, crafted_vectors, pool, sight, s
 from tests.simulation.network import BULK
 from turncoat.exchange.mailbox import Abandoned, Part
 from turncoat.host.jobs import THREADS
+from turncoat.host.lull import MOST_WAIT_S
 from turncoat.protocol.ports import Built
 from turncoat.protocol.record import contents_of, quorum
 from turncoat.protocol.statements import hash_of
@@ -66,6 +68,10 @@ class Threads:
             self.run(thread)
         assert len(self._waiting) < THREADS, "no thread is left"
 
+    def sleep(self, delay_s):
+        self._node.process.later(delay_s, (over := Future()).set_result, None)
+        yield from self.result_of(over)
+
     def result_of(self, future):
         future.add_done_callback(lambda _: self._node.process.later(0, self.wake))
         while not future.done():
@@ -116,8 +122,8 @@ class Combining:
         state = advance(version.state, (yield from _gather(group, "slices", [*own.values()])))
         sealed = yield from self._threads.result_of(seal)
         sealed.on_built(Built(state, state, own.get, 0, took_s))
-        if self._scenario.traits.lull:
-            yield self._scenario.traits.lull
+        if self._scenario.traits.awaits_lull:
+            yield from self._threads.sleep(MOST_WAIT_S * world.random.random())
         if not owners_go_first:
             yield from _gather(group, "owners", [])
             sealed.on_combined(slices, own)

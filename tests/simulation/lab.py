@@ -6,13 +6,13 @@ from tests.simulation.arithmetic import VECTORS
 
 
 class Traits(NamedTuple):
-    """The defaults are those of the main job."""
+    """The defaults are those of the main job on one computer."""
 
     stripes_from: int | None = None  # so many held workers make the pieces travel
     may_craft_in_vain: bool = True
     learns: bool = False
     has_drafts: bool = False
-    lull: float = 0  # gradients' times for which a seal's work rests once it has its candidate
+    awaits_lull: bool = False
 
 
 class Lab:

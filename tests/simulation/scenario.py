@@ -104,7 +104,7 @@ def make_scenario(seed):
     scenario.traits = _traits(Random(f"traits {seed}"), scenario.setting)
     if seed in GUESSING_SEEDS:
         scenario.liars = _spoilers(random, scenario.setting.spec)
-        scenario.traits = scenario.traits._replace(lull=Random(f"lull {seed}").choice([0, 2, 10]))
+        scenario.traits = scenario.traits._replace(awaits_lull=seed % 7 < 4)
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
     if seed in MOVING_SEEDS or seed in TRAILING_SEEDS[1::3] or seed in GUESSING_SEEDS[::5]:

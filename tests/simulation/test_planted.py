@@ -248,7 +248,7 @@ def peers_are_asked_before_the_last_step_is_judged(patch):
     after(patch, HostSeal, "__init__", lambda self, *_: self._is_checked or self._start_audits())
 
 
-@against("Recomputable", 6_000_113)
+@against("Recomputable", 6_000_125)
 def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
     patch(LeaderSeal, "ends_attempt", False)
 
@@ -280,7 +280,7 @@ def judge_another_seal(patch, entries_of):
     patch(Guess, "is_right", is_right)
 
 
-@against("Recomputable", 6_000_024)
+@against("Recomputable", 6_000_044)
 def a_guess_that_lacks_a_sealed_input_is_trusted(patch):
     judge_another_seal(patch, lambda self, entries: [e for e in entries if e.worker in self._workers])
 

@@ -42,7 +42,7 @@ def test_a_keeper_that_is_needed_is_served_by_a_member_that_hears_it():
 def test_the_seeds_reach_every_fault_conviction_and_ending():
     convictions = ["false_input", "false_slice", "false_accusation", "cover_up"]
     unseen = {*PASSING, *DISK_LOSSES, *convictions, "escalation", "finished", "stalled"}
-    for seed in takewhile(lambda _: unseen, range(SEEDS)):
+    for seed in takewhile(lambda _: unseen, [1045, *range(SEEDS)]):  # the first has a rare cover-up
         world = simulate(make_scenario(seed), lambda _, who, what: who == "fault" and unseen.discard(what[0]))
         unseen.discard(world.ledger.lead.status.state)
         for record in world.records:
