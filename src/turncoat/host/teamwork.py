@@ -82,7 +82,7 @@ class Teamwork:
         guess = self._new_guess(begin, version, sorted(present & likely - held), held)
         self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
         guess.missing = {worker for worker in guess.shown if begin.placement[worker] == self._machine}
-        if guess.start:
+        if guess.start and seal.step > begin.step + 1:  # an attempt's first commit ends a gap
             self._combining.lull.expect()
         self.on_input(-1)
 
