@@ -32,7 +32,7 @@ class Join:
         if self._packs:
             sent = [pack_rows(part, self._like_for(group.held[group.rank]))[0] for part in sent]
         self._wait = cache(group.begin_gather("join", [*riders, *sent]))
-        group.on_lull()
+        group.on_joining()
 
     @property
     def sections(self) -> list[list[Bytes]]:
@@ -106,7 +106,6 @@ def _scatter_plainly(
     }
     for (call, rank), target in targets.items():
         group.expect(rank, call, target)
-    group.on_lull()  # the pass needs no GIL, and what follows it few cores
     make(range(borders[-1] + len(group.held[group.rank])))
     for call, array in calls:
         for rank, part in zip(group.others, np.split(array, borders[1:]), strict=False):

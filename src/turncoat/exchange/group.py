@@ -45,7 +45,7 @@ class Group:
         self._new_balance = partial(Balance, layout.slices, self.cuts[self.rank], self.size)
         self.balance = self._closed = self._new_balance()
         self._calls = 0
-        self.on_lull: Callable[[], None] = lambda: None
+        self.on_joining: Callable[[], None] = lambda: None
 
     def next_call(self, count: int = 1) -> int:
         """Reserve the numbers of `count` calls, and return the first."""

@@ -124,7 +124,7 @@ class Combining:
         self, group: Group, exchange: Exchange, version: Version, inputs: Mapping[int, Bytes], course: Course
     ) -> None:
         """With sums it takes four rounds: a table, the sums, the crafted vectors and the result."""
-        group.on_lull = self.lull.begin
+        group.on_joining = self.lull.begin
         with group.balance.deferring():
             pieces = exchange.gather(group, {**inputs, **course.drafts})
             if course.seal and course.copies and isinstance(pieces, SpreadPieces):

@@ -204,7 +204,7 @@ class RealPorts:
             seals_early=combining.may_be_in_vain and not spec.fault,
             heeds_convictions=spec.audit.expel or self._lab.reads_convictions,
         )
-        combining.lull.is_awaited = combining._may_sum and not spec.fault
+        combining.lull.is_awaited = setting.most_ahead > 0 and not self._mesh.is_on_one_computer
         self._preparing = Pool("prepare", 1)
         self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases
