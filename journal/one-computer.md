@@ -41,6 +41,20 @@ So the last pair gained nothing with one host there, whatever the trials above s
 **The send phase has not become shorter.** It takes 105 ms against 0.5.0's 100, and about 125 with the median. It now holds the fingerprints and the owners, but cores are idle in it too, and why is not known.
 On 32 Zen 5 cores of the development machine, 0.5.0 made 5.7 to 6.1 steps a second, one host 7.4 to 8.6, and four hosts 8.6 to 8.9. Their send phases took 52, 68 and 59 ms. So one host is not better everywhere. Look there first.
 
+## After the four rounds
+
+Steps a second on 32 Zen 3 cores, in turns. Neither change gained anything on one computer.
+
+| Change | Before | After |
+| --- | --- | --- |
+| [Four rounds](four-rounds.md), with both sums in one pass, and [early seals](trailing-commits.md) (6a916d7). I had estimated 5 to 10% | 5.44, 5.69, 5.88 | 5.56, 5.84, 5.53 |
+| ... with four hosts | 5.23, 5.33, 5.15 | 5.24, 5.44, 5.01 |
+| Owners and checks wait for the next step's pass (22113d0, taken out). Only the last pair had its cores to itself | 4.53, 3.34, 5.43, 6.27 | 3.70, 4.07, 5.47, 5.90 |
+
+In that last pair the send phase took 94 and 95 ms, and the floor's stages that lie in it add up to over 80. So it has little to give. The other 65 ms have about 26 of kernels.
+A trace on 12 busy Zen 5 cores splits them so: 12 ms before the pass, 19 in it, 9 to the crafted vector, 25 in which the combine and the seal take turns at the GIL, and 5 to the first request.
+Outside the pass no call takes over 3 ms of processor time.
+
 ## Wrong guesses
 
 - **The guess would hide the extension.** At first it hid almost nothing. Its first 5 ms of Python took turns at the GIL with the loop, which was asking and hearing the held, and so took 20.
@@ -58,7 +72,5 @@ All are estimates.
 
 | Change | Gain | What it takes |
 | --- | --- | --- |
-| The weighted sum in the pass for the moments, on a guess of the attackers' side of the radius | 5 to 10%, and two rounds | Repeated inputs as a term of their own, and units that do not depend on them |
 | The moments of complete groups while the last inputs come in | 4 to 7% | The largest weight rounded to a power of two, so that few slices are added again |
-| Owners, audits and the keepers' writes of one step within the next step's series | Up to 13% | A preview before the record, and that series out of Python, or they contend for the GIL |
 | Arrays in place of objects for each worker in protocol/ | 5 to 8% | The loop has 45 to 55 ms a step, about 12 of them in series |
