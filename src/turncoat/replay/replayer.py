@@ -111,7 +111,7 @@ class Replayer:
     @staticmethod
     def _kept(step: int, what: str, data: T | None) -> T:
         if data is None:
-            raise Damaged(step, f"its {what} was thinned during the replay")
+            raise Damaged(step, f"its {what} was thinned, or its holder lost, during the replay")
         return data
 
 
