@@ -15,13 +15,20 @@ if "host_main" in " ".join(sys.orig_argv):
 
     Combining.METHOD = rot
 """
+SLOW_NOTES = """
+    import time
+    from turncoat.host.step import Step
+
+    Step.note = lambda self, *more, note=Step.note: time.sleep(0.5 * (self.number == 5)) or note(self, *more)
+"""
 
 
 @pytest.mark.cluster
+@pytest.mark.parametrize("also", ["", SLOW_NOTES], ids=["", "while the last step is being judged"])
 @pytest.mark.parametrize("method", ["work", "_combine"], ids=["before the lab crafts", "after that"])
-def test_an_input_that_changes_after_its_intake_is_never_committed(experiment, method):
+def test_an_input_that_changes_after_its_intake_is_never_committed(experiment, method, also):
     experiment.machines = None
-    experiment.plant(ROT.replace("METHOD", method))
+    experiment.plant(ROT.replace("METHOD", method) + also)
     sets = "exchange.late=wait", "audit.expel=false", "attack=[{name='alie', ids=[1]}]"
     experiment.run(*(f"--set={each}" for each in sets), code=1)
     summary = experiment.read("summary")

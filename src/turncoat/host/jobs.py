@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from turncoat.exchange.balance import Miscomputed
@@ -20,14 +21,28 @@ class Jobs:
     def __init__(self, inbox: Inbox, scale: float, fail: Callable[[str], None]) -> None:
         set_patience(scale)
         self.inbox, self.fail, self.pool = inbox, fail, Pool("job", THREADS)
+        self._recorded, self._failures = 0, list[tuple[int, Callable[[], None]]]()
+
+    def on_recorded(self, step: int) -> None:
+        """This step is proposed or committed."""
+        self._recorded, failures, self._failures = max(self._recorded, step), self._failures, []
+        for failure in failures:
+            self.on_failure(*failure)
+
+    def on_failure(self, step: int, tell: Callable[[], None]) -> None:
+        """Work begins early, and the run must not end without the sound steps under it."""
+        if step <= self._recorded + 1:
+            tell()
+        else:
+            self._failures.append((step, tell))
 
     def later(self, delay_s: float, call: Callable[..., None], *args: Any) -> asyncio.TimerHandle:
         return asyncio.get_running_loop().call_later(delay_s, call, *args)
 
 
 class Job:
-    def __init__(self, jobs: Jobs, group: Group) -> None:
-        self._jobs, self.group, self._is_abandoned = jobs, group, False
+    def __init__(self, jobs: Jobs, group: Group, step: int = 0) -> None:
+        self._jobs, self.group, self._step, self._is_abandoned = jobs, group, step, False
 
     def reporter(self, handler: Callable[..., None], waits: bool = True) -> Callable[..., None]:
         """A function for the job's thread that calls `handler` on the loop, unless abandoned by then.
@@ -63,4 +78,5 @@ class Job:
         except (PluginError, Miscomputed) as error:
             if never_answered(str(error)):  # whether or not it was abandoned meanwhile
                 self._jobs.inbox.post(self._jobs.fail, str(error))
-            self.reporter(self._jobs.fail)(str(error))
+            tell = partial(self.reporter(self._jobs.fail, waits=False), str(error))
+            self._jobs.inbox.post(self._jobs.on_failure, self._step, tell)

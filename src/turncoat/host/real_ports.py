@@ -424,6 +424,7 @@ class RealPorts:
         if isinstance(message, Propose) and (host_seal := self.agent.host.host_seal_of(message.ticket)):
             self.phases.end(host_seal.step, "audit")
             self.host_workers.on_recorded(host_seal.step)
+            self._jobs.on_recorded(host_seal.step)
             self._at(host_seal.step, "commit")
 
     # The ledger
@@ -502,6 +503,7 @@ class RealPorts:
         if self.agent.host.begin:
             self._at(step, "apply")
         self.host_workers.adopt(version)
+        self._jobs.on_recorded(step)
         if self._quick:
             self._quick.on_adopted(version)
         if self._homecoming:

@@ -249,7 +249,7 @@ class Teamwork:
     def _new_job(self, begin: Begin, step: int, key: Ticket) -> Job:
         self.mailbox.open(key, step)
         layout = self._services.manifest.layout
-        return Job(self._jobs, Group(self._mesh, self.mailbox, layout, self._machine, begin, key))
+        return Job(self._jobs, Group(self._mesh, self.mailbox, layout, self._machine, begin, key), step)
 
     def _stop_waiting_for_drafts(self) -> None:
         self._intake.after_drafts(None)
