@@ -55,6 +55,9 @@ In that last pair the send phase took 94 and 95 ms, and the floor's stages that 
 A trace on 12 busy Zen 5 cores splits them so: 12 ms before the pass, 19 in it, 9 to the crafted vector, 25 in which the combine and the seal take turns at the GIL, and 5 to the first request.
 Outside the pass no call takes over 3 ms of processor time.
 
+**That series is bound by the GIL, and not by waking threads.** On 23 Zen 5 cores it took 70 ms of a 136 ms step, and 68 to 70 with 4, 8 or all kernel threads kept awake throughout.
+In a quieter run's 58 ms the job's threads used 32 of processor time, their share of the kernels included, and the loop 17: 6 of those for the last step's report and commit, and 7 for the seal.
+
 ## Wrong guesses
 
 - **The guess would hide the extension.** At first it hid almost nothing. Its first 5 ms of Python took turns at the GIL with the loop, which was asking and hearing the held, and so took 20.
