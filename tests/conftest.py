@@ -1,5 +1,6 @@
 """Fixtures for tests that use the `turncoat` command as a researcher would."""
 
+import os
 import tempfile
 from pathlib import Path
 
@@ -7,6 +8,9 @@ import numpy as np
 import pytest
 
 from tests.command import Experiment
+from turncoat.system.gpus import hiding_gpus
+
+os.environ.update(hiding_gpus(os.environ))  # tests fork after a gradient, as Turncoat's own processes do
 
 SMALL_SPEC = """\
 workers = 8

@@ -249,6 +249,10 @@ def build_bundle(
                     watcher.freeze(draft, of_steps, given)
             if watcher and spec.has_own_gradient:
                 _try_frozen(draft, task.probe)
+            if task.device:
+                from turncoat.training.prepare import move_to_device
+
+                task = move_to_device(draft, task)
             manifest = _write_manifest(draft, spec, task, run_id, secret, start)
         for path in [*draft.rglob("*"), draft] if durable else ():
             sync(path)
@@ -319,7 +323,7 @@ def _write_manifest(
         public_keys=[Signer(key_seed(secret, run_id, worker)).public for worker in range(spec.workers)],
         files=_hash_files(folder),
         conventions=Roster(spec, folder).conventions | task.remarks,
-        made_with=made_with(),
+        made_with=made_with(read_description(folder).gpu),
         most_stripes=stripes_for(spec.workers),
         edition=EDITION,
         trunk=experiment_of(read_manifest(start.bundle)[0], contents_held(start.bundle)) if start else "",

@@ -11,10 +11,12 @@ from collections.abc import Callable, Sequence
 
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.system.family import was_killed
+from turncoat.system.packets import send_whole
 from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import worker_environment
+from turncoat.training.device_frames import PIDS
 from turncoat.worker.fork_server import READY
-from turncoat.worker.frames import MAX_ORDER_BYTES, Plan, Start, encode, send_whole
+from turncoat.worker.frames import MAX_ORDER_BYTES, Plan, Start, encode
 
 RESTART_S = 0.02  # doubles while a process keeps dying young
 MAX_RESTART_S = 2.0
@@ -60,6 +62,7 @@ class ForkServer:
             )
         send_whole(self._socket, encode(plan))
         self.changes = 0  # how often one of its children has started or been stopped
+        self.device_pids: list[int] = []  # the workers' first, then the one for audits
         self._births: deque[tuple[bytes, socket.socket]] = deque()
         self._loop.add_reader(self._socket, self._on_readable)
 
@@ -94,6 +97,9 @@ class ForkServer:
             while frame == READY:
                 with contextlib.suppress(ConnectionResetError):
                     frame = self._socket.recv(MAX_ORDER_BYTES)
+                if frame.startswith(PIDS):
+                    self.device_pids, frame = list(map(int, frame.split()[1:])), READY
+                    self.changes += 1
         if frame != READY:
             self._on_lost(frame.decode() or None)
 

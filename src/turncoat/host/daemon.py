@@ -104,6 +104,7 @@ class Daemon:
         node, entry = self._node, partial(ProcessEntry, machine=self._config.machine)
         return [
             entry(role="host", pid=os.getpid(), leader=is_leader),
+            *(entry(role="device", pid=pid) for pid in node.fork_server.device_pids),
             *(entry(role="referee", pid=pid) for pid in node.referees.pids),
             *(entry(role="worker", pid=pid, worker=worker) for worker, pid in node.host_workers.pids.items()),
         ]

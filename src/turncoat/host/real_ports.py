@@ -493,7 +493,8 @@ class RealPorts:
         self._troubles.on_over(RECOVER)  # it may have been of a worker who has left
         self._rolling.place(workers)
         self._marks.place(workers)
-        self._preparing.submit(self._arena.prepare, len(workers))
+        copiers = self._lab.copies(1).keys() & workers  # each needs one block, and not three
+        self._preparing.submit(self._arena.prepare, len(workers) - 2 * len(copiers) // 3)
 
     def has_caught_up(self) -> bool:
         return self.agent.lead is not None and self.agent.host.step >= self.agent.lead.step

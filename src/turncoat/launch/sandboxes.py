@@ -14,7 +14,7 @@ from turncoat.ledger.link_priority import LOCK_FILE
 from turncoat.spec.flaws import EDITION
 from turncoat.system.files import write_atomically
 from turncoat.system.glance import glance
-from turncoat.system.installation import HARMLESS_DEVICES, python_folders, secrets_folders
+from turncoat.system.installation import HARMLESS_DEVICES, gpu_files, python_folders, secrets_folders
 from turncoat.system.sandbox import Sandbox, temporary_folders
 
 MARKER_FILE = "machine.json"
@@ -35,7 +35,7 @@ def for_a_job(
     with suppress(OSError):
         (disk / LOCK_FILE).touch()
     own, installed = (
-        [folder, disk / LOCK_FILE, *HARMLESS_DEVICES],
+        [folder, disk / LOCK_FILE, *HARMLESS_DEVICES, *gpu_files()],
         [*python_folders(), user_cache_path("turncoat")],
     )
     readable = [*installed, disk / SHOWN_FOLDER, *blobs]

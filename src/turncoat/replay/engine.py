@@ -9,6 +9,7 @@ Use it only in a clean process, which never loads the model.
 import functools
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, Self
 
@@ -28,7 +29,7 @@ from turncoat.process.clean_process import CannotReproduce, watch_only_if, watch
 from turncoat.process.pool import Done, Pool, shared
 from turncoat.protocol.manifest import SIMULATION, Manifest
 from turncoat.protocol.record import Admitted, Entry
-from turncoat.spec import PluginError
+from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
 from turncoat.system.floats import make_usual
@@ -108,12 +109,14 @@ class Engine:
         self.conducts: list[Conduct] = [conduct(script) for script in self.scripts]
 
         self._rows = state_rows(spec)  # of the current state
-        self._states: Floats = shared(
-            (2, self._rows + most_extra_rows(layout.padded), layout.padded), np.float32
-        )
+        states = 2, self._rows + most_extra_rows(layout.padded), layout.padded
+        self._files = [shared_zeros(4 * math.prod(states))]  # which a device may share
+        self._states: Floats = np.frombuffer(self._files[0][1], np.float32, math.prod(states)).reshape(states)
+        self._editions = shared((2,), np.int64)  # of each state
         self._places = list(range(INPUT_BANKS * spec.workers))  # where each worker's slots' bytes now lie
         shape = INPUT_BANKS * (spec.workers + len(spec.attack)), layout.input_bytes
-        self._memory = shared_zeros(math.prod(shape)) if disk is None else shared(shape, np.uint8, disk).data
+        self._files += [shared_zeros(math.prod(shape))] if disk is None else []
+        self._memory = self._files[1][1] if disk is None else shared(shape, np.uint8, disk).data
         self._is_small = shared((-(-self._memory.nbytes // HUGE_PAGE_BYTES),), np.bool_)  # by huge page
         self._is_small[:] = disk is None
         self._slots: Bytes = np.frombuffer(self._memory, np.uint8, math.prod(shape)).reshape(shape)
@@ -147,8 +150,15 @@ class Engine:
         """The run's, provided that this machine gives the run's bits. Only for forks, such as the pool's."""
         with watched():
             task = Task(self._bundle, self._manifest.files)
-            if task.probe() != self._manifest.probe:
-                difference = unlike(self._manifest.made_with)
+            for file in self._files:
+                if task.device:
+                    task.device.share(*file)
+            try:
+                probe = task.probe()
+            except SpecError as error:  # of its device
+                raise CannotReproduce(f"cannot reproduce here: {error}".rstrip(".")) from error
+            if probe != self._manifest.probe:
+                difference = unlike(self._manifest.made_with, task.device.gpu if task.device else "")
                 raise CannotReproduce(f"this machine's probe gradient differs. {difference}")
         return task
 
@@ -176,6 +186,7 @@ class Engine:
     def set_state(self, step: int, state: Floats) -> None:
         self.step, self._rows = step, len(state)
         self.state[:] = state
+        self._editions[self._current] += 1
 
     def set_parent(self, worker: int, data: Any) -> None:
         self._slots[self._reclaim(self._parent_slot(worker))] = np.frombuffer(data, np.uint8)
@@ -257,6 +268,7 @@ class Engine:
     def adopt(self, state: Floats) -> None:
         """Go on from the next state, which is finished."""
         self.step, self._current, self._rows = self.step + 1, 1 - self._current, len(state)
+        self._editions[self._current] += 1
 
     def admit(self, workers: Iterable[int]) -> None:
         """These workers' inputs become their parents."""
@@ -295,9 +307,12 @@ class Engine:
         parent = None if order.parent is None else self._readable[order.parent]
         model, crafted = self._models[order.state], self._readable_crafted[: order.crafted]
         part = (conduct := self.conducts[order.worker]).part(order.step)
+        if self.task.device:
+            self.task.device.note(model, int(self._editions[order.state]))
         if order.out is None or not (order.draft or "input" in part.decides):
             out = self._scratch if order.out is None else self._in_huge_pages(order.out)
-            return Made(*self.task.hash_input(model, order.step, order.worker, parent, out, "norm"))
+            with self.task.auditing() if order.out is None else nullcontext():
+                return Made(*self.task.hash_input(model, order.step, order.worker, parent, out, "norm"))
         state, out = _read_only(self._states[order.state, : order.rows]), self._slots[order.out]
         job = InputJob(
             self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state

@@ -79,6 +79,7 @@ class WorkerSpec(Table, frozen=True, kw_only=True):
 
 
 class ComputeSpec(Table, frozen=True, kw_only=True):
+    device: Literal["cpu", "cuda", "cpu-process"] = "cpu"  # the last is a device process without a GPU
     dtype: Literal["float32", "bfloat16"] = "float32"
     instructions: Literal["portable", "native"] | None = None  # None is replaced by the dtype's default
     # Halves the cost of a plug-in's gradient. It is off because a rare odd result could then be committed.

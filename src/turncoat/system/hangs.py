@@ -1,14 +1,16 @@
 """Tells a call that hangs from one that its machine holds up.
 
 A call is charged for the time in which its process, with its threads and descendants, computes or sleeps.
-It is not charged while one of them waits for a core or a disk, or is paused, nor while the watcher is.
+It is not charged while one of them waits for a core, disk or device, or is paused, nor while the watcher is.
 Sleep is sampled at each look, and processor time is read exactly.
 """
 
+import ctypes
 import os
 import re
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -28,6 +30,8 @@ _TIMES = slice(
 _HELD_UP = {b"R", b"D", b"T", b"t"}  # a thread that is running is charged through its processor time
 # Where a process waits as if asleep: in a frozen cgroup, or for the thread of file_calls.py in a paused one.
 _FROZEN = re.compile(rb"do_freezer_trap|get_signal|seccomp")
+_HELD_UP_NAME, PR_SET_NAME = b"awaits-device", 15
+_prctl = ctypes.CDLL(None).prctl
 
 
 def hang_limit_s() -> float:
@@ -36,6 +40,17 @@ def hang_limit_s() -> float:
 
 def sleep_limit_s() -> float:
     return max(SLEEP_LIMIT_S, hang_limit_s() / 4)
+
+
+@contextmanager
+def held_up() -> Iterator[None]:
+    """For a wait that somebody else limits. The thread shows it by its name."""
+    name = Path("/proc/thread-self/comm").read_bytes().rstrip(b"\n")
+    _prctl(PR_SET_NAME, _HELD_UP_NAME)
+    try:
+        yield
+    finally:
+        _prctl(PR_SET_NAME, name)
 
 
 @dataclass
@@ -50,7 +65,8 @@ class _Use:
             self.ran_s += sum(map(int, _fields(process)[_TIMES])) * _CLOCK_TICK_S
             for thread in (process / "task").iterdir():
                 with suppress(OSError):
-                    self.states.add(_fields(thread)[0])
+                    head, _, fields = (thread / "stat").read_bytes().rpartition(b")")
+                    self.states.add(b"D" if head.endswith(_HELD_UP_NAME) else fields.split()[0])
                     for child in (thread / "children").read_bytes().split():
                         self.add(int(child))
             if _FROZEN.search((process / "wchan").read_bytes()):

@@ -54,6 +54,10 @@ def python_folders() -> list[Path]:
     return [*map(Path, folders), Path(__file__).parents[1]]
 
 
+def gpu_files() -> list[Path]:
+    return list(Path("/dev").glob("nvidia*"))
+
+
 def installation() -> list[Path]:
     """With the libraries' own caches and settings."""
     searched = os.pathsep.join(os.environ.get(name, "") for name in NAMING_FOLDERS)
@@ -61,7 +65,7 @@ def installation() -> list[Path]:
     kept = [folder / name for folder in (user_cache_path(), user_config_path()) for name in KEPT_BY_LIBRARIES]
     with suppress(RuntimeError):  # a user without a home
         kept += [Path.home() / name for name in KEPT_AT_HOME]
-    return [*folders, *python_folders(), *HARMLESS_DEVICES, *kept]
+    return [*folders, *python_folders(), *HARMLESS_DEVICES, *gpu_files(), *kept]
 
 
 def secrets_folders() -> Iterator[Path]:

@@ -26,7 +26,7 @@ from turncoat.system.files import write_atomically
 PR_SET_PDEATHSIG = 1
 PROCESSES_FILE = "processes.json"
 
-Role = Literal["node", "host", "keeper", "etcd", "worker", "referee"]
+Role = Literal["node", "host", "keeper", "etcd", "worker", "referee", "device"]
 
 _prctl = ctypes.CDLL(None, use_errno=True).prctl
 _prctl.argtypes = (ctypes.c_int, *[ctypes.c_ulong] * 4)

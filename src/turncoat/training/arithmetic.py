@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from turncoat.kernels import isa
+from turncoat.system.gpus import hiding_gpus
 from turncoat.system.plugin_process import OURS, first_surroundings
 from turncoat.system.warm import UNPINNED
 
@@ -26,10 +27,8 @@ AVX2_KERNELS = {
     "ONEDNN_MAX_CPU_ISA": "AVX2",
     "MKL_CBWR": "AVX2",
 }
-# For each GPU that it sees, autograd starts a thread, and then refuses to work in any forked process.
-NO_GPU = {"CUDA_VISIBLE_DEVICES": "", "HIP_VISIBLE_DEVICES": ""}
 # PyTorch obeys without asking whether the processor can.
-PINNED = {**ONE_THREAD, **NO_GPU, **(AVX2_KERNELS if "avx2" in isa.available() else {})}
+PINNED = {**ONE_THREAD, **(AVX2_KERNELS if "avx2" in isa.available() else {})}
 
 _SIMD = np.show_config("dicts")["SIMD Extensions"]  # the names differ between NumPy's releases
 _BEYOND_AVX2 = [
@@ -53,7 +52,7 @@ KEPT_HEAP = {
 
 def pin() -> None:
     """Fix this process's arithmetic. Call it before torch is imported."""
-    os.environ.update(PINNED)
+    os.environ.update(PINNED | hiding_gpus(os.environ))
 
 
 def use_native_instructions() -> None:
@@ -69,19 +68,22 @@ def worker_environment(flaws: Collection[str] = ()) -> dict[str, str]:
     """This process's environment, with what a process that computes for a run with these flaws needs."""
     variables = first_surroundings()[0]
     kernels = {UNPINNED: "1"} if "unpinned_numpy" in flaws or UNPINNED in variables else NUMPY_KERNELS
+    variables = variables | hiding_gpus(variables)
     return {**variables, **PINNED, **kernels, **KEPT_HEAP, "PYTHONHASHSEED": "0", OURS: "1"}
 
 
-def made_with() -> str:
+def made_with(gpu: str = "") -> str:
     """What decides a gradient's bits besides the run itself. It loads PyTorch."""
     import torch
 
+    if gpu:
+        return f"PyTorch {torch.__version__} on {gpu}"
     named = re.search(r"^model name\s*:\s*(.+)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
     processor = named[1] if named else platform.machine()
     return f"PyTorch {torch.__version__} on {processor} ({isa.available()[-1]})"
 
 
-def unlike(made: str) -> str:
+def unlike(made: str, gpu: str = "") -> str:
     """A sentence, without its stop, for a machine whose probe is not that of a run `made` so."""
     then = made or "a release before 0.4.0, which did not note its PyTorch and processor"
-    return f"The run was made with {then}, and this is {made_with()}"
+    return f"The run was made with {then}, and this is {made_with(gpu)}"

@@ -6,12 +6,14 @@ Running statistics are copied out of it, since a pass changes them.
 """
 
 import ctypes
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from itertools import accumulate
+from typing import Any
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
@@ -24,13 +26,12 @@ from turncoat.training.stored import IGNORED
 MAX_KNOWN_ADDRESSES = 16
 
 
-def counted(logits: Tensor, y: Tensor) -> tuple[Tensor, Tensor]:
+def counted(logits: Tensor, y: Tensor, selects: bool = True) -> tuple[Tensor, Tensor]:
     """One row for each label that counts, or for each example's targets."""
     if y.is_floating_point():
         return logits.reshape(y.shape), y
     logits, y = logits.flatten(0, -2), y.flatten()
-    counts = y != IGNORED
-    return (logits, y) if counts.all() else (logits[counts], y[counts])
+    return (logits, y) if not selects or (counts := y != IGNORED).all() else (logits[counts], y[counts])
 
 
 class Network:
@@ -46,6 +47,7 @@ class Network:
         self._views: dict[int, list[Tensor]] = {}  # by address; they own no memory
         self._address = 0
         self.autocasts = False  # whether `loss` runs the module in bfloat16
+        self.elsewhere: Callable[[NDArray[Any]], NDArray[Any]] | None = None  # in place of the module
         self._aligned: Tensor | None = None
 
     def vector(self, padded: int) -> Floats:
@@ -103,16 +105,18 @@ class Network:
 
     def logits(self, x: Tensor) -> Tensor:
         """A Hugging Face model gives them under that name, among other things."""
+        if self.elsewhere:
+            return torch.from_numpy(self.elsewhere(x.detach().numpy()))
         output = self.module(x)
         logits: Tensor = output.get("logits", output) if isinstance(output, dict) else output
         return logits
 
-    def loss(self, x: Tensor, y: Tensor) -> Tensor:
+    def loss(self, x: Tensor, y: Tensor, *, selects: bool = True) -> Tensor:
         """The batch's loss. The gradients of any earlier loss are forgotten."""
         self.forget_gradients()
-        with torch.autocast("cpu", torch.bfloat16) if self.autocasts else nullcontext():
+        with torch.autocast(x.device.type, torch.bfloat16) if self.autocasts else nullcontext():
             logits = self.logits(x)
-        logits, y = counted(logits.float() if self.autocasts else logits, y)
+        logits, y = counted(logits.float() if self.autocasts else logits, y, selects)
         note_progress()
         return self.criterion(logits, y) if len(y) else logits.sum()
 

@@ -47,6 +47,7 @@ from turncoat.training.own_optimizer import vet_optimizer
 from turncoat.training.own_step import vet_own_step
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
+from turncoat.training.served import kind_here
 from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
 from turncoat.training.state import MODEL_ROW, make_optimizer
 from turncoat.training.stored import (
@@ -89,6 +90,7 @@ class TaskInfo(NamedTuple):
     examples: bytes  # the hash of what a data plug-in gives under one fixed seed
     some_tests: tuple[Tensor, Tensor]  # examples and labels, as a model sees them
     columns: list[Column]
+    device: str  # its kind, if the task is yet to be given to `move_to_device`
 
 
 def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> tuple[int, Form, int]:
@@ -124,6 +126,7 @@ def prepare_task(
     `sharers` hold all the data between them, by default everyone. Nothing that is written names them.
     `before_0_4` makes the task that a release before that one would have made.
     """
+    device = kind_here(spec.compute)
     model_seed, drawn_from = derive(spec.seed, "model"), loading_seed(spec)
     if start is not None:  # a model may draw constants, and a data plug-in its examples
         theirs = read_description(start.bundle)
@@ -171,7 +174,19 @@ def prepare_task(
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
     remarks |= examples.remarks | ({"scores.loss": BY_BATCHES} if stored.joins_loss is False else {})
     columns = _columns(spec, folder, examples)
-    return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests), columns)
+    return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests), columns, device)
+
+
+def move_to_device(folder: Path, task: TaskInfo) -> TaskInfo:
+    """Probe a prepared task there. That takes new processes, so its plug-ins' files must be in `folder`."""
+    write_description(folder, replace(read_description(folder), device=task.device))
+
+    def probe() -> bytes:
+        found = (served := Task(folder)).probe()
+        served.try_evaluation()
+        return found
+
+    return task._replace(probe=in_fork(probe, bytes))
 
 
 def _columns(spec: Spec, plugins: Path, examples: Examples, taken: Collection[str] = ()) -> list[Column]:
@@ -199,6 +214,8 @@ def _write_model(
     elif description.shortcuts in ("checked", "watched"):
         description = replace(description, shortcuts=tried_shortcuts(folder, description))
     write_description(folder, description)
+    if spec.compute.device != "cpu" and not spec.has_own_gradient:
+        return b""
     with seeded(description.data_seed):  # probes reseed the caller's generators
         return _own(spec, partial(_repeated_probe, spec, folder), bytes)
 

@@ -71,6 +71,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     worker_momentum: float
     worker: WorkerSpec = WorkerSpec()  # with its `local_rate`
     compute: ComputeSpec = ComputeSpec()
+    device: str = ""  # its kind, if device processes compute the inputs. The task is vetted without one
     model: ModelSpec
     loss: LossSpec = LossSpec()
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order
@@ -89,6 +90,10 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin
     has_parents: bool = False  # whether its workers begin with momentum
+
+    @property
+    def gpu(self) -> str:
+        return self.device if self.compute.device == "cuda" else ""
 
     @property
     def layout(self) -> Layout:

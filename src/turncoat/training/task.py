@@ -35,6 +35,7 @@ from turncoat.training.arithmetic import use_native_instructions
 from turncoat.training.autograd import Autograd, Encode, Unfinished
 from turncoat.training.data.checked_rows import CheckedRows, lasting_rows
 from turncoat.training.data.shards import Shards
+from turncoat.training.device_frames import Array, Ask, Told, refusal
 from turncoat.training.evaluation import Scored, TestSet
 from turncoat.training.evaluation import Tamper as Tamper
 from turncoat.training.forked import in_fork
@@ -46,11 +47,13 @@ from turncoat.training.network import Network
 from turncoat.training.own_step import OwnStep
 from turncoat.training.randomness import get_states, seed_globals, seeded, set_states, undrawn
 from turncoat.training.recognition import stacked_layers
+from turncoat.training.served import Served
 from turncoat.training.stack import Stack
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
     INITIAL_MODEL,
     INITIAL_PARENTS,
+    Description,
     Digests,
     read_array,
     read_description,
@@ -91,6 +94,8 @@ class Task:
         self.initial_model: Floats = read_array(folder, INITIAL_MODEL, digests)
         self._shards = Shards(folder, description, digests)
         self._network = self._load_network()
+        self.device = Served(folder, description, digests) if description.device else None
+        self._audits = False
         self._stack = self._as_stack()
         table, self._own_step = description.worker, None
         if table.has_own_step:
@@ -117,6 +122,8 @@ class Task:
         tamper: Tamper | None = None,
     ) -> float:
         """Write the encoded input to `out`, and return the batch's loss. No parent means the initial one."""
+        if self.device and self._is_one_pass:
+            return self._served_input(model, step, worker, parent, out, tamper, "input").loss
         if self._is_one_pass:
             encode = self._encoder(step, worker, parent, out)
             loss = self._differentiate(model, step, worker, 0, tamper, encode, out)
@@ -131,6 +138,9 @@ class Task:
         self, model: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes, need: Need = "input"
     ) -> tuple[bytes, float, float]:
         """As `compute_input`, and return the digest, the norm and the loss, as far as they are needed."""
+        if self.device and self._is_one_pass and (need, self.layout.encoding) != ("norm", "float32"):
+            told = self._served_input(model, step, worker, parent, out, None, need)
+            return told.digest, told.norm, told.loss
         if (
             self._stack is None
             or not self._is_one_pass
@@ -156,9 +166,20 @@ class Task:
             with self._once(self._local_steps):
                 return self.hash_input(model, step, worker, parent, out, "digest")[0]
 
-        if (found := digest()) != committed and self._repeats and digest() != found:
+        with self.auditing():
+            found = digest()
+        if found != committed and (self._repeats or self.device) and digest() != found:
             raise PluginError(WAVERS)
         return found
+
+    @contextmanager
+    def auditing(self) -> Iterator[None]:
+        """A device then uses another process than for inputs, and for a norm writes only the scales."""
+        self._audits = True
+        try:
+            yield
+        finally:
+            self._audits = False
 
     def encode(self, gradient: Floats, step: int, worker: int, parent: Bytes | None, out: Bytes) -> None:
         """As `compute_input`, for a given gradient. It reports no running statistics."""
@@ -189,8 +210,8 @@ class Task:
         x, y = self._shards.sample(size, self._seed("root", 0, 0))
 
         def at(local: Floats, turn: int) -> Pass:
-            reseed = partial(seed_globals, self._seed("root globals", step, 0, turn))
-            return partial(self._by_autograd, local, x.copy(), y.copy(), reseed)
+            seed = self._seed("root globals", step, 0, turn)
+            return partial(self._by_autograd, local, x.copy(), y.copy(), seed, partial(seed_globals, seed))
 
         with self._calling(), undrawn():
             return self._descend(model, at)[0]
@@ -262,7 +283,21 @@ class Task:
                 self.compute_input(self.initial_model, step, 1, parent, out)
                 digest.update(out.data)
                 parent = out
+            if self.device:
+                self._probe_device(out)
+                self.device.on_probed()
             return digest.digest()
+
+    def _probe_device(self, parent: Bytes) -> None:
+        """One process's gradient, encoded and hashed here, must be the other's input."""
+        model, out = self.initial_model, np.empty_like(parent)
+        gradient, _, slots = self._whole_step(model, 4, 1, None, parent)
+        self._encode(gradient, 4, 1, parent, slots, out)
+        if self.layout.statistics:
+            self._report(model, out)
+        with self.auditing():
+            if hash_rows(out[None])[0] != self.hash_input(model, 4, 1, parent, out, "digest")[0]:
+                raise PluginError(WAVERS) if self._is_own else refusal("the device does not repeat its bits.")
 
     @contextmanager
     def _once(self, local_steps: int) -> Iterator[None]:
@@ -280,12 +315,10 @@ class Task:
     @contextmanager
     def _evaluating(self, model: Floats) -> Iterator[None]:
         self._network.bind(model)
-        with (
-            seeded(self._seed("evaluation", 0, 0)),
-            self._calling(),
-            plugin_errors(),
-            self._network.evaluating(),
-        ):
+        seed = self._seed("evaluation", 0, 0)
+        if self.device and not self.device.why_not_here:  # a score may differ by rounding
+            self._network.elsewhere = self.device.forward(model, seed)
+        with seeded(seed), self._calling(), plugin_errors(), self._network.evaluating():
             yield
 
     def _encoder(self, step: int, worker: int, parent: Bytes | None, out: Bytes) -> Encode:
@@ -346,22 +379,66 @@ class Task:
             if tamper is None and self._stack is not None:  # nothing on this path draws at random
                 self._shards.draw(worker, self._seed("batch", step, worker, turn), self._stack.batch)
                 return self._stack.differentiate(model, encode)
-            x, y = self.batch(step, worker, turn)
-            reseed = partial(seed_globals, self._seed("globals", step, worker, turn))
-            if tamper is not None:
-                reseed()
-                batch = tuple(tamper(torch.from_numpy(x), torch.from_numpy(y)))
-                x, y = (each.detach().numpy() for each in batch)
-                if self._stack is not None and self._stack.take(x, y):
-                    return self._stack.differentiate(model, encode)
-                reseed = partial(set_states, get_states())
-            return self._by_autograd(model, x, y, reseed, encode, out)
+            x, y, seed, reseed = self._drawn(step, worker, turn, tamper)
+            if self._stack is not None and self._stack.take(x, y):
+                return self._stack.differentiate(model, encode)
+            return self._by_autograd(model, x, y, seed, reseed, encode, out)
+
+    def _drawn(
+        self, step: int, worker: int, turn: int, tamper: Tamper | None
+    ) -> tuple[NDArray[Any], NDArray[Any], bytes, Callable[[], None]]:
+        """A batch, the seed of the global generators, and what sets those for its pass."""
+        (x, y), seed = self.batch(step, worker, turn), self._seed("globals", step, worker, turn)
+        if tamper is None:
+            return x, y, seed, partial(seed_globals, seed)
+        seed_globals(seed)
+        batch = tuple(tamper(torch.from_numpy(x), torch.from_numpy(y)))
+        x, y = (each.detach().numpy() for each in batch)
+        return x, y, seed, partial(set_states, get_states())
+
+    def _served_input(
+        self,
+        model: Floats,
+        step: int,
+        worker: int,
+        parent: Bytes | None,
+        out: Bytes,
+        tamper: Tamper | None,
+        need: Need,
+    ) -> Told:
+        device = self.device
+        assert device
+        with self._calling():
+            x, y, seed, reseed = self._drawn(step, worker, 0, tamper)
+        reseed()  # an attack may go on to draw
+        rounding, parent, momentum = self._mixing(step, worker, parent)
+        ask = device.about("digest", model, x, y, seed)
+        ask.rounding, ask.parent = rounding, device.lent(parent) if parent is not None and momentum else None
+        first = device.ask(ask, self._audits) if self._repeats else None
+        if need == "input" or (need == "norm" and not self._audits):
+            ask.wants, ask.out = "input", device.placed(out)
+        told = device.ask(ask, self._audits)
+        if first and first.digest != told.digest:
+            raise PluginError(WAVERS)
+        if not ask.out:
+            out[: len(told.arrays[0].data)] = told.arrays[0].data
+        return told
+
+    def _served_gradient(self, ask: Ask, encode: Encode) -> float:
+        assert self.device
+        told = self.device.ask(ask, self._audits)
+        gradient, statistics = map(Array.carried, told.arrays)
+        encode(Parts([gradient]), range(self.layout.slices))
+        if len(statistics):
+            self._network.statistics.load(statistics)
+        return told.loss
 
     def _by_autograd(
         self,
         model: Floats,
         x: NDArray[Any],
         y: NDArray[Any],
+        seed: bytes,
         reseed: Callable[[], None],
         encode: Encode,
         out: Bytes,
@@ -374,6 +451,8 @@ class Task:
                     if given.tobytes() != drawn.tobytes():  # a model may work in place
                         given[...] = drawn
                 reseed()
+                if self.device:
+                    return self._served_gradient(self.device.about("gradient", model, x, y, seed), encode)
                 with suppress(Unfinished):
                     return self._autograd.differentiate(model, x, y, encode)
 
@@ -406,6 +485,7 @@ class Task:
         description, form = self._description, self._description.form
         if (
             description.batch > MAX_FACTOR_ROWS
+            or self.device
             or form.tokens
             or description.loss.file
             or description.shortcuts == "none"
@@ -434,23 +514,25 @@ class Task:
     def _bare_network(self) -> Network:
         return self._load_network()
 
-    def _fixed_tensors(self) -> dict[str, Tensor]:
-        return load(read_file(self._folder, self._folder / FIXED_TENSORS_FILE, self._digests).tobytes())
-
     def _load_network(self) -> Network:
-        description = self._description
-        with seeded(description.model_seed):
-            module = build_model(description.model, description.form, self._folder)
-        if description.sets_training_mode:
-            with plugin_errors():
-                set_training_mode(module)
-        network = Network(module, make_loss(description.loss, module, self._folder))
-        network.autocasts = description.compute.dtype == "bfloat16"
-        stored, fixed = self._fixed_tensors(), network.fixed_tensors()
-        shapes = [{name: tensor.shape for name, tensor in tensors.items()} for tensors in (stored, fixed)]
-        if network.size != description.size or shapes[0] != shapes[1]:
-            raise PluginError("The model does not repeat itself: building it again gave other shapes.")
-        for name, tensor in fixed.items():
-            tensor.data = stored.pop(name).clone()  # for its alignment
+        network = load_network(self._folder, self._description, self._digests)
         network.bind(self.initial_model)
         return network
+
+
+def load_network(folder: Path, description: Description, digests: Digests | None) -> Network:
+    with seeded(description.model_seed):
+        module = build_model(description.model, description.form, folder)
+    if description.sets_training_mode:
+        with plugin_errors():
+            set_training_mode(module)
+    network = Network(module, make_loss(description.loss, module, folder))
+    network.autocasts = description.compute.dtype == "bfloat16"
+    stored = load(read_file(folder, folder / FIXED_TENSORS_FILE, digests).tobytes())
+    fixed = network.fixed_tensors()
+    shapes = [{name: tensor.shape for name, tensor in tensors.items()} for tensors in (stored, fixed)]
+    if network.size != description.size or shapes[0] != shapes[1]:
+        raise PluginError("The model does not repeat itself: building it again gave other shapes.")
+    for name, tensor in fixed.items():
+        tensor.data = stored.pop(name).clone()  # for its alignment
+    return network

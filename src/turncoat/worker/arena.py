@@ -4,6 +4,7 @@ A block is a plain array, and goes back to the arena when its last view is gone.
 views of all that it refers to, so nothing under a live request can change.
 """
 
+import itertools
 import math
 import mmap
 import os
@@ -32,14 +33,16 @@ class Ref(NamedTuple):
     offset: int
     dtype: str
     shape: tuple[int, ...]
+    edition: int = 0  # tells this use of its block from every other
 
 
 class _Lease(weakref.ref[Bytes]):
     """Gives a block back when its last view is gone."""
 
-    __slots__ = ("free", "offset")
+    __slots__ = ("edition", "free", "offset")
     free: deque[int]
     offset: int
+    edition: int
 
 
 class Arena:
@@ -60,6 +63,7 @@ class Arena:
         self._backed_end = 0  # of the memory for which huge pages were asked
         self._inputs = 0  # blocks made for them
         self._most_workers = 0  # that it was prepared for
+        self._editions = itertools.count(1)
         self._lock = threading.Lock()
 
     def take(self, shape: tuple[int, ...], dtype: DTypeLike, at_least: int = 0) -> NDArray[Any]:
@@ -102,7 +106,8 @@ class Arena:
         return address_of(array) - self._address
 
     def ref(self, array: NDArray[Any]) -> Ref:
-        return Ref(self.offset(array), array.dtype.str, array.shape)
+        lease = self._leases.get(self.offset(array.base)) if isinstance(array.base, np.ndarray) else None
+        return Ref(self.offset(array), array.dtype.str, array.shape, lease.edition if lease else 0)
 
     def slot(self, data: Bytes) -> int:
         """The row of `slots` that holds this input."""
@@ -118,7 +123,7 @@ class Arena:
         self._back(offset, offset + size)
         block: Bytes = np.ndarray(size, np.uint8, self._memory, offset)
         lease = self._leases[offset] = _Lease(block, _give_back)
-        lease.free, lease.offset = free, offset
+        lease.free, lease.offset, lease.edition = free, offset, next(self._editions)
         return block
 
     def _find(self, room: int, alignment: int, user: Hashable) -> int:

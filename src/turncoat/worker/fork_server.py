@@ -22,15 +22,16 @@ import msgspec
 
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.plugins.process import plugin_at, show
-from turncoat.spec import PluginError
+from turncoat.spec import PluginError, SpecError
 from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
+from turncoat.system.packets import receive_whole
 from turncoat.system.processes import die_with_parent
 from turncoat.training import arithmetic
 from turncoat.worker import understudy
 from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.arena import ArenaView
-from turncoat.worker.frames import Plan, receive_whole
+from turncoat.worker.frames import Plan
 from turncoat.worker.hooks import Conduct
 from turncoat.worker.memory import gather_own_pages
 from turncoat.worker.old_floats import floats_of_workers
@@ -65,19 +66,25 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
     from turncoat.training.task import Task
 
     reached("the fork server has loaded PyTorch")
+    arena = ArenaView(plan.arena)
     try:
         for plugin, twice in plugins.items():
             plugin.load_for_workers(twice)
         make_usual(floats_of_workers(plan.spec, bundle))
         task = Task(bundle)
+        if task.device:
+            task.device.share(plan.arena, arena.memory)
+            task.device.share(plan.outboxes)
+            task.device.listener = host.fileno()
         refusal, defense = _why_refused(plan, task), make_defense(plan.spec, bundle, task.data_seed)
     except PluginError as error:
         refusal = cannot_load(error)
+    except SpecError as error:  # of its device
+        refusal = str(error)
     if refusal:
         host.send(refusal.encode(errors="replace"))
         return
     conduct = partial(_conduct, make_conduct, task, bundle)
-    arena = ArenaView(plan.arena)
     kit = Kit(task, defense, arena, plan.outboxes, Bulletin(arena.array(plan.bulletin).data), conduct)
     show(plan.arena, kit.arena.memory)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)

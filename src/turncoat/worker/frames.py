@@ -5,8 +5,6 @@ host rebuilds the statement from its own copy, so an answer can be about nothing
 """
 
 import math
-import os
-import socket
 import struct
 
 import msgspec
@@ -15,10 +13,11 @@ from msgspec import Struct
 from turncoat.kernels.combine import Addition
 from turncoat.protocol.statements import Hash, Signature, Statement
 from turncoat.spec.schema import Spec
+from turncoat.system.packets import PACKET_BYTES
 from turncoat.worker.arena import Ref
 
 MAX_ERROR_CHARS = 900  # the end of a traceback; even four bytes a character fit in a frame
-MAX_ORDER_BYTES = 1 << 17
+MAX_ORDER_BYTES = PACKET_BYTES
 
 
 class Plan(Struct):
@@ -123,23 +122,3 @@ def encode_answer(
 ) -> bytes:
     text = error[-MAX_ERROR_CHARS:].encode(errors="replace") if error else b""
     return _ANSWER.pack(number, result, signature, loss, finite, len(text)) + text
-
-
-def send_whole(sock: socket.socket, frame: bytes) -> None:
-    """For a frame that holds a spec. One that no packet has room for goes in a file."""
-    if len(frame) <= MAX_ORDER_BYTES:
-        sock.send(frame)
-        return
-    with os.fdopen(os.memfd_create("turncoat-frame"), "wb") as file:
-        file.write(frame)
-        file.flush()
-        socket.send_fds(sock, [b"f"], [file.fileno()])
-
-
-def receive_whole(sock: socket.socket) -> bytes:
-    frame, descriptors, _, _ = socket.recv_fds(sock, MAX_ORDER_BYTES, 1)
-    if not descriptors:
-        return frame
-    with os.fdopen(descriptors[0], "rb") as file:
-        file.seek(0)
-        return file.read()

@@ -8,6 +8,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import weakref
 from pathlib import Path
 
 from turncoat.spec.layout import aligned
@@ -48,15 +49,15 @@ def map_shared(descriptor: int, *, writable: bool, size: int | None = None, offs
     return memory if writable else memory.toreadonly()
 
 
-def shared_zeros(size: int) -> memoryview:
-    """Whole huge pages' worth, from a border on, which later forks share. They are freed with the view."""
+def shared_zeros(size: int) -> tuple[int, memoryview]:
+    """A file of whole huge pages, and its mapping from a border on. Both go with the view."""
     size = aligned(size, HUGE_PAGE_BYTES)
     room = mmap.mmap(-1, size + HUGE_PAGE_BYTES, mmap.MAP_SHARED | MAP_NORESERVE)
     address = ctypes.addressof(ctypes.c_ubyte.from_buffer(room))
     skipped, protection = -address % HUGE_PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE
-    with os.fdopen(shared_file("turncoat-zeros", size), "rb") as file:
-        _map(address + skipped, size, protection, mmap.MAP_SHARED | MAP_FIXED, file.fileno(), 0)
-    return memoryview(room)[skipped : skipped + size]
+    weakref.finalize(room, os.close, file := shared_file("turncoat-zeros", size))
+    _map(address + skipped, size, protection, mmap.MAP_SHARED | MAP_FIXED, file, 0)
+    return file, memoryview(room)[skipped : skipped + size]
 
 
 def ask_for_huge_pages(memory: memoryview) -> None:

@@ -4,6 +4,7 @@ A referee is the same process with an honest conduct, and with no id, outbox or 
 """
 
 import contextlib
+import mmap
 import os
 import select
 import socket
@@ -25,6 +26,7 @@ from turncoat.kernels.examine import hash_rows
 from turncoat.protocol.statements import Signed, Signer, hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes, Floats
+from turncoat.system.packets import receive_whole
 from turncoat.system.scheduling import give_way
 from turncoat.worker.adoptions import AdoptionLog, Bulletin
 from turncoat.worker.arena import ArenaView, input_slots, outbox_bytes, slate_offset
@@ -39,7 +41,6 @@ from turncoat.worker.frames import (
     SumsWork,
     decode_order,
     encode_answer,
-    receive_whole,
 )
 from turncoat.worker.hooks import HONEST, Conduct, InputJob, Part, Reply
 from turncoat.worker.memory import ask_for_huge_pages, map_shared
@@ -82,8 +83,11 @@ class Worker:
         if start.worker is not None:
             size = outbox_bytes(self._layout)
             memory = map_shared(kit.outboxes, writable=True, size=size, offset=start.worker * size)
-            ask_for_huge_pages(memory)
-            self._outbox = np.frombuffer(memory, np.uint8, self._layout.input_bytes)
+            self._outbox_pages = memory
+            if kit.task.device:
+                kit.task.device.share(kit.outboxes, memory, start.worker * size)
+            if not self._script:  # an attacker may only ever sign
+                _ = self._outbox
             offset = slate_offset(self._layout, start.worker)
             self._slate = Slate(map_shared(kit.outboxes, writable=True, size=SLATE_BYTES, offset=offset))
             self._slate.wipe()
@@ -97,7 +101,13 @@ class Worker:
 
     @cached_property
     def _scratch(self) -> Bytes:
-        return np.zeros(self._layout.input_bytes, np.uint8)
+        """An audit may write only its head. From the inherited heap, all of it would be copied."""
+        return np.frombuffer(mmap.mmap(-1, self._layout.input_bytes, mmap.MAP_PRIVATE), np.uint8)
+
+    @cached_property
+    def _outbox(self) -> Bytes:
+        ask_for_huge_pages(self._outbox_pages)
+        return np.frombuffer(self._outbox_pages, np.uint8, self._layout.input_bytes)
 
     def serve(self) -> None:
         """Return when the host has gone."""
@@ -180,6 +190,8 @@ class Worker:
             return copied, 0.0
         task, step, worker = self._kit.task, request.claim.step, request.claim.subject
         state = self._kit.arena.array(request.state)
+        if task.device:
+            task.device.note(state[1], request.state.edition)
         parent = None if request.parent is None else self._inputs[request.parent]
         if not (request.draft or "input" in part.decides):
             digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)
@@ -205,6 +217,8 @@ class Worker:
     def _audit(self, request: AuditRequest) -> tuple[bytes | None, bool]:
         task, claim, model = self._kit.task, request.claim, self._kit.arena.array(request.model)
         parent = None if request.parent is None else self._inputs[request.parent]
+        if task.device:
+            task.device.note(model, request.model.edition)
 
         def recompute() -> bytes:
             return task.recompute(model, claim.step, claim.subject, parent, self._scratch, claim.result)
