@@ -40,6 +40,7 @@ class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     port: Annotated[int, Meta(ge=1024, le=65536 - PORTS_PER_MACHINE)] = 7400  # the first of its ports
     keeper: bool = False
     cores: Annotated[float, Meta(gt=0, le=4096)] = 1.0  # its capacity
+    gpus: Annotated[int, Meta(ge=0, le=64)] | msgspec.UnsetType = msgspec.UNSET
     replaced: Annotated[int, Meta(ge=0)] = 0  # how many machines have held this place before
     etcd_peer_port: Annotated[int, Meta(ge=1024, le=65535)] | msgspec.UnsetType = msgspec.UNSET
     joined: bool | msgspec.UnsetType = msgspec.UNSET  # then etcd has it, whatever a file has in its place
@@ -107,6 +108,10 @@ class Cluster:
     @property
     def hosts(self) -> list[int]:
         return hosts_among(self.machines)
+
+    @property
+    def with_gpus(self) -> list[int]:
+        return [index for index in self.members if self.machines[index].gpus]
 
     @property
     def majority(self) -> int:
@@ -228,6 +233,7 @@ def replace_machine(path: Path, index: int, address: str | None, port: int | Non
     machines = read_machines(path)
     old = machines[index]
     fields = {"address": address or old.address, "port": port or old.port, "replaced": old.replaced + 1}
+    fields |= {"gpus": old.gpus} if old.gpus else {}
     machines[index] = build(Machine, {"keeper": old.keeper, "cores": old.cores, **fields}, "")
     write_machines(path, machines)
 
@@ -238,15 +244,16 @@ def local_keepers(machines: int, keepers: int = LOCAL_KEEPERS) -> int:
 
 
 def write_local_cluster(
-    folder: Path, machines: int, cores: float | None = None, keepers: int = LOCAL_KEEPERS
+    folder: Path, machines: int, cores: float | None = None, keepers: int = LOCAL_KEEPERS, gpus: int = 0
 ) -> Path:
-    """Write a cluster on this computer's loopback, whose machines share `cores` evenly."""
+    """Write a cluster on this computer's loopback, whose machines share `cores`. The first has the `gpus`."""
     if not 1 <= machines <= MAX_MACHINES:
         raise ClusterError(f"a cluster has 1 to {MAX_MACHINES} machines, not {machines}")
     share = (cores or usable_cores()) / machines
     keepers = local_keepers(machines, keepers)
     ports = reserve_ports(machines)
     listed = [Machine(port=port, keeper=index < keepers, cores=share) for index, port in enumerate(ports)]
+    listed[0] = msgspec.structs.replace(listed[0], gpus=gpus or msgspec.UNSET)
     keys.write_keys(folder / KEYS_FOLDER, [LOOPBACK])  # first, so that a cluster file always has its keys
     write_machines(folder / FILE_NAME, listed)
     return folder / FILE_NAME

@@ -27,6 +27,7 @@ PARAMETER_WAIT_S = 32e-9  # of a step for each parameter, whose sums and aggrega
 HOST_STEP_S = 0.008  # processor time of a step on each machine, whatever the job's size
 INPUT_S = 0.0004  # of each worker's input, whatever the model's size
 PARAMETER_S = 1e-9  # of each parameter of each input, besides its gradient
+GPU_CORES = 500  # that a GPU is worth at gradients
 START_S = 2.0
 START_STEPS = 5  # the time of so many is lost to a start, when all memory is touched for the first time
 RESTART_BYTES_PER_S = 4e9  # of a job's memory, for saving and loading its parents
@@ -51,21 +52,24 @@ def demand_of(
 ) -> Demand:
     """`machines` is the owner's choice, if any. `Disks.fit` adds the disk."""
     mean_cores = statistics.fmean(cluster.machines[machine].cores for machine in cluster.members)
-    work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + gradient_s)
-    wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S
+    gpus = spec.compute.device == "cuda"
+    work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + (0.0 if gpus else gradient_s))
+    wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S + gpus * spec.drawn * gradient_s / GPU_CORES
     most = (widths := widths_for(spec, cluster))[-1]
-    if machines:
-        width = min(machines, most)
+    if machines or gpus:
+        width = min(machines or 1, most)
     else:
         width = min(max(math.ceil(work_s / (mean_cores * wait_s)), widths[0]), most)
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
-    return Demand(Room(work_s / step_s, memory_bytes), width, step_s)
+    return Demand(Room(work_s / step_s, memory_bytes, gpus=gpus), width, step_s)
 
 
 def widths_for(spec: Spec, cluster: Cluster) -> range:
     """Those that the scheduler may choose."""
+    if spec.compute.device == "cuda":
+        return range(1, 1 + max(1, min(len(cluster.with_gpus), spec.workers)))
     cores = sorted(cluster.machines[machine].cores for machine in cluster.members)
     most = min(len(cores), spec.workers, stripes_for(spec.workers))
     return range(
@@ -116,7 +120,15 @@ def capacity_of(
         if machine not in cluster.keepers
     }
     return Capacity(
-        cores, memory, disk_bytes, cluster.keepers, ailing, known, free_disks=free, removed=removed
+        cores,
+        memory,
+        disk_bytes,
+        cluster.keepers,
+        ailing,
+        known,
+        cluster.with_gpus,
+        free_disks=free,
+        removed=removed,
     )
 
 

@@ -168,6 +168,7 @@ class MachineView(Health, frozen=True, kw_only=True):
     keeper: bool
     scheduler: bool
     cores: float
+    gpus: int = 0
     slow: list[Slow] = []  # as the jobs that run on it find it
 
 

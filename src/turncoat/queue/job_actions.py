@@ -68,6 +68,8 @@ class JobActions:
 
     def prepare(self, job: Job) -> None:
         """Build the bundle, open the run in the ledger, and put the bundle on a majority of keepers."""
+        if job.need.gpus and self._index not in self._cluster.with_gpus:
+            raise NotNow("waits for a keeper with a GPU, which prepares it")
         package = self._job_files.need(job.package)
         with self._job_files.blobs.scratch() as scratch:
             try:

@@ -174,6 +174,7 @@ def view_machines(cluster: Cluster, table: Table) -> list[MachineView]:
             keeper=machine.keeper,
             scheduler=index == table.board.machine and index in up,
             cores=machine.cores,
+            gpus=machine.gpus or 0,
             slow=[each for each in slow if each.machine == index],
         )
         for index, machine in enumerate(cluster.machines[: len(listed.machines)])  # more may be added

@@ -26,6 +26,7 @@ class Room(Struct, frozen=True, array_like=True):
     disk_bytes: float = 0.0  # of the keepers
     host_disk_bytes: float = 0.0  # not over all, but on each of a job's machines that is no keeper
     bundle_bytes: float = 0.0  # the part of `disk_bytes` that is taken once the job is prepared
+    gpus: bool = False  # whether it takes all those of its machines
 
 
 @dataclass(frozen=True)
@@ -70,12 +71,14 @@ class Capacity:
     free_disks: Mapping[int, float] = field(default_factory=dict, kw_only=True)  # but for the keepers'
     ailing: Collection[int] = ()  # machines to use only if there is no other
     known: int | None = None  # how many machines every node knows, if not all
+    with_gpus: Collection[int] = ()
     removed: Mapping[int, bool] = field(default_factory=dict, kw_only=True)  # with whether each still works
 
     def share(self, need: Room) -> float:
-        """The share of the cluster that a need takes, by the scarcer of cores and memory."""
+        """The share of the cluster that a need takes, by the scarcest of cores, memory and GPUs."""
         cores, memory_bytes = sum(self.cores[m] for m in self.memory_bytes), sum(self.memory_bytes.values())
-        return min(1.0, max(need.cores / cores, need.memory_bytes / max(memory_bytes, 1))) if cores else 0.0
+        shares = need.gpus / max(1, len(self.with_gpus)), need.memory_bytes / max(memory_bytes, 1)
+        return min(1.0, max(need.cores / cores, *shares)) if cores else 0.0
 
 
 def memory_of(need: Room, machines: Sequence[int], cores: Sequence[float]) -> dict[int, float]:
@@ -95,6 +98,7 @@ class Pool:
         self._loads: dict[int, float] = defaultdict(float)
         self._memory_bytes: dict[int, float] = defaultdict(float)
         self._hosts: Counter[int] = Counter()
+        self._gpu_jobs: Counter[int] = Counter()
         self._disk_bytes = 0.0
         for task in tasks:
             self.add(task)
@@ -106,6 +110,7 @@ class Pool:
             self._loads[machine] += sign * load
             self._memory_bytes[machine] += sign * memory_bytes
             self._hosts[machine] += sign
+            self._gpu_jobs[machine] += sign * task.need.gpus
         self._disk_bytes += sign * task.need.disk_bytes
 
     def load_of(self, need: Room, machines: Sequence[int]) -> float:
@@ -123,7 +128,7 @@ class Pool:
         kept = [machine for machine in task.machines if machine in up and machine not in task.unfit]
         wanted = min((len(task.machines) or self._width(task)) - len(kept), len(others))
         if not (kept or wanted):
-            return "machines"
+            return "GPUs" if task.need.gpus else "machines"
         while True:
             machines = self._seat(task, kept, others[:wanted])
             lacks = self._lacks(task.need, machines, limits)
@@ -165,14 +170,20 @@ class Pool:
             load = self._loads[machine] + KEEPER_LOAD * (machine in capacity.keepers)
             return machine in capacity.ailing or self._is_short(task, machine), round(load, 6), machine
 
-        return sorted(capacity.memory_bytes.keys() - {*task.machines, *task.unfit}, key=rank)
+        return sorted(
+            self._suited(task, capacity.memory_bytes.keys() - {*task.machines, *task.unfit}), key=rank
+        )
+
+    def _suited(self, task: Task, machines: Iterable[int]) -> list[int]:
+        return [machine for machine in machines if not task.need.gpus or machine in self._capacity.with_gpus]
 
     def _is_short(self, task: Task, machine: int) -> bool:
         return task.need.host_disk_bytes > self._capacity.free_disks.get(machine, float("inf"))
 
     def _width(self, task: Task) -> int:
         """More than it wants, if fewer machines could not hold it in memory."""
-        sizes = sorted(self._capacity.memory_bytes.values(), reverse=True)
+        memory_bytes = self._capacity.memory_bytes
+        sizes = sorted((memory_bytes[machine] for machine in self._suited(task, memory_bytes)), reverse=True)
         widths = range(task.width, task.width + 1 if task.exact else len(sizes) + 1)
         return next(
             (k for k in widths if k > len(sizes) or k * sizes[k - 1] >= task.need.memory_bytes), task.width
@@ -183,7 +194,7 @@ class Pool:
             spares = iter(added)
             seats = (machine if machine in kept else next(spares, machine) for machine in task.machines)
             return tuple(machine for machine in seats if machine not in self._capacity.removed)
-        known = range(len(self._capacity.cores))[: self._capacity.known]
+        known = self._suited(task, range(len(self._capacity.cores))[: self._capacity.known])
         down = [m for m in known if m not in self._capacity.memory_bytes and m not in self._capacity.removed]
         lacking = max(0, task.width - len(added)) if task.exact or task.remaining_s >= LONG_S else 0
         return tuple(sorted([*added, *down[:lacking]]))
@@ -193,7 +204,9 @@ class Pool:
         for machine, memory_bytes in memory_of(need, machines, self._capacity.cores).items():
             if machine not in sizes:
                 continue
-            if self._memory_bytes[machine] + memory_bytes > sizes[machine] + 1:
+            if need.gpus and self._gpu_jobs[machine]:
+                lacks[machine] = "GPUs"
+            elif self._memory_bytes[machine] + memory_bytes > sizes[machine] + 1:
                 lacks[machine] = "memory"
             elif self._loads[machine] + load > limits[machine] + 1e-6 or self._hosts[machine] >= MAX_HOSTS:
                 lacks[machine] = "cores"

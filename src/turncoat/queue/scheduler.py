@@ -138,11 +138,17 @@ class Scheduler:
     def _is_fit(self) -> bool:
         """A keeper that cannot prepare, score and store leaves the office to one that can."""
 
-        def rank(health: Health | None) -> tuple[bool, bool]:
-            return (True, True) if health is None else (not health.can_schedule, is_full(health))
+        def rank(keeper: int, health: Health | None) -> tuple[bool, bool, bool]:
+            lacks_gpus = not self._cluster.machines[keeper].gpus
+            return (
+                (True, True, True)
+                if health is None
+                else (not health.can_schedule, is_full(health), lacks_gpus)
+            )
 
-        up, own = self._table.up(), rank(self._table.up(OWN_SILENCE_S).get(self._machine.index))
-        return all(own <= rank(up.get(keeper)) for keeper in self._cluster.keepers)
+        index = self._machine.index
+        up, own = self._table.up(), rank(index, self._table.up(OWN_SILENCE_S).get(index))
+        return all(own <= rank(keeper, up.get(keeper)) for keeper in self._cluster.keepers)
 
     def _send(self, job_action: Callable[[Job], object], job: Job) -> None:
         key = job.id, job_action
@@ -185,10 +191,11 @@ class Scheduler:
 
     def _attend(self, job: Job) -> None:
         refusals, healths = self._refusals(job), self._table.healths.values()
+        suited = self._cluster.with_gpus if job.need.gpus else self._cluster.members
         if job.bundle is None:
             if not job.plugins:
                 self._send(self._job_actions.prepare, job)
-        elif refusals and {*refusals, *job.unfit}.issuperset(self._cluster.members):
+        elif refusals and {*refusals, *job.unfit}.issuperset(suited):
             self._table.end(job, "failed", f"every machine was turned away: {refusals[min(refusals)]}")
         elif self._has_lost_unlisted(job):
             self._table.change(job, machines=job.placed(len(self._cluster.machines)))

@@ -44,6 +44,7 @@ from turncoat.server.node import EXIT_REMOVED
 from turncoat.system.claims import Claims
 from turncoat.system.family import await_death, family, session
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, write_atomically
+from turncoat.system.gpus import gpu_names
 from turncoat.system.processes import ProcessEntry, read_processes, write_processes
 
 DEFAULT_MACHINES = 4
@@ -80,7 +81,7 @@ def _prepare(folder: Path, machines: int | None, claims: Claims) -> None:
     if (folder / BUNDLE).exists():
         raise BadRequest(f"{folder} is the folder of a run. Name another for a cluster.")
     if not file.exists():
-        write_local_cluster(folder, machines or DEFAULT_MACHINES)
+        write_local_cluster(folder, machines or DEFAULT_MACHINES, gpus=len(gpu_names()))
         return
     cluster = load_cluster(file)
     if not all(is_loopback(machine.address) for machine in cluster.machines):

@@ -115,6 +115,13 @@ def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> 
     healths = {machine: health for machine, health in context.table.healths.items() if machine in members}
     if (checked.machines or 0) > count:
         raise BadRequest(f"--machines: accepts 1 to {count}, which is how many the cluster has.")
+    with_gpus = set(context.cluster.with_gpus)
+    if demand.need.gpus and with_gpus.isdisjoint(context.cluster.keepers):
+        raise BadRequest(
+            'compute.device: "cuda" needs a keeper with `gpus` in the cluster file, and none has.'
+        )
+    if demand.need.gpus and (checked.machines or 0) > len(with_gpus):
+        raise BadRequest(f"--machines: accepts 1 to {len(with_gpus)}, which is how many have GPUs.")
     if len(healths) < count:
         return
     width = demand.width if checked.machines else count

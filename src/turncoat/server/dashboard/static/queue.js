@@ -29,7 +29,8 @@ const space = (label, free, total) => gauge(label, total ? 1 - free / total : 0,
 
 /** Without a quorum a node knows only who answers it. */
 function machineCard(machine, quorum) {
-  const roles = [machine.keeper && "keeper", machine.scheduler && "scheduler", machine.leaving && "leaving"].filter(Boolean);
+  const gpus = machine.gpus && (machine.gpus === 1 ? "1 GPU" : `${machine.gpus} GPUs`);
+  const roles = [machine.keeper && "keeper", machine.scheduler && "scheduler", machine.leaving && "leaving", gpus].filter(Boolean);
   const jobs = machine.jobs.length === 1 ? "1 job" : `${machine.jobs.length} jobs`;
   const gauges = () => [
     gauge("CPU", machine.load, `${Math.round(100 * machine.load)}% of ${number(machine.cores)} cores`),
