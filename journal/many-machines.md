@@ -120,3 +120,24 @@ and on 4 machines an empty round took 1 and 10.7 MB took 29. Hypervisors stole a
 - **The tunnel takes 2.8 core-ms for each MB** that a machine sends, with as much received: 62 in a step, beside 177 for the host, 63 for 32 workers and 23 for the node. The leader takes 22 more.
 - At 60M the waits are 4.2 of 5.2 s. Packing takes 113 ms and adding 152.
 - 4, 8 and 16 machines are equally fast within the noise. More of them only meet the worst machine more surely.
+
+## The figures of 0.4.0
+
+The headline at rate 0.004, beside plain sockets that move the same bytes.
+
+| Machines × cores | Case | Median step, ms | Probe | 0.3.3 | Limit | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 × 8; 8 × 8 | Headline | 307; 214 | | | Processor | |
+| 16 × 8 | Headline | 221, 260, 238 | 61 to 75 | 425, 425, 442 | Ten rounds in series | 2.5 times 0.3.3: **missed**, at 1.8 |
+| | ... MB sent by each | 15.0 to 16.5 | | 36 | | 16 |
+| | 3 iterations | 291, 274, 323 | | 511, 567, 606 | | 2.5 times: **missed**, at 1.9 |
+| | Stripes | 301, 428, 355 | 281 for 60 MB | | Bytes | 1.4 probes: **one run had 1.52** |
+| 32 × 4 | Headline | 211, 214 | | | Rounds | |
+| 64 × 4 | Headline, on stripes | 284. A first commit takes 3 to 12 s | 77 | No step | Rounds, which grow | 1.5 probes and the gradients: **missed** |
+| | 2,048 workers | 406 | 77 | | | The same: **missed** |
+| 64 × 4 and 64 × 2 | 4,096 workers | 1,226 | | | Not profiled | Commits and verifies |
+| 12 × 8 | 60M parameters | 5,700 | | | Bytes and processor | |
+| 16 × 8 | 60M parameters | 4,200, 4,800, in 16 to 18 GB each | 1,700 | 7,900 | Bytes, which computing does not overlap | 2,000: **missed** |
+| 64 × 4 | 60M parameters | 7,000 to 20,000 | | | The slowest machine | |
+
+One machine that lost 5% of its packets left 46% of the speed. A power loss every 15 s left 87%, with gaps of 0.46 to 0.69 s, a p99 of 0.62 s and 97% of honest inputs.

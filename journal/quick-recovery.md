@@ -53,13 +53,29 @@ the next were asked for, so each host needed 1.9 GB of new pages on its loop. Th
 
 A keeper gave an aggregate about as fast as the run made one, so with quicker steps no host would ever have come back.
 
-Those changes (60c8114) have run only in network namespaces on four cores, with 48 workers and steps of 0.15 s. There a machine that was killed, paused or cut off left its workers out for
+Those changes (60c8114) first ran in network namespaces on four cores, with 48 workers and steps of 0.15 s. There a machine that was killed, paused or cut off left its workers out for
 two to four steps. Going home cost them none in eleven returns, one of them after a probation. A run of 640 steps on eight machines with five such faults verified.
 
 - When two machines were cut off together and one held a copy of the other's, that worker stayed out until the cut healed. The copy before is older than the models that are kept.
 - A returning host first asked for a parent wherever the newest copy lay. In the steps that copy parents that could be a disk, and its workers then missed a step. It now asks where the worker runs.
 
 With one of 16 machines away, four of the others hold five of the 64 stripes, and so send 17% more. 256 stripes would make that 5%, but they change a run's bits, and were not tried.
+
+## With four rounds
+
+One run of each on c21f8fc, on 16 Zen 3 machines, read from the hosts' lines about late steps. [The figures](../docs/figures.md#on-real-machines) have the totals. No log had a traceback.
+
+- **The main job's loss** costs 0.55 to 0.84 s, beside a calm step of 0.14. The new attempt comes 0.22 to 0.32 s after the last commit, or 0.50 with a new leader. In the three losses that were read its step is built about 0.3 s later,
+  but reported only after the next step's crafting, which adds 0.2. Workers were out for three steps, and for two when the leader was lost.
+- **Each return costs 0.54 to 0.61 s**, though no worker misses a step. The preview comes at 0.14 s and the build at 0.36, and the reports again wait until 0.55. The losses and returns, eleven steps in 459, set the p99.
+- **At 60M the loss** came just after the commit of step 15, and cost 5.55 s: a new leader at 0.93, the build at 3.35, and the reports at 4.96 to 5.51. Replays took 3.8 to 4.8 s, over only 6 to 14 steps.
+  The next steps took 3.7 and 5.7 s, and the second had all 512.
+- **At 60M the return costs more than the loss.** While the host caught up a step took 5.6 s, of which the keepers needed 3.1 to store it. The host was admitted 9.9 s after its start, but had its lost parents back only
+  3 s later, and then needed 2.4 s for its first inputs, against 0.7. That step took 9.2 s. Admitting it after the parents was not tried.
+- No worker missed a step from 18 to 45, and every host went on computing inputs and sending its share. That run's events were not kept, so it is not known whether one was named slow for a moment.
+
+On 64 machines some nodes took 10 or 20 s for a job's files, where others took 0.1. Those are multiples of `UPSTREAM_S`, the wait for the machine above in the tree. Why it ran out was not found.
+Their joining cost steps of 0.5 to 1.0 s. The first runs ended before or just after all had joined, so a second cluster had to say what a step takes with all 64, and whether they end with the hash of 16.
 
 ## A step that was already proposed
 
