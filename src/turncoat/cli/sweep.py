@@ -15,6 +15,7 @@ from turncoat.cli.report import REPORT_FILE
 from turncoat.spec.sweep import load_sweep
 
 EXPORT_FOLDER = "export"
+NOTABLE_BYTES = 10**7  # the least that a figure of the disk can show
 
 
 def sweep(
@@ -33,7 +34,7 @@ def sweep(
     from turncoat.simulate.batch import Ending, SweepNeeds, check_sweep, simulate_all
 
     def tell(needs: SweepNeeds) -> None:
-        if needs.kept_bytes:
+        if needs.kept_bytes and (dry_run or needs.most_bytes >= NOTABLE_BYTES):
             print(needs, file=sys.stderr)
 
     if dry_run:
