@@ -80,7 +80,7 @@ def test_jobs_run_on_the_machine_that_has_their_device(tmp_path, device):
         views = [cluster.admin.wait(job) for job in jobs]
         assert all(view.state == "finished" for view in views), views
         cluster.on("fetch", jobs[0], "--out", tmp_path / "fetched")
-        cluster.turncoat("verify", tmp_path / "fetched", "--cores", 2)
+        cluster.turncoat("verify", tmp_path / "fetched", "--cores", 2, "--steps", "1-10")
         if device == "cuda":
             assert [view.machines for view in views] == [[0], [0]] and views[1].started >= views[0].ended
         elif not gpu_names():

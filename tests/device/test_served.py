@@ -51,10 +51,10 @@ NO_MEMORY = "torch.empty(1 << 40, device=x.device) if x.is_cuda else bytearray(1
 def test_a_device_computes_what_a_worker_would_by_itself(tmp_path, device, tables):
     tasks = served_task(tmp_path, device, **tables)
     model, layout = tasks[0].initial_model, tasks[0].layout
-    noise = np.random.default_rng(0).normal(size=(16, len(model)))
-    nudged = (model * (1 + 3e-7 * noise)).astype(
-        np.float32
-    )  # rounding decides the side of a ReLU at its kink
+    # A GPU's rounding decides the side of a ReLU at its kink.
+    nudges = 16 * (device == "cuda" and tables["model"]["name"] == "resnet")
+    noise = np.random.default_rng(0).normal(size=(nudges, len(model)))
+    nudged, tolerance = (model * (1 + 3e-7 * noise)).astype(np.float32), 2e-3 if device == "cuda" else 1e-5
 
     def fewer(x, y):
         return x[1:], torch.where(y == y.max(), -100, y)[1:]
@@ -68,7 +68,7 @@ def test_a_device_computes_what_a_worker_would_by_itself(tmp_path, device, table
         lambda task, model: np.array(task.evaluate(model)),
     ):
         served, plains = figures(tasks[0], model), (figures(tasks[1], each) for each in [model, *nudged])
-        assert any(np.linalg.norm(served - plain) <= 2e-3 * np.linalg.norm(plain) for plain in plains)
+        assert any(np.linalg.norm(served - plain) <= tolerance * np.linalg.norm(plain) for plain in plains)
 
 
 @pytest.mark.parametrize(
