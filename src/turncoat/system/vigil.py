@@ -32,7 +32,7 @@ class Vigil:
         if file >= 0:
             os.ftruncate(file, _BYTES)
         self.shared = memoryview(mmap.mmap(file, _BYTES)).cast("d")
-        self._block = self._part = 0.0
+        self._block, self._part = (0.0, 0.0), 0.0
         self._clock = HangClock(0.0)
         self.verdict = ""  # how the process hung
 
@@ -52,8 +52,8 @@ class Vigil:
         if part != self._part:
             self._part = part
             self._clock.on_progress()
-        if block != self._block or not limit_s:
-            self._block, self._clock = block, HangClock(limit_s)
+        if (block, limit_s) != self._block or not limit_s:  # the limit may be new before the count is
+            self._block, self._clock = (block, limit_s), HangClock(limit_s)
         elif verdict := self._clock.look(pid):
             self.verdict = verdict
             with contextlib.suppress(ProcessLookupError):
