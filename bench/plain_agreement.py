@@ -14,7 +14,7 @@ import numpy as np
 import torch
 from plain_headline import CLASSES, PIXELS, WARM_UP_STEPS, Experiment, standard_z
 
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import decode_snapshot
 from turncoat.results.files import BUNDLE, read_summary

@@ -34,7 +34,7 @@ any machine left mends itself. A spare only gives back speed, and room for the n
 | --- | --- |
 | Longer times only | A heal can fall on any time. Not enough |
 | No spare while the job goes on | A job on four machines would go on with three, and the next fault would stall it |
-| Longer times, 8 s of calm after any return, and a restart only if it is short and pays | Chosen: `queue/spares.py` |
+| Longer times, 8 s of calm after any return, and a restart only if it is short and pays | Chosen: `queue/policy/spares.py` |
 
 On one computer, with 512 workers on four machines and their parents at hand, the restart was a gap of 3.2 s at 0.22 s a step. On the same computer
 at a load of 270, with steps of 0.8 s and more, it was 14.5 s. So the estimate is 2 s and twelve steps at the job's present speed, and such a job is now left alone.
@@ -140,7 +140,7 @@ For 8,192 workers it is over 30, on any links.
 | A cost for each machine in the estimate | Right for one network on one day: the empty round went from 2 to 7 ms in ten minutes. Not built |
 | Nodes probe their links | Says nothing of a defense's rounds, or of the worst machine. Not built |
 | A running job tries widths | It would help the first long job too. But each trial is two restarts in the middle of a measurement. Not built |
-| Ended jobs leave their median step and their gradients' time, and the next of their kind goes by those | Chosen: `queue/widths.py` |
+| Ended jobs leave their median step and their gradients' time, and the next of their kind goes by those | Chosen: `queue/policy/widths.py` |
 
 If a step is W/k + a + c·k on k machines, it is past its best only where gradients take under half of it. Halving at a share of s costs at most s.
 We first tried half only under 15%, and a pool of that form then settled on 12 machines where 7 were 10% faster. Under a third, at most 6% is left. The rule was tried on such

@@ -21,7 +21,7 @@ A process that loads a model is that model's for good, and builds it once. What 
 | `simulate`, `verify`, replays | In the pool's *founder*, a fork between the caller and the pool |
 | A check or a bundle | In forks (`training/forked.py`). One runs the top level, and its own forks build |
 | The scorer | Once. Each score is a fork of that process, so no cache reaches the next |
-| The root gradient | In a process of its own (`host/root.py`). A built-in model stays in the host |
+| The root gradient | In a process of its own (`host/aggregation/root.py`). A built-in model stays in the host |
 | `Run.state_dict` | In a clean process |
 
 A data plug-in's `load` is a fork too, and its arrays come back as .npy. A fork's errors are raised in its caller, and its death becomes the

@@ -14,7 +14,7 @@ to preview, seal, ask owners, reseal and make the record, and the two had drifte
 | Both drivers call one set of step functions | `simulate` stays a plain sequence | The order of a step, which is what drifts, is still written twice |
 | `simulate` provides `Ports`, as a cluster of one machine (chosen) | The leader and the host decide everything, once | Python for messages, and a few ports with nothing to do |
 
-The first is built too, for the arithmetic alone: `host/step.py` crafts, combines, builds and notes for hosts, `simulate` and
+The first is built too, for the arithmetic alone: `host/aggregation/step.py` crafts, combines, builds and notes for hosts, `simulate` and
 replays. So `simulate` holds only what a process pool does in place of workers. Three things needed care:
 
 - **The clock stands still**, and the run waits for everyone. A silent worker therefore gives an answer that cannot be used. When

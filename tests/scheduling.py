@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 import turncoat
-from turncoat.ledger.member import find_etcd
+from turncoat.ledger.quorum.member import find_etcd
 from turncoat.spec import SpecError
 
 CLUSTER_CORES = 2

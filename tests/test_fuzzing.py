@@ -18,7 +18,7 @@ from safetensors.numpy import save
 
 from tests.lab.small_runs import simulated, stored_file
 from turncoat.lab.notes import Notes
-from turncoat.ledger.wal import read_disk
+from turncoat.ledger.quorum.wal import read_disk
 from turncoat.protocol.manifest import FormatError
 from turncoat.queue import submission
 from turncoat.report.contents import gather

@@ -12,7 +12,7 @@ from tests.scheduling import UNMARKED
 ROOT = Path(__file__).parents[1]
 STARTS_ETCD = """
 import subprocess, pytest
-from turncoat.ledger.member import check_etcd, find_etcd
+from turncoat.ledger.quorum.member import check_etcd, find_etcd
 
 def start():
     subprocess.run([find_etcd(), "--data-dir=nowhere", "--version"], env={}, check=True)

@@ -27,7 +27,7 @@ from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.protocol.lead import Status
-from turncoat.queue.blobs import Blobs
+from turncoat.queue.files.blobs import Blobs
 from turncoat.queue.job import NODE_FOLDER, Job
 from turncoat.queue.table import Table
 from turncoat.results.files import METRICS_FILE, STEPS_FILE, read_metrics, read_steps

@@ -16,7 +16,7 @@ import msgspec
 
 from checks.promises.evidence import CLIENTS, RECALL, RECEIPTS, Answer, Convicted, Recall, Receipt, Step
 from turncoat.ledger.cluster import load_cluster
-from turncoat.ledger.keys import BROWSERS_CA_NAME
+from turncoat.ledger.trust.keys import BROWSERS_CA_NAME
 from turncoat.queue.access import admin_token, url_of
 from turncoat.system.files import append_line, write_atomically
 

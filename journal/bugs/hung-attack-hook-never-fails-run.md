@@ -3,7 +3,7 @@
 - **Found by** a model tester of the step and its audits, under the default `late = "drop"`.
 - **Cause.** The worker's error answered a request that had been withdrawn, and was dropped. It had to be, since such a request's buffers may
   have been reused. And a run that is shorter than the hang limit ends before there is any error.
-- **Fix.** `host/roll_call.py`. The withdrawn requests of a worker with an attack plug-in keep their buffers until it answers a roll call, so
+- **Fix.** `host/requests/roll_call.py`. The withdrawn requests of a worker with an attack plug-in keep their buffers until it answers a roll call, so
   their errors count. The last step waits for that answer, unless the worker is paused. A hook that holds the GIL, or kills 8 processes in
   a row, ends the run too.
 - **Cost.** Each late attacker holds one state and its crafted vectors. The last step waits for hooks that still run.

@@ -73,7 +73,7 @@ def defend(rows):
 """
 CRASHING_HOST = """
 import ctypes, os
-from turncoat.host.teamwork import Teamwork
+from turncoat.host.aggregation.teamwork import Teamwork
 
 def combine(self, begin, version, seal, *rest, sound=Teamwork.combine):
     if seal.step == 3:

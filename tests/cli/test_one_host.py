@@ -9,9 +9,9 @@ import pytest
 
 from tests.cli.test_parents import ATTACKS, host_logs, replayed_steps
 from tests.support import eventually
-from turncoat.host.parent_copies import FOLDER, Copy
+from turncoat.host.copies.parent_copies import FOLDER, Copy
 from turncoat.launch import local
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.record import COPY_PERIOD, decode_record
 from turncoat.spec import spec_from_dict
 

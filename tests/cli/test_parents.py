@@ -10,9 +10,9 @@ import pytest
 
 from tests import command
 from tests.support import eventually
-from turncoat.host.inputs import SAVED
-from turncoat.host.parent_copies import FOLDER
-from turncoat.ledger.history import FolderHistory
+from turncoat.host.copies.parent_copies import FOLDER
+from turncoat.host.requests.inputs import SAVED
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import COPY_PERIOD, decode_record, outcome_of
@@ -89,7 +89,7 @@ SHORT_KEEPERS = """
 import sys
 
 if "keeper" in " ".join(sys.orig_argv):
-    from turncoat.ledger import window
+    from turncoat.ledger.files import window
 
     window.free_disk_bytes = lambda _: 0
 """

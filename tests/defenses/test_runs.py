@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.lab.small_runs import simulated, verdict
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.replay.rebuild import state_after
 from turncoat.spec import PluginError
 from turncoat.spec.memory import (

@@ -2,8 +2,8 @@
 
 from dataclasses import replace
 
-from turncoat.queue import fair
-from turncoat.queue.pool import Capacity, Pool, Room, Task
+from turncoat.queue.policy import fair
+from turncoat.queue.policy.pool import Capacity, Pool, Room, Task
 
 POOL = Capacity([8] * 6, dict.fromkeys(range(6), 100e9), 100e9, keepers=[0, 1, 2], with_gpus=[1, 4])
 

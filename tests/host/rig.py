@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from tests.support import PATIENCE_S
 from turncoat.exchange.threads import Inbox
-from turncoat.host.inputs import Inputs
-from turncoat.host.intake import Intake, Outboxes
+from turncoat.host.requests.inputs import Inputs
+from turncoat.host.requests.intake import Intake, Outboxes
+from turncoat.host.requests.workers import Live, Workers
 from turncoat.host.services import Services
-from turncoat.host.workers import Live, Workers
 from turncoat.kernels.codec import encode_input
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.manifest import Manifest

@@ -12,9 +12,9 @@ import pytest
 
 from tests.host.rig import WORKER, Rig, until
 from tests.support import eventually
-from turncoat.host import script_watch, starving
-from turncoat.host.roll_call import PATIENCE
-from turncoat.host.script_watch import LOOK_S, STILL_S, ScriptWatch
+from turncoat.host.requests import script_watch, starving
+from turncoat.host.requests.roll_call import PATIENCE
+from turncoat.host.requests.script_watch import LOOK_S, STILL_S, ScriptWatch
 from turncoat.worker.arena import slate_offset
 from turncoat.worker.slate import SLATE_BYTES, Slate
 

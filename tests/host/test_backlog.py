@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.host.rig import Rig, until
-from turncoat.host.workers import TELL_STEPS
+from turncoat.host.requests.workers import TELL_STEPS
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import NOTHING, hash_of

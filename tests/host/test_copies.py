@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from tests.ledger.rig import GENESIS, make_step
 from tests.support import eventually
-from turncoat.host import parent_copies
-from turncoat.host.lone_copy import LoneCopy
-from turncoat.host.parent_copies import AGGREGATE, Copy, CopyFolder, Get, Holders, Put, Reply
-from turncoat.host.rolling_copy import COPY_STEPS, RollingCopy
-from turncoat.ledger.store import Store, store_folder
+from turncoat.host.copies import parent_copies
+from turncoat.host.copies.lone_copy import LoneCopy
+from turncoat.host.copies.parent_copies import AGGREGATE, Copy, CopyFolder, Get, Holders, Put, Reply
+from turncoat.host.copies.rolling_copy import COPY_STEPS, RollingCopy
+from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.record import COPY_PERIOD, Standing, decode_record, encode_record, outcome_of
 from turncoat.protocol.statements import hash_of
 from turncoat.protocol.storing import SPREAD_STEPS, Storing

@@ -2,7 +2,7 @@
 
 import pytest
 
-from turncoat.host.crash_loop import CRASH_FILE, MAX_CRASHES, CrashLoop
+from turncoat.host.health.crash_loop import CRASH_FILE, MAX_CRASHES, CrashLoop
 
 SEGFAULT = "was killed by signal 11"
 

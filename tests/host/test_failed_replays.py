@@ -13,12 +13,14 @@ import pytest
 
 from tests.support import eventually
 from turncoat.exchange.mesh import Directory
-from turncoat.host import copy_server, parent_copies, recovery, troubles
-from turncoat.host.copy_server import CopyServer
-from turncoat.host.parent_copies import Copy, CopyFolder, Holders, Reply
+from turncoat.host.catching_up import recovery
+from turncoat.host.catching_up.recovery import FAILURES, Recovery
+from turncoat.host.copies import copy_server, parent_copies
+from turncoat.host.copies.copy_server import CopyServer
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, Holders, Reply
+from turncoat.host.copies.rolling_copy import RollingCopy
+from turncoat.host.health import troubles
 from turncoat.host.real_ports import RealPorts
-from turncoat.host.recovery import FAILURES, Recovery
-from turncoat.host.rolling_copy import RollingCopy
 from turncoat.kernels.examine import Examined
 from turncoat.launch.machine import Machine
 from turncoat.ledger.errors import Unavailable

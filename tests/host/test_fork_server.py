@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from tests.host.rig import until
-from turncoat.host.children import ForkServer
+from turncoat.host.requests.children import ForkServer
 from turncoat.spec import spec_from_dict
 from turncoat.worker.frames import Plan
 

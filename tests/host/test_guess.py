@@ -9,7 +9,7 @@ pytestmark = pytest.mark.cluster
 # The guess of the preview lacks a worker in step 3. The lab's forecast lacks one in step 5, and has the wrong
 # vector in step 9.
 WATCHED = """
-from turncoat.host.guess import Guess
+from turncoat.host.aggregation.guess import Guess
 from turncoat.lab.adversary import Adversary
 
 def copies(self, step, sound=Adversary.copies):

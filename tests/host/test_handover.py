@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from tests.ledger.rig import make_step
-from turncoat.host.handover import Handed, Handover
-from turncoat.host.restoring import GAIN, Restoring
+from turncoat.host.catching_up.handover import Handed, Handover
+from turncoat.host.catching_up.restoring import GAIN, Restoring
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing, decode_record, encode_record, encode_snapshot, outcome_of
 from turncoat.protocol.statements import NOTHING, hash_of

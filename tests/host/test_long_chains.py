@@ -12,7 +12,7 @@ from turncoat.defenses.rules.centered_clip import MAX_ITERATIONS, CenteredClip
 from turncoat.exchange.group import Group
 from turncoat.exchange.mailbox import Mailbox
 from turncoat.exchange.sums import Sums
-from turncoat.host.owner_work import hand_out_sums
+from turncoat.host.audits.owner_work import hand_out_sums
 from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt, Member, Ticket

@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.participation import line

@@ -11,12 +11,12 @@ import numpy as np
 import pytest
 
 from turncoat.exchange.mesh import Directory
-from turncoat.host import understudies
-from turncoat.host.copy_server import CopyServer
-from turncoat.host.gauges import RecoveryWork
-from turncoat.host.parent_copies import Copy, CopyFolder, Holders, Reply
-from turncoat.host.quick_replay import QuickReplay
-from turncoat.host.recent_models import RecentModels
+from turncoat.host.catching_up import understudies
+from turncoat.host.catching_up.quick_replay import QuickReplay
+from turncoat.host.copies.copy_server import CopyServer
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, Holders, Reply
+from turncoat.host.copies.recent_models import RecentModels
+from turncoat.host.health.gauges import RecoveryWork
 from turncoat.protocol.model_turns import KEPT_STEPS, is_turn_of, kept_bytes, shifts_for
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing

@@ -8,10 +8,11 @@ import pytest
 
 from tests.support import eventually
 from turncoat.exchange.mesh import Directory
-from turncoat.host import copy_server, recovery
-from turncoat.host.copy_server import CopyServer
-from turncoat.host.parent_copies import Copy, CopyFolder, Reply
-from turncoat.host.recovery import Recovery
+from turncoat.host.catching_up import recovery
+from turncoat.host.catching_up.recovery import Recovery
+from turncoat.host.copies import copy_server
+from turncoat.host.copies.copy_server import CopyServer
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, Reply
 from turncoat.protocol.messages import Attempt, Begin, Member
 from turncoat.protocol.record import Standing
 from turncoat.spec.schema import Spec

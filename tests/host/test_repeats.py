@@ -7,9 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from turncoat.host import referees as module
-from turncoat.host.repeats import FIRST, LATER, Repeats
-from turncoat.host.workers import Live
+from turncoat.host.audits import referees as module
+from turncoat.host.audits.repeats import FIRST, LATER, Repeats
+from turncoat.host.requests.workers import Live
 from turncoat.protocol.statements import NOTHING, Statement, hash_of
 from turncoat.spec.schema import DefenseSpec, ModelSpec, Spec
 from turncoat.system import hangs

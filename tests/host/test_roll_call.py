@@ -6,7 +6,7 @@ import subprocess
 import psutil
 
 from tests.support import eventually
-from turncoat.host.roll_call import LOOK_S, MAX_DEATHS, PATIENCE, RollCall
+from turncoat.host.requests.roll_call import LOOK_S, MAX_DEATHS, PATIENCE, RollCall
 
 
 def test_only_deaths_in_a_row_with_a_request_in_hand_count():

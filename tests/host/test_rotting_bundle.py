@@ -11,7 +11,7 @@ import pytest
 
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.training.bundles import clouds, make_task, new_input
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.manifest import read_manifest
 from turncoat.results.files import read_metrics
 from turncoat.results.score import Scorer

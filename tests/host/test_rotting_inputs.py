@@ -5,7 +5,7 @@ import pytest
 ROT = """
 import os, sys
 if "host_main" in " ".join(sys.orig_argv):
-    from turncoat.host.combining import Combining
+    from turncoat.host.aggregation.combining import Combining
 
     def rot(self, group, exchange, version, inputs, *more, sound=Combining.METHOD):
         if version.standing.step == 5:
@@ -17,7 +17,7 @@ if "host_main" in " ".join(sys.orig_argv):
 """
 SLOW_NOTES = """
     import time
-    from turncoat.host.step import Step
+    from turncoat.host.aggregation.step import Step
 
     Step.note = lambda self, *more, note=Step.note: time.sleep(0.5 * (self.number == 5)) or note(self, *more)
 """

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tests.host.team import Team
 from turncoat.bundle.bundle import build_bundle
-from turncoat.host.combining import Combining, Course, Sealed
+from turncoat.host.aggregation.combining import Combining, Course, Sealed
 from turncoat.lab.adversary import make_lab
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version

@@ -7,8 +7,8 @@ import pytest
 
 from tests.host.rig import WORKER, Rig, until
 from tests.host.test_answers import assert_only_the_next_is_heard
-from turncoat.host import children
-from turncoat.host.roll_call import MAX_DEATHS, RollCall
+from turncoat.host.requests import children
+from turncoat.host.requests.roll_call import MAX_DEATHS, RollCall
 from turncoat.worker.frames import decode_order, encode_answer
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.support import eventually
-from turncoat.host.trailing import KEPT_STEPS, Shares, Trailing
+from turncoat.host.catching_up.trailing import KEPT_STEPS, Shares, Trailing
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.layout import Layout

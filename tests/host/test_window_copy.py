@@ -10,10 +10,10 @@ import pytest
 from tests.host.test_copies import SPEC, WORKERS, standing_at, step_of
 from tests.ledger.test_store import grow, open_store
 from tests.support import eventually
-from turncoat.host import window_copy
-from turncoat.host.parent_copies import AGGREGATE, SNAPSHOT, Copy, CopyFolder
-from turncoat.host.window_copy import Confirmer, WindowCopy
-from turncoat.ledger.history import FolderHistory
+from turncoat.host.copies import window_copy
+from turncoat.host.copies.parent_copies import AGGREGATE, SNAPSHOT, Copy, CopyFolder
+from turncoat.host.copies.window_copy import Confirmer, WindowCopy
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import encode_snapshot
 from turncoat.replay.copied_history import CopiedHistory

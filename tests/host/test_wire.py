@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 from tests.support import PATIENCE_S
-from turncoat.ledger import wire
-from turncoat.ledger.wire import Channel, WireError
+from turncoat.ledger.network import wire
+from turncoat.ledger.network.wire import Channel, WireError
 
 SECRET = bytes(range(32))
 HANDSHAKE_BYTES = 64

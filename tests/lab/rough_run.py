@@ -4,8 +4,8 @@ shown other inputs than the ones that were sealed. It runs in a clean process.""
 from pathlib import Path
 
 from turncoat.bundle.bundle import build_bundle
-from turncoat.ledger.items import StepFiles
-from turncoat.ledger.store import Store, store_folder
+from turncoat.ledger.files.items import StepFiles
+from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.audit import Case
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import (

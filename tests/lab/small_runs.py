@@ -4,9 +4,9 @@ import shutil
 
 import numpy as np
 
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.items import StepFiles
-from turncoat.ledger.store import Store, store_folder
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import StepFiles
+from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import decode_record, encode_record
 from turncoat.simulate.command import simulate

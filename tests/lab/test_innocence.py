@@ -4,7 +4,7 @@ import pytest
 
 from tests.lab.small_runs import simulated
 from turncoat.lab.roster import Plan, Roster
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.lead import Status
 from turncoat.results.false_convictions import ending, first_innocent

@@ -7,7 +7,7 @@ from tests.lab.rough_run import write_rough_run, write_run_with_an_absence
 from tests.lab.small_runs import CORES, record_of, simulated, small_spec, verdict
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.notes import unpack
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import outcome_of

@@ -10,8 +10,8 @@ import pytest
 from tests.lab.small_runs import simulated, verdict
 from tests.support import eventually
 from turncoat.ledger.errors import Missing, Unavailable
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.items import Commit
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import Commit
 from turncoat.ledger.keyspace import Resumes
 from turncoat.process.clean_process import Killed
 from turncoat.results import score, trouble

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.lab.small_runs import simulated, verdict
 from tests.support import eventually
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.keyspace import Resumes
 from turncoat.protocol.lead import Lead, Status
 from turncoat.results import follow

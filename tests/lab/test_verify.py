@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tests.lab.small_runs import forge, simulated, stored_file, verdict
 from turncoat.bundle import bundle
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import death, run_apart
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.manifest import read_manifest

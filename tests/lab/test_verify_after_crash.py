@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.lab.small_runs import simulated, stored_file, verdict
 from tests.lab.test_verify import assert_fails, edit_line
 from turncoat.launch import machine
-from turncoat.ledger.store_reader import ENTRY_BYTES, read_label
+from turncoat.ledger.files.store_reader import ENTRY_BYTES, read_label
 from turncoat.results.files import write_status
 
 

@@ -15,11 +15,11 @@ from pathlib import Path
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import StepFiles
+from turncoat.ledger.files.store_reader import read_label
 from turncoat.ledger.gateway import Gateway
-from turncoat.ledger.health import survey
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.items import StepFiles
-from turncoat.ledger.store_reader import read_label
+from turncoat.ledger.replication.health import survey
 from turncoat.protocol.record import Draw, Outcome, Record, Tally, encode_record
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.schema import StorageSpec

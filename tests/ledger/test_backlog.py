@@ -16,8 +16,8 @@ from turncoat.ledger.backlog import AMPLE_STEPS
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Missing, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.items import Item
-from turncoat.ledger.store_reader import read_label
+from turncoat.ledger.files.items import Item
+from turncoat.ledger.files.store_reader import read_label
 from turncoat.protocol.lead import Status
 from turncoat.protocol.stalls import AWAITS_SCORER
 from turncoat.queue.job import Segment

@@ -2,9 +2,9 @@ import os
 from pathlib import Path
 
 from tests.ledger.rig import GENESIS, make_step
-from turncoat.ledger import cache
-from turncoat.ledger.items import Item
-from turncoat.ledger.store import Store
+from turncoat.ledger.files import cache
+from turncoat.ledger.files.items import Item
+from turncoat.ledger.files.store import Store
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 

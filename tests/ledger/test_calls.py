@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from turncoat.ledger import calls, speeds
-from turncoat.ledger.calls import Keepers
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.messages import GetSnapshots, Reply
+from turncoat.ledger.network import calls, speeds
+from turncoat.ledger.network.calls import Keepers
+from turncoat.ledger.network.messages import GetSnapshots, Reply
 
 AGGREGATE_BYTES, LARGE_BYTES = 8_000_000, 240_000_000
 SILENT, LACKING = math.inf, 0

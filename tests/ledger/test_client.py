@@ -13,13 +13,13 @@ from turncoat.ledger import etcd
 from turncoat.ledger.client import INPUT_BATCH_BYTES, Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.identity import DiskOwner
-from turncoat.ledger.items import Item
+from turncoat.ledger.files.items import Item
+from turncoat.ledger.files.store_reader import StoreReader
 from turncoat.ledger.keyspace import COMMITS_KEPT, ELECTIONS_KEPT, RunKeys, incarnation_key
-from turncoat.ledger.messages import PURPOSE
-from turncoat.ledger.packed_aggregate import pack_aggregate
-from turncoat.ledger.store_reader import StoreReader
-from turncoat.ledger.wire import Channel
+from turncoat.ledger.network.messages import PURPOSE
+from turncoat.ledger.network.packed_aggregate import pack_aggregate
+from turncoat.ledger.network.wire import Channel
+from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec

@@ -9,7 +9,7 @@ import pytest
 
 from tests.ledger.rig import Rig, Writer, eventually
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.health import diagnose, survey
+from turncoat.ledger.replication.health import diagnose, survey
 from turncoat.protocol.lead import Status
 
 

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
 from tests.support import spare_port
-from turncoat.ledger import keys
 from turncoat.ledger.cluster import (
     LOOPBACK,
     read_machines,
@@ -20,9 +19,10 @@ from turncoat.ledger.cluster import (
     write_machines,
 )
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.moving import refresh_local_cluster
-from turncoat.ledger.signing import secret_of_job, signing_secret
-from turncoat.ledger.wal import stamp_of
+from turncoat.ledger.local.moving import refresh_local_cluster
+from turncoat.ledger.quorum.wal import stamp_of
+from turncoat.ledger.trust import keys
+from turncoat.ledger.trust.signing import secret_of_job, signing_secret
 from turncoat.protocol.statements import Signer, key_seed
 from turncoat.system.claims import Claims
 from turncoat.system.files import FolderBusy

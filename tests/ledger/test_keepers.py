@@ -14,18 +14,19 @@ from unittest import mock
 import pytest
 
 from tests.ledger.rig import LIMIT_S, Rig, Writer, eventually
-from turncoat.ledger import etcd, wal
+from turncoat.ledger import etcd
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.health import diagnose, survey
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.member import check_etcd
-from turncoat.ledger.moving import refresh_local_cluster
-from turncoat.ledger.protobuf import Message, encode_numbers
-from turncoat.ledger.store_reader import read_label
-from turncoat.ledger.wal import read_disk
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.store_reader import read_label
+from turncoat.ledger.local.moving import refresh_local_cluster
+from turncoat.ledger.quorum import wal
+from turncoat.ledger.quorum.member import check_etcd
+from turncoat.ledger.quorum.protobuf import Message, encode_numbers
+from turncoat.ledger.quorum.wal import read_disk
+from turncoat.ledger.replication.health import diagnose, survey
 from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec

@@ -8,11 +8,11 @@ from unittest import mock
 import pytest
 
 from tests.ledger.rig import Rig, Writer, eventually
-from turncoat.ledger import wal
-from turncoat.ledger.database import read_database
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.health import survey
-from turncoat.ledger.wal import commit_whole_log, raise_term, read_disk, release_space, usable
+from turncoat.ledger.quorum import wal
+from turncoat.ledger.quorum.database import read_database
+from turncoat.ledger.quorum.wal import commit_whole_log, raise_term, read_disk, release_space, usable
+from turncoat.ledger.replication.health import survey
 
 pytestmark = pytest.mark.cluster
 

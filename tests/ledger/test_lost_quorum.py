@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from tests.ledger.rig import Rig, Writer, eventually
-from turncoat.ledger.health import problems_now
+from turncoat.ledger.replication.health import problems_now
 from turncoat.system.files import PARTIAL_SUFFIX
 
 

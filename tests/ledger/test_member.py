@@ -7,7 +7,7 @@ import pytest
 from tests.ledger.test_keepers import turncoat
 from turncoat.ledger.cluster import Machine
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.member import check_etcd, find_etcd
+from turncoat.ledger.quorum.member import check_etcd, find_etcd
 
 
 @pytest.fixture

@@ -18,8 +18,8 @@ from turncoat.ledger.cluster import (
     replace_machine,
     write_local_cluster,
 )
-from turncoat.ledger.health import survey
-from turncoat.ledger.moving import refresh_local_cluster
+from turncoat.ledger.local.moving import refresh_local_cluster
+from turncoat.ledger.replication.health import survey
 
 
 def test_a_cluster_keeps_a_port_that_a_dying_process_holds_for_a_moment(tmp_path):

@@ -7,15 +7,16 @@ from dataclasses import replace
 import pytest
 
 from tests.ledger.rig import GENESIS, STORAGE, Rig, Writer, eventually
-from turncoat.ledger import etcd, messages
-from turncoat.ledger.calls import Keepers
+from turncoat.ledger import etcd
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.gateway import Refused
-from turncoat.ledger.health import survey
 from turncoat.ledger.keyspace import ROOT, RunKeys, incarnation_key
-from turncoat.ledger.permit import permit_for
+from turncoat.ledger.network import messages
+from turncoat.ledger.network.calls import Keepers
+from turncoat.ledger.replication.health import survey
+from turncoat.ledger.trust.permit import permit_for
 from turncoat.process.child import Child, module_command
 from turncoat.protocol.lead import Status
 
@@ -28,7 +29,7 @@ OWN, OTHER = RunKeys("1"), RunKeys("10")
 def rig(tmp_path_factory):
     with contextlib.closing(Rig(tmp_path_factory.mktemp("permits"), 1)) as rig:
         name = secrets.token_hex(8)
-        command = module_command("turncoat.ledger.relay", cluster=rig.cluster.path, name=name)
+        command = module_command("turncoat.ledger.trust.relay", cluster=rig.cluster.path, name=name)
         rig.relay = Child(command, rig.folder / "relay.log")
         rig.relay.start()
         rig.start()

@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
-from turncoat.ledger.messages import Report
-from turncoat.ledger.plan import Plan, plan_restart
-from turncoat.ledger.wal import Disk
+from turncoat.ledger.network.messages import Report
+from turncoat.ledger.quorum.plan import Plan, plan_restart
+from turncoat.ledger.quorum.wal import Disk
 
 
 def disk(member, index, term=2, commit=0, voters="abc"):

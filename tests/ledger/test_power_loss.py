@@ -15,7 +15,7 @@ import pytest
 
 from tests.ledger.rig import Rig, Writer, eventually
 from tests.ledger.test_churn import keep_writing
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.spec.schema import StorageSpec
 
 LOSSES = int(os.environ.get("TURNCOAT_POWER_LOSSES", 3))

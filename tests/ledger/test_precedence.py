@@ -5,11 +5,11 @@ from contextlib import ExitStack
 import pytest
 
 from tests.ledger.rig import GENESIS, make_step
-from turncoat.ledger import link_priority as module
-from turncoat.ledger.items import Commit
+from turncoat.ledger.files.items import Commit
 from turncoat.ledger.keyspace import Setup
-from turncoat.ledger.link_priority import MAX_WAIT_S, POLL_S, WAIT_SHARE, Deference, precedence
-from turncoat.ledger.replica import Replica
+from turncoat.ledger.network import link_priority as module
+from turncoat.ledger.network.link_priority import MAX_WAIT_S, POLL_S, WAIT_SHARE, Deference, precedence
+from turncoat.ledger.replication.replica import Replica
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 

@@ -7,9 +7,9 @@ import pytest
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.etcd import Member
 from turncoat.ledger.gateway import Refused
-from turncoat.ledger.identity import DiskOwner
-from turncoat.ledger.member import member_name
-from turncoat.ledger.rejoin import Membership
+from turncoat.ledger.quorum.member import member_name
+from turncoat.ledger.quorum.rejoin import Membership
+from turncoat.ledger.replication.identity import DiskOwner
 
 
 def refuse(_):

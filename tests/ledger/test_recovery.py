@@ -14,14 +14,14 @@ from tests.ledger.test_keepers import listener, turncoat
 from tests.support import spare_port
 from turncoat.ledger import etcd
 from turncoat.ledger.cluster import replace_machine
-from turncoat.ledger.database import read_database
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.health import diagnose, survey
-from turncoat.ledger.member import MAX_LOG_BYTES
-from turncoat.ledger.messages import Report
-from turncoat.ledger.moving import refresh_local_cluster
-from turncoat.ledger.plan import plan_restart
-from turncoat.ledger.wal import Disk, raise_term, read_disk
+from turncoat.ledger.local.moving import refresh_local_cluster
+from turncoat.ledger.network.messages import Report
+from turncoat.ledger.quorum.database import read_database
+from turncoat.ledger.quorum.member import MAX_LOG_BYTES
+from turncoat.ledger.quorum.plan import plan_restart
+from turncoat.ledger.quorum.wal import Disk, raise_term, read_disk
+from turncoat.ledger.replication.health import diagnose, survey
 
 
 @pytest.mark.cluster

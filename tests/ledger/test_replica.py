@@ -4,12 +4,12 @@ import pytest
 
 from tests.ledger.rig import GENESIS, make_step
 from tests.ledger.test_precedence import Behind
-from turncoat.ledger import replica as module
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.items import Commit
+from turncoat.ledger.files.items import Commit
 from turncoat.ledger.keyspace import Setup
-from turncoat.ledger.link_priority import Deference
-from turncoat.ledger.replica import Replica
+from turncoat.ledger.network.link_priority import Deference
+from turncoat.ledger.replication import replica as module
+from turncoat.ledger.replication.replica import Replica
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 

@@ -15,19 +15,21 @@ import pytest
 from msgspec.structs import replace
 
 from tests.ledger.rig import GENESIS, LIMIT_S, STORAGE, Rig, Writer, eventually, make_step
-from turncoat.ledger import checksums, etcd, health, old_values, scrubbing
-from turncoat.ledger.database import read_database
+from turncoat.ledger import checksums, etcd
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import Commit
+from turncoat.ledger.files.store import Store
+from turncoat.ledger.files.store_reader import StoreReader, read_label
 from turncoat.ledger.gateway import Gateway
-from turncoat.ledger.health import problems_now, survey
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.identity import DiskOwner
-from turncoat.ledger.items import Commit
 from turncoat.ledger.keyspace import RunKeys, Tombstone, pack
-from turncoat.ledger.store import Store
-from turncoat.ledger.store_reader import StoreReader, read_label
-from turncoat.ledger.wal import read_disk
+from turncoat.ledger.quorum import old_values
+from turncoat.ledger.quorum.database import read_database
+from turncoat.ledger.quorum.wal import read_disk
+from turncoat.ledger.replication import health, scrubbing
+from turncoat.ledger.replication.health import problems_now, survey
+from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.protocol.lead import Status
 from turncoat.protocol.record import decode_record, encode_record
 from turncoat.queue.kept import CHANGE

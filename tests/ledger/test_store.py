@@ -8,12 +8,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.ledger.rig import GENESIS, STORAGE, make_step
-from turncoat.ledger.copying import copied_files
 from turncoat.ledger.errors import Damaged
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.items import Item, outline_of
-from turncoat.ledger.store import Store, store_folder
-from turncoat.ledger.store_reader import ENTRY_BYTES, MAGIC, Label, decode_entry, decode_label
+from turncoat.ledger.files.copying import copied_files
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import Item, outline_of
+from turncoat.ledger.files.store import Store, store_folder
+from turncoat.ledger.files.store_reader import ENTRY_BYTES, MAGIC, Label, decode_entry, decode_label
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec

@@ -9,8 +9,8 @@ from tests.ledger.test_identity import refusal
 from tests.ledger.test_keepers import turncoat
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.member import check_etcd, find_etcd
-from turncoat.ledger.wal import stamp_of
+from turncoat.ledger.quorum.member import check_etcd, find_etcd
+from turncoat.ledger.quorum.wal import stamp_of
 
 SPEC = "workers = 4\nsteps = 2\nmodel.hidden = [8]\n"
 

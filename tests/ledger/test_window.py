@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.ledger.rig import GENESIS, make_step
-from turncoat.ledger import window
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.store import Store, store_folder
+from turncoat.ledger.files import window
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.record import decode_record, encode_record
 from turncoat.spec.schema import StorageSpec
 

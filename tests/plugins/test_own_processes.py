@@ -6,7 +6,7 @@ from tests.lab.small_runs import CORES, simulated, small_spec, verdict
 from tests.plugins.files import SOURCES, write
 from turncoat import Experiment, PluginError
 from turncoat.process.clean_process import Crashed, run_apart
-from turncoat.queue.bundle_builder import check_all
+from turncoat.queue.machine.bundle_builder import check_all
 from turncoat.system.files import salvage_lines
 from turncoat.worker.adoptions import REJOINS_FILE, Rejoin, begin_logs, log_rejoin
 

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from turncoat.host import gauges
+from turncoat.host.health import gauges
 from turncoat.protocol.lead import Lead, Slow
 from turncoat.protocol.messages import Vitals
 from turncoat.protocol.ports import Setting

@@ -21,10 +21,10 @@ import tomli_w
 from turncoat import Client, Experiment, Run, Runs
 from turncoat.launch import local
 from turncoat.ledger import cluster
-from turncoat.ledger.keys import write_secret
-from turncoat.ledger.signing import signing_secret
+from turncoat.ledger.trust.keys import write_secret
+from turncoat.ledger.trust.signing import signing_secret
 from turncoat.protocol.manifest import read_manifest
-from turncoat.queue.scheduler import PREPARED_AHEAD
+from turncoat.queue.scheduling.scheduler import PREPARED_AHEAD
 from turncoat.server import up_down
 
 # etcd's log names its ports for good, so they lie apart from those that other tests draw.

@@ -19,7 +19,7 @@ from tests.command import Experiment
 from tests.releases.make import CASES, FIRST_JOB, SPEC, extend
 from turncoat import Client, Run, Runs
 from turncoat.bundle.bundle import open_bundle
-from turncoat.ledger.moving import MOVING_NAME
+from turncoat.ledger.local.moving import MOVING_NAME
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError, spec_to_dict

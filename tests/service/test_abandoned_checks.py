@@ -13,10 +13,10 @@ from aiohttp.test_utils import RawTestServer
 from tests.lab.small_runs import small_spec
 from tests.support import PATIENCE_S, eventually
 from turncoat.process.clean_process import Killed
-from turncoat.queue import places as places_module
 from turncoat.queue.access import NodeLink
-from turncoat.queue.bundle_builder import BundleBuilder
-from turncoat.queue.places import PLACES, PLACES_EACH, Asker, Places
+from turncoat.queue.machine import places as places_module
+from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.machine.places import PLACES, PLACES_EACH, Asker, Places
 from turncoat.queue.submission import pack
 from turncoat.server.http import checking, wire
 

@@ -14,7 +14,7 @@ from bench.storing_inputs import shell, start_machine
 from tests.ledger.rig import eventually
 from turncoat import Client
 from turncoat.ledger.cluster import Machine, generate_keys, write_machines
-from turncoat.ledger.member import find_etcd
+from turncoat.ledger.quorum.member import find_etcd
 
 MACHINES, WORKERS, BAD = 4, 8, 3
 SPEC = f"workers = {WORKERS}\nsteps = 20000\nmodel.hidden = [8]\naudit = {{ peers = 2, spot = 1 }}"

@@ -10,11 +10,11 @@ import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from turncoat.ledger import health
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.messages import Report
-from turncoat.queue.blobs import Blobs
-from turncoat.queue.places import Asker
+from turncoat.ledger.network.messages import Report
+from turncoat.ledger.replication import health
+from turncoat.queue.files.blobs import Blobs
+from turncoat.queue.machine.places import Asker
 from turncoat.server.http import away_keepers, checking
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.server import answer_errors

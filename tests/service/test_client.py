@@ -22,9 +22,9 @@ from turncoat.client.connection import Connection
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.process.clean_process import Crashed
-from turncoat.queue.blobs import Blobs
 from turncoat.queue.errors import BadRequest, Forbidden, NotNow, NoToken, WrongState
-from turncoat.queue.places import Asker
+from turncoat.queue.files.blobs import Blobs
+from turncoat.queue.machine.places import Asker
 from turncoat.queue.submission import pack, unpack
 from turncoat.queue.table import Table
 from turncoat.server.http import checking

@@ -17,9 +17,9 @@ from turncoat import Run
 from turncoat.ledger.cluster import load_cluster, reserve_ports, write_local_cluster
 from turncoat.queue.errors import Forbidden
 from turncoat.queue.job import Pace
-from turncoat.queue.outlook import Outlook
-from turncoat.queue.pool import Room
-from turncoat.queue.scheduler import Scheduler
+from turncoat.queue.policy.outlook import Outlook
+from turncoat.queue.policy.pool import Room
+from turncoat.queue.scheduling.scheduler import Scheduler
 from turncoat.results.files import read_steps
 from turncoat.system.processes import read_processes
 

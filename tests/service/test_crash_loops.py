@@ -10,11 +10,11 @@ from turncoat.launch import machine as machines
 from turncoat.launch.machine import Host, Machine
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.process.child import Child
-from turncoat.queue import crash_loops
-from turncoat.queue.crash_loops import CrashLoops
 from turncoat.queue.job import Pace
-from turncoat.queue.outlook import Outlook
-from turncoat.queue.scheduler import Scheduler
+from turncoat.queue.machine import crash_loops
+from turncoat.queue.machine.crash_loops import CrashLoops
+from turncoat.queue.policy.outlook import Outlook
+from turncoat.queue.scheduling.scheduler import Scheduler
 from turncoat.queue.table import Sighting
 from turncoat.system import room
 

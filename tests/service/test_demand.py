@@ -11,8 +11,9 @@ from turncoat.process.clean_process import run_apart
 from turncoat.protocol.placement import place_workers
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import quorum
-from turncoat.queue.bundle_builder import check_all
-from turncoat.queue.demand import (
+from turncoat.queue.job import Health, Pace
+from turncoat.queue.machine.bundle_builder import check_all
+from turncoat.queue.policy.demand import (
     Experience,
     demand_of,
     restart_s,
@@ -20,8 +21,7 @@ from turncoat.queue.demand import (
     starts_with_memory,
     task_of,
 )
-from turncoat.queue.job import Health, Pace
-from turncoat.queue.pool import Room, Task
+from turncoat.queue.policy.pool import Room, Task
 from turncoat.spec import spec_from_dict
 
 COST = 2_000_000, 0.0016  # parameters, and the time of a gradient

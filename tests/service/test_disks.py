@@ -9,13 +9,13 @@ from msgspec.structs import replace
 from tests.service.lasting import ENDLESS, lasting_cluster
 from tests.service.test_demand import cluster_of
 from tests.service.test_outlook import JOB
-from turncoat.queue.bundle_builder import Checked
-from turncoat.queue.demand import Experience, capacity_of, demand_of, task_of
-from turncoat.queue.disks import Disks
 from turncoat.queue.errors import BadRequest
-from turncoat.queue.fair import why_too_large
 from turncoat.queue.job import Health
-from turncoat.queue.pool import Pool, Room
+from turncoat.queue.machine.bundle_builder import Checked
+from turncoat.queue.policy.demand import Experience, capacity_of, demand_of, task_of
+from turncoat.queue.policy.disks import Disks
+from turncoat.queue.policy.fair import why_too_large
+from turncoat.queue.policy.pool import Pool, Room
 from turncoat.spec.schema import DataSpec, Spec
 from turncoat.training.stored import TRAINING_SET
 

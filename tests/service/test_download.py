@@ -16,10 +16,10 @@ from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import NOTHING, hash_of
-from turncoat.queue import job_files, peers
-from turncoat.queue.download import PIECE_BYTES
 from turncoat.queue.errors import NotNow
-from turncoat.queue.job_files import JobFiles
+from turncoat.queue.files import job_files, peers
+from turncoat.queue.files.download import PIECE_BYTES
+from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.table import Table
 from turncoat.results.files import BUNDLE
 from turncoat.server.http.server import serving

@@ -4,9 +4,9 @@ from dataclasses import dataclass, field, replace
 
 import pytest
 
-from turncoat.queue import fair
-from turncoat.queue.forecast import forecast
-from turncoat.queue.pool import PAYBACK, STUCK_S, Capacity, Pool, Room, Task
+from turncoat.queue.policy import fair
+from turncoat.queue.policy.forecast import forecast
+from turncoat.queue.policy.pool import PAYBACK, STUCK_S, Capacity, Pool, Room, Task
 
 CLUSTER = Capacity([8], {0: 100e9}, 100e9)
 POOL = Capacity([8] * 16, dict.fromkeys(range(16), 100e9), 100e9, keepers=[0, 1, 2])

@@ -16,12 +16,12 @@ from tests.service.lasting import lasting_cluster
 from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.etcd import Etcd
-from turncoat.queue.blobs import Blobs, WrongBlob
 from turncoat.queue.errors import NotFound, NotNow
+from turncoat.queue.files.blobs import Blobs, WrongBlob
+from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import FORMAT, KEEP_DAYS, Health, Job, Segment
-from turncoat.queue.job_files import JobFiles
-from turncoat.queue.pool import Room
-from turncoat.queue.retention import DAY_S, delete_older_than
+from turncoat.queue.policy.pool import Room
+from turncoat.queue.scheduling.retention import DAY_S, delete_older_than
 from turncoat.queue.table import SILENT_S, Table
 from turncoat.server.http import peers
 from turncoat.server.http.context import CONTEXT

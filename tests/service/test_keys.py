@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from tests.command import COMMAND
 from tests.service.lasting import Lasting
 from turncoat import Client
-from turncoat.ledger import certificates, signing
 from turncoat.ledger.cluster import generate_keys, load_cluster, write_local_cluster, write_machines
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.keys import read_secret, write_keys
+from turncoat.ledger.trust import certificates, signing
+from turncoat.ledger.trust.keys import read_secret, write_keys
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.statements import Signer, key_seed
 from turncoat.queue.access import admin_token

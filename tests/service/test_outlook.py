@@ -11,8 +11,8 @@ from tests.service.test_job_files import ended_job
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.protocol.lead import Slow
 from turncoat.queue.job import Board, Health, Pace
-from turncoat.queue.outlook import Outlook, pace_now, view_jobs, view_machines
-from turncoat.queue.pool import Room
+from turncoat.queue.policy.outlook import Outlook, pace_now, view_jobs, view_machines
+from turncoat.queue.policy.pool import Room
 from turncoat.queue.table import Sighting
 from turncoat.server.http import jobs
 from turncoat.server.http.context import CONTEXT

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from tests.host.test_crash_loop import verdicts
-from turncoat.host.crash_loop import CRASH_FILE
 from turncoat.host.daemon import STOPPED
+from turncoat.host.health.crash_loop import CRASH_FILE
 from turncoat.launch import launcher
 from turncoat.launch.machine import Host, Machine
 from turncoat.process.child import LOOP_CRASHES, Child

@@ -18,7 +18,7 @@ from tests.service.test_tokens import pids
 from tests.service.test_true_pages import cluster, open_job, show_run, sign_in, silent, submit  # noqa: F401
 from tests.support import eventually
 from turncoat.queue.job import Pace
-from turncoat.queue.scheduler import Turn
+from turncoat.queue.scheduling.scheduler import Turn
 from turncoat.report.exports import export
 from turncoat.report.page import write_report
 from turncoat.results.events import Event, log_event

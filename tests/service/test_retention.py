@@ -7,9 +7,9 @@ from tests.service.test_job_files import ended_job
 from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.etcd import Etcd
-from turncoat.queue import retention
 from turncoat.queue.job import KEEP_DAYS, Health
-from turncoat.queue.retention import Retention
+from turncoat.queue.scheduling import retention
+from turncoat.queue.scheduling.retention import Retention
 from turncoat.queue.table import Table
 
 

@@ -15,10 +15,11 @@ from tests.support import eventually
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.keyspace import Resumes
 from turncoat.protocol.lead import Lead, Status
-from turncoat.queue import job_logs, scheduler
-from turncoat.queue.job_actions import JobActions
-from turncoat.queue.job_logs import LOGS
-from turncoat.queue.scorer import Scorer
+from turncoat.queue.files import job_logs
+from turncoat.queue.files.job_logs import LOGS
+from turncoat.queue.scheduling import scheduler
+from turncoat.queue.scheduling.job_actions import JobActions
+from turncoat.queue.scheduling.scorer import Scorer
 from turncoat.results import follow
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import RunStatus, StepLine, read_written_status

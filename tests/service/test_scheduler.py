@@ -13,15 +13,17 @@ from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.stalls import AWAITS_SCORER
-from turncoat.queue import fitness, job_actions, scheduler, scorer, spares
-from turncoat.queue import outlook as outlooks
-from turncoat.queue.demand import START_STEPS, Experience, task_of
-from turncoat.queue.fitness import Fitness
-from turncoat.queue.hosts import Hosts
 from turncoat.queue.job import Board, Health, Pace
-from turncoat.queue.outlook import MAX_SCORED_EACH, Outlook, view_jobs, view_machines
-from turncoat.queue.pool import STUCK_S, Room
-from turncoat.queue.scheduler import Scheduler
+from turncoat.queue.machine import fitness
+from turncoat.queue.machine.fitness import Fitness
+from turncoat.queue.machine.hosts import Hosts
+from turncoat.queue.policy import outlook as outlooks
+from turncoat.queue.policy import spares
+from turncoat.queue.policy.demand import START_STEPS, Experience, task_of
+from turncoat.queue.policy.outlook import MAX_SCORED_EACH, Outlook, view_jobs, view_machines
+from turncoat.queue.policy.pool import STUCK_S, Room
+from turncoat.queue.scheduling import job_actions, scheduler, scorer
+from turncoat.queue.scheduling.scheduler import Scheduler
 
 SOUND = Health(memory_bytes=1 << 36, memory_free_bytes=1 << 36, disk_free_bytes=1 << 36)
 RUNNING = replace(ended_job(1), phase="running", outcome=None, bundle="bundle", started=1.0, machines=(3,))

@@ -15,7 +15,7 @@ from tests.support import eventually
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
-from turncoat.queue.readiness import file_problems
+from turncoat.queue.files.readiness import file_problems
 from turncoat.queue.table import Table
 from turncoat.results.events import read_events
 from turncoat.results.files import read_metrics

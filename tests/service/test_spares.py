@@ -5,8 +5,8 @@ import pytest
 from tests.service.test_cluster import fetched, kill, with_cores
 from tests.support import eventually
 from turncoat.queue.job import Pace
-from turncoat.queue.pool import Capacity, Pool, Room, Task
-from turncoat.queue.spares import Absences
+from turncoat.queue.policy.pool import Capacity, Pool, Room, Task
+from turncoat.queue.policy.spares import Absences
 
 SPARE = 9
 GONE = (0, 999)

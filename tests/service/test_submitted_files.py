@@ -9,8 +9,8 @@ from tests.plugins.test_frozen_folder import make
 from tests.service.lasting import lasting_cluster
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.bundle.held import contents_held
-from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.errors import BadRequest, WrongState
+from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.submission import add_examples, pack
 from turncoat.results.files import read_summary
 from turncoat.spec import SpecError

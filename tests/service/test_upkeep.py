@@ -21,14 +21,15 @@ from tests.support import eventually
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.protocol.manifest import Manifest
-from turncoat.queue import rehashing, retention, seen_time, upkeep
 from turncoat.queue.errors import NotNow
+from turncoat.queue.files import rehashing, upkeep
+from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import KEEP_DAYS, Health
-from turncoat.queue.job_actions import JobActions
-from turncoat.queue.job_files import JobFiles
-from turncoat.queue.seen_time import Calendar
+from turncoat.queue.scheduling import retention, seen_time
+from turncoat.queue.scheduling.job_actions import JobActions
+from turncoat.queue.scheduling.seen_time import Calendar
 from turncoat.queue.table import CALENDAR, Table
-from turncoat.queue.upkeep import Upkeep
 
 EMPTY = msgspec.json.decode(MANIFEST, type=Manifest)
 

@@ -12,8 +12,8 @@ from tests.service.lasting import ENDLESS, lasting_cluster
 from tests.spec.test_flaws import prepared
 from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster
-from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.errors import BadRequest
+from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.spec import PluginError, load_spec
 from turncoat.spec.flaws import EDITION
 from turncoat.spec.schema import DefenseSpec

@@ -10,8 +10,8 @@ from tests.service.test_job_files import ended_job
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.queue.job import Speed
+from turncoat.queue.policy.widths import Widths, kind_of
 from turncoat.queue.table import Table
-from turncoat.queue.widths import Widths, kind_of
 from turncoat.results.files import read_summary
 
 ALLOWED = range(4, 65)

@@ -13,8 +13,8 @@ import numpy as np
 from tests.simulation.arithmetic import advance, crafted_vectors, pool, sight, slice_of, twins_in
 from tests.simulation.network import BULK
 from turncoat.exchange.mailbox import Abandoned, Part
+from turncoat.host.aggregation.lull import MOST_WAIT_S
 from turncoat.host.jobs import THREADS
-from turncoat.host.lull import MOST_WAIT_S
 from turncoat.protocol.ports import Built
 from turncoat.protocol.record import contents_of, quorum
 from turncoat.protocol.statements import hash_of

@@ -17,8 +17,8 @@ from tests.simulation.ledger_calls import LedgerCalls
 from tests.simulation.network import BULK, CONTROL, Lane
 from tests.simulation.workers import Request, Workers
 from turncoat.exchange.mailbox import Part
+from turncoat.host.aggregation.teamwork import Teamwork
 from turncoat.host.services import Services
-from turncoat.host.teamwork import Teamwork
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals

@@ -7,7 +7,7 @@ from tests.simulation.lab import Traits
 from tests.simulation.scenario import Scenario
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
-from turncoat.host.guess import Guess
+from turncoat.host.aggregation.guess import Guess
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import AuditSpec, Spec, WorkerSpec

@@ -11,9 +11,9 @@ from tests.simulation.test_seeds import ALL_SEEDS
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
 from turncoat.exchange.balance import Miscomputed
-from turncoat.host import guess, teamwork
-from turncoat.host.guess import Guess
-from turncoat.host.teamwork import Teamwork
+from turncoat.host.aggregation import guess, teamwork
+from turncoat.host.aggregation.guess import Guess
+from turncoat.host.aggregation.teamwork import Teamwork
 from turncoat.protocol import input_deadline, leader
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Case

@@ -12,7 +12,7 @@ from tests.simulation.node import Node
 from tests.simulation.scenario import Scenario
 from tests.simulation.workers import Liar
 from tests.simulation.world import World, simulate
-from turncoat.host.room_ahead import with_room_ahead
+from turncoat.host.aggregation.room_ahead import with_room_ahead
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import Report, Seal

@@ -9,9 +9,9 @@ import pytest
 
 from tests.training.bundles import clouds, make_spec
 from turncoat.protocol.manifest import FILE_NAME, FormatError, read_manifest
-from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.job import FORMAT, Job
-from turncoat.queue.pool import Room
+from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.policy.pool import Room
 from turncoat.queue.submission import pack
 from turncoat.spec import SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, FLAWS, as_of

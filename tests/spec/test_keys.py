@@ -9,7 +9,7 @@ from tests.lab.small_runs import simulated, small_spec
 from tests.training.bundles import make_spec
 from turncoat.bundle.bundle import check_settings, check_spec
 from turncoat.bundle.names import check_names
-from turncoat.queue.bundle_builder import BundleBuilder, _spec_within
+from turncoat.queue.machine.bundle_builder import BundleBuilder, _spec_within
 from turncoat.queue.submission import pack
 from turncoat.simulate.batch import check_sweep
 from turncoat.spec import SpecError, spec_from_dict, spec_to_dict

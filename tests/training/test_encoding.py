@@ -13,7 +13,7 @@ from turncoat.bundle import needs
 from turncoat.bundle.bundle import with_encoding
 from turncoat.bundle.planned import plan, write_planned
 from turncoat.protocol.manifest import read_manifest
-from turncoat.queue.bundle_builder import BundleBuilder
+from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.report.contents import gather
 from turncoat.spec import SpecError, load_spec, spec_from_dict
 from turncoat.spec.flaws import EDITION

@@ -13,7 +13,7 @@ from torch.nn import functional
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.training.bundles import make_spec, make_task, new_input
-from turncoat.host.statistics import next_statistics
+from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.kernels.examine import examine
 from turncoat.protocol.participation import line
 from turncoat.spec import SpecError, spec_to_dict

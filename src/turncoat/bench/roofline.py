@@ -17,7 +17,7 @@ import numpy as np
 from turncoat.bench.baseline import time_steps
 from turncoat.defenses import LocalPieces, combine
 from turncoat.exchange.choice import may_use_sums
-from turncoat.host.step import Rules
+from turncoat.host.aggregation.step import Rules
 from turncoat.kernels.examine import examine
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.kernels.parallel import set_threads

@@ -21,13 +21,13 @@ from msgspec import Struct
 
 from turncoat.bench.baseline import time_bare_gradients
 from turncoat.bench.roofline import time_stages, time_sync
-from turncoat.host.phases import FILE_NAME as PHASES_FILE
-from turncoat.host.phases import PHASES
+from turncoat.host.health.phases import FILE_NAME as PHASES_FILE
+from turncoat.host.health.phases import PHASES
 from turncoat.launch import local
 from turncoat.launch.launcher import Watch
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import hosts_among, read_machines
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import decode_record

@@ -6,7 +6,7 @@ from msgspec.structs import asdict, replace
 
 from turncoat.lab.delays import remembered_bytes
 from turncoat.ledger.backlog import HELD_BYTES, most_held, most_unscored
-from turncoat.ledger.window import COPIES, WINDOW_STEPS, hosts_hold_window
+from turncoat.ledger.files.window import COPIES, WINDOW_STEPS, hosts_hold_window
 from turncoat.protocol.record import COPY_PERIOD, last_mark
 from turncoat.spec.layout import aligned, layout_of
 from turncoat.spec.schema import Spec, StorageSpec

@@ -82,7 +82,7 @@ def up(
     keep_days: KeepDays = None,
 ) -> None:
     """Start a lasting cluster on this computer, and return once it is ready."""
-    from turncoat.ledger.keys import TOKEN_FILE
+    from turncoat.ledger.trust.keys import TOKEN_FILE
     from turncoat.server import up_down
 
     url = up_down.up(cluster, machines, keep_days)

@@ -26,8 +26,8 @@ def keys(
     """
     from turncoat.ledger.cluster import load_cluster
     from turncoat.ledger.errors import ClusterError
-    from turncoat.ledger.health import survey
-    from turncoat.ledger.keys import KEYS_FOLDER, retire_secret
+    from turncoat.ledger.replication.health import survey
+    from turncoat.ledger.trust.keys import KEYS_FOLDER, retire_secret
 
     folder = cluster_file.absolute().parent / KEYS_FOLDER
     if rotate:
@@ -54,8 +54,8 @@ def keepers(cluster_file: ClusterFile) -> None:
     It has them hash all that they store, which takes as long as reading their disks.
     """
     from turncoat.ledger.cluster import load_cluster
-    from turncoat.ledger.health import problems_now
-    from turncoat.queue.readiness import file_problems
+    from turncoat.ledger.replication.health import problems_now
+    from turncoat.queue.files.readiness import file_problems
 
     cluster = load_cluster(cluster_file)
     problems = problems_now(
@@ -79,7 +79,7 @@ def replace_keeper(
     """Give the place of a keeper that is gone for good to a new machine."""
     from turncoat.ledger.cluster import load_cluster, replace_machine
     from turncoat.ledger.errors import ClusterError
-    from turncoat.ledger.health import survey
+    from turncoat.ledger.replication.health import survey
 
     cluster = load_cluster(cluster_file)
     if machine not in cluster.keepers:

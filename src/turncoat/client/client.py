@@ -23,9 +23,9 @@ from turncoat.client.connection import PATIENCE_S, Connection
 from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import FormatError
 from turncoat.queue.access import Researcher, TokenChange
-from turncoat.queue.bundle_builder import seen_in_checks
 from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, RequestError, WrongState
 from turncoat.queue.job import JobView, MachineView
+from turncoat.queue.machine.bundle_builder import seen_in_checks
 from turncoat.queue.submission import CHECK_S, pack
 from turncoat.results.files import StepLine, read_steps, read_summary
 from turncoat.spec import Spec, spec_to_dict

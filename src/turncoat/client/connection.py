@@ -19,8 +19,8 @@ import msgspec
 
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import Cluster, load_cluster
-from turncoat.ledger.keys import TOKEN_VARIABLE
-from turncoat.ledger.local_disks import why_down
+from turncoat.ledger.local.local_disks import why_down
+from turncoat.ledger.trust.keys import TOKEN_VARIABLE
 from turncoat.queue.access import (
     AUTHORITY_PATH,
     NodeLink,

@@ -24,7 +24,7 @@ from turncoat.exchange.threads import start_thread
 from turncoat.kernels import _lanes
 from turncoat.kernels._lanes import BACKGROUND, INCOMING, LANES_PER_PEER, LARGE, MAIN
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.wire import HANDSHAKE_S, Channel
+from turncoat.ledger.network.wire import HANDSHAKE_S, Channel
 from turncoat.system.tcp import Segments
 
 KINDS = MAIN, LARGE, BACKGROUND

@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 import uvloop
 
 from turncoat.exchange.threads import CRASHED, Latest
-from turncoat.host.crash_loop import ENDED, FORK_SERVER_DIED, TURNED_AWAY
+from turncoat.host.health.crash_loop import ENDED, FORK_SERVER_DIED, TURNED_AWAY
 from turncoat.host.real_ports import Config, RealPorts
 from turncoat.kernels.parallel import set_threads
 from turncoat.protocol.lead import Lead

@@ -10,7 +10,7 @@ from turncoat.exchange.balance import Miscomputed
 from turncoat.exchange.group import Group
 from turncoat.exchange.mailbox import Abandoned
 from turncoat.exchange.threads import Inbox, Pool
-from turncoat.host.room_ahead import MOST_AHEAD
+from turncoat.host.aggregation.room_ahead import MOST_AHEAD
 from turncoat.plugins.process import never_answered, set_patience
 from turncoat.spec import PluginError
 

@@ -15,7 +15,7 @@ from turncoat.exchange.timeline import Timeline
 from turncoat.ledger.backlog import AMPLE_BYTES, last_allowed
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.items import StepFiles, outline_of
+from turncoat.ledger.files.items import StepFiles, outline_of
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Propose
 from turncoat.protocol.ports import Version

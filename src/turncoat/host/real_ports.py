@@ -17,45 +17,45 @@ from turncoat.exchange.mailbox import Part
 from turncoat.exchange.mesh import Directory, Mesh
 from turncoat.exchange.threads import CRASHED, Inbox, Pool, start_thread
 from turncoat.exchange.timeline import Timeline
-from turncoat.host.audit_requests import AuditRequests, Lent
-from turncoat.host.children import ForkServer
-from turncoat.host.combining import Combining
-from turncoat.host.copy_server import CopyServer, Replay
-from turncoat.host.crash_loop import CrashLoop
-from turncoat.host.gauges import Gauges
-from turncoat.host.handover import Handed, Handover, Wanted
-from turncoat.host.homecoming import Homecoming
-from turncoat.host.inputs import Inputs
-from turncoat.host.intake import Intake, Outboxes
+from turncoat.host.aggregation.combining import Combining
+from turncoat.host.aggregation.room_ahead import with_room_ahead
+from turncoat.host.aggregation.teamwork import Teamwork
+from turncoat.host.audits.audit_requests import AuditRequests, Lent
+from turncoat.host.audits.referees import Referees
+from turncoat.host.catching_up.handover import Handed, Handover, Wanted
+from turncoat.host.catching_up.homecoming import Homecoming
+from turncoat.host.catching_up.lost_marks import LostMarks
+from turncoat.host.catching_up.quick_replay import QuickReplay
+from turncoat.host.catching_up.recovery import Recovery
+from turncoat.host.catching_up.restoring import GAIN, ArithmeticDiffers, Restoring
+from turncoat.host.catching_up.trailing import Shares, Trailing
+from turncoat.host.catching_up.understudies import Understudies
+from turncoat.host.copies.copy_server import CopyServer, Replay
+from turncoat.host.copies.left_parents import LeftParents
+from turncoat.host.copies.lone_copy import LoneCopy
+from turncoat.host.copies.parent_copies import CopyFolder, Holders
+from turncoat.host.copies.recent_models import RecentModels
+from turncoat.host.copies.rolling_copy import RollingCopy
+from turncoat.host.copies.window_copy import Confirmer, WindowCopy
+from turncoat.host.health.crash_loop import CrashLoop
+from turncoat.host.health.gauges import Gauges
+from turncoat.host.health.phase_sharing import PhaseSharing
+from turncoat.host.health.phases import Phases
+from turncoat.host.health.troubles import CATCH_UP, RECOVER, Troubles
 from turncoat.host.jobs import Jobs
 from turncoat.host.ledger_calls import LedgerCalls
-from turncoat.host.left_parents import LeftParents
-from turncoat.host.lone_copy import LoneCopy
-from turncoat.host.lost_marks import LostMarks
-from turncoat.host.parent_copies import CopyFolder, Holders
-from turncoat.host.phase_sharing import PhaseSharing
-from turncoat.host.phases import Phases
-from turncoat.host.quick_replay import QuickReplay
-from turncoat.host.recent_models import RecentModels
-from turncoat.host.recovery import Recovery
-from turncoat.host.referees import Referees
-from turncoat.host.restoring import GAIN, ArithmeticDiffers, Restoring
-from turncoat.host.rolling_copy import RollingCopy
-from turncoat.host.room_ahead import with_room_ahead
+from turncoat.host.requests.children import ForkServer
+from turncoat.host.requests.inputs import Inputs
+from turncoat.host.requests.intake import Intake, Outboxes
+from turncoat.host.requests.workers import Workers
 from turncoat.host.services import Services
-from turncoat.host.teamwork import Teamwork
-from turncoat.host.trailing import Shares, Trailing
-from turncoat.host.troubles import CATCH_UP, RECOVER, Troubles
-from turncoat.host.understudies import Understudies
-from turncoat.host.window_copy import Confirmer, WindowCopy
-from turncoat.host.workers import Workers
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.link_priority import precedence
-from turncoat.ledger.window import hosts_hold_window
-from turncoat.ledger.wire import Channel
+from turncoat.ledger.files.window import hosts_hold_window
+from turncoat.ledger.network.link_priority import precedence
+from turncoat.ledger.network.wire import Channel
 from turncoat.plugins.process import is_in_plugin
 from turncoat.protocol.agent import PAUSE_S, Agent
 from turncoat.protocol.audit import Recheck

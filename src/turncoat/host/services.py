@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from turncoat.exchange.threads import Inbox
-from turncoat.host.inputs import Inputs
-from turncoat.host.workers import Workers
+from turncoat.host.requests.inputs import Inputs
+from turncoat.host.requests.workers import Workers
 from turncoat.protocol.manifest import Manifest
 from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Lab

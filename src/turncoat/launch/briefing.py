@@ -4,8 +4,8 @@ from msgspec import Struct
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.permit import Permit
-from turncoat.ledger.signing import signing_secret
+from turncoat.ledger.trust.permit import Permit
+from turncoat.ledger.trust.signing import signing_secret
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import key_seed
 

@@ -4,7 +4,7 @@ import errno
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from turncoat.host.passing_errors import may_pass
+from turncoat.host.health.passing_errors import may_pass
 
 CRASHES = 4  # without a commit
 FORGOTTEN_S = 300.0  # after the last

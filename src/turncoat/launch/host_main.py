@@ -10,13 +10,13 @@ from typing import Any
 
 from turncoat.bundle.rot import ARRAYS, check_arrays
 from turncoat.faults.script import Faults
-from turncoat.host.crash_loop import TURNED_AWAY
 from turncoat.host.daemon import REFUSAL_FILE, serve
+from turncoat.host.health.crash_loop import TURNED_AWAY
 from turncoat.host.real_ports import Config
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.launch.briefing import Briefing
-from turncoat.ledger.local_disks import disk_of
+from turncoat.ledger.local.local_disks import disk_of
 from turncoat.protocol.manifest import hold_manifest
 from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
@@ -36,7 +36,7 @@ def main() -> None:
     parser.add_argument("--leaving", type=json.loads, default=[], help="those that are home to no worker")
     parser.add_argument("--cores", type=float)
     parser.add_argument("--home", type=json.loads, default=[], help="processors for the host itself")
-    parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/left_parents.py")
+    parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/copies/left_parents.py")
     arguments = parser.parse_args()
     try:
         _serve(arguments)

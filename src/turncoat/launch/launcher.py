@@ -24,7 +24,7 @@ from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.health import diagnose
+from turncoat.ledger.replication.health import diagnose
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.manifest import Manifest, read_manifest
 from turncoat.protocol.timing import Timing

@@ -34,11 +34,11 @@ from turncoat.ledger.cluster import (
     write_local_cluster,
     write_machines,
 )
-from turncoat.ledger.keys import KEYS_FOLDER
-from turncoat.ledger.member import check_etcd
-from turncoat.ledger.moving import refresh_local_cluster
-from turncoat.ledger.signing import drop_keys, keep_secret, passing_keys, signing_secret
-from turncoat.ledger.torn import StoppedCluster
+from turncoat.ledger.local.moving import refresh_local_cluster
+from turncoat.ledger.local.torn import StoppedCluster
+from turncoat.ledger.quorum.member import check_etcd
+from turncoat.ledger.trust.keys import KEYS_FOLDER
+from turncoat.ledger.trust.signing import drop_keys, keep_secret, passing_keys, signing_secret
 from turncoat.process.clean_process import CleanProcess
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError

@@ -24,9 +24,9 @@ import msgspec
 
 from turncoat.faults.script import STRIKES_FILE, Strike
 from turncoat.faults.strikes import Strikes
-from turncoat.host.crash_loop import CRASH_FILE, ENDED, TURNED_AWAY
-from turncoat.host.passing_errors import may_pass
-from turncoat.host.troubles import read_trouble
+from turncoat.host.health.crash_loop import CRASH_FILE, ENDED, TURNED_AWAY
+from turncoat.host.health.passing_errors import may_pass
+from turncoat.host.health.troubles import read_trouble
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
@@ -35,7 +35,7 @@ from turncoat.launch.standby import Standby
 from turncoat.ledger.cluster import Machine as Listed
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.permit import permit_for
+from turncoat.ledger.trust.permit import permit_for
 from turncoat.process.child import OUTSIDE_ENDS, Child, Terms, module_command
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.results.events import Event

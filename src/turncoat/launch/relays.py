@@ -1,4 +1,4 @@
-"""A node's relay to etcd (`ledger/relay.py`). It starts with the first job that has plug-ins."""
+"""A node's relay to etcd (`ledger/trust/relay.py`). It starts with the first job that has plug-ins."""
 
 import secrets
 import threading
@@ -20,6 +20,6 @@ def relay_for(spec: Spec, cluster_file: Path, disk: Path) -> str:
     with _lock:
         if disk not in _names:
             name = _names[disk] = f"turncoat-relay-{secrets.token_hex(16)}"
-            command = module_command("turncoat.ledger.relay", cluster=cluster_file, name=name)
+            command = module_command("turncoat.ledger.trust.relay", cluster=cluster_file, name=name)
             Child(command, disk / "relay.log").start()
         return _names[disk]

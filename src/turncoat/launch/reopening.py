@@ -5,13 +5,13 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from turncoat.host.inputs import save_input
+from turncoat.host.requests.inputs import save_input
 from turncoat.launch.launcher import MACHINES_FOLDER, Cpus, Launcher
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import hosts_among, read_machines
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import CannotReproduce, run_apart
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import Manifest

@@ -9,8 +9,8 @@ import psutil
 from platformdirs import user_cache_path
 
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
-from turncoat.ledger.keys import KEYS_FOLDER, TOKEN_FILE
-from turncoat.ledger.link_priority import LOCK_FILE
+from turncoat.ledger.network.link_priority import LOCK_FILE
+from turncoat.ledger.trust.keys import KEYS_FOLDER, TOKEN_FILE
 from turncoat.spec.flaws import EDITION
 from turncoat.system.files import write_atomically
 from turncoat.system.glance import glance

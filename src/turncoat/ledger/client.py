@@ -15,12 +15,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from turncoat.ledger import etcd
-from turncoat.ledger.calls import PATIENT_S, Keepers
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import NoSuchRun, Unavailable
 from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation, Result
-from turncoat.ledger.history import Buffer, History
-from turncoat.ledger.items import Commit, Item, StepFiles
+from turncoat.ledger.files.history import Buffer, History
+from turncoat.ledger.files.items import Commit, Item, StepFiles
 from turncoat.ledger.keyspace import (
     COMMITS_KEPT,
     ELECTIONS_KEPT,
@@ -35,8 +34,8 @@ from turncoat.ledger.keyspace import (
     unpack,
     unpack_head,
 )
-from turncoat.ledger.member import member_name
-from turncoat.ledger.messages import (
+from turncoat.ledger.network.calls import PATIENT_S, Keepers
+from turncoat.ledger.network.messages import (
     GetCommits,
     GetDate,
     GetLacking,
@@ -48,8 +47,9 @@ from turncoat.ledger.messages import (
     Reply,
     Request,
 )
-from turncoat.ledger.packed_aggregate import pack_aggregate
+from turncoat.ledger.network.packed_aggregate import pack_aggregate
 from turncoat.ledger.phase_totals import StoredTotals
+from turncoat.ledger.quorum.member import member_name
 from turncoat.ledger.run_clock import RunClock
 from turncoat.protocol.lead import Lead, Status
 from turncoat.spec.schema import StorageSpec

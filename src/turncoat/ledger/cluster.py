@@ -17,9 +17,9 @@ import msgspec
 import tomli_w
 from msgspec import Meta, Struct
 
-from turncoat.ledger import keys
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.keys import KEYS_FOLDER
+from turncoat.ledger.trust import keys
+from turncoat.ledger.trust.keys import KEYS_FOLDER
 from turncoat.spec import SpecError, build, read_toml
 from turncoat.system.claims import Claims
 from turncoat.system.files import make_folder, write_atomically

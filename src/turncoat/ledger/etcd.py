@@ -13,9 +13,9 @@ from msgspec import Struct
 
 from turncoat.ledger.checksums import bounds_of, with_checksum, without_checksum
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.database import Stored, Version, version_in
 from turncoat.ledger.gateway import Gateway
-from turncoat.ledger.relayed import Relayed
+from turncoat.ledger.quorum.database import Stored, Version, version_in
+from turncoat.ledger.trust.relayed import Relayed
 
 T = TypeVar("T")
 Operation = dict[str, Any]

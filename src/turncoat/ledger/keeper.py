@@ -20,20 +20,27 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from turncoat.ledger import messages
-from turncoat.ledger.calls import Keepers
 from turncoat.ledger.cluster import Cluster, load_cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.identity import DiskOwner
-from turncoat.ledger.items import StepFiles
+from turncoat.ledger.files.items import StepFiles
 from turncoat.ledger.keyspace import incarnation_key
-from turncoat.ledger.messages import MAX_COMMITS, MAX_SMALL_ITEMS_BYTES, SMALL_BYTES, Reply, Report, Request
-from turncoat.ledger.old_values import add_checksums
-from turncoat.ledger.packed_aggregate import unpack_aggregate
-from turncoat.ledger.rejoin import Membership
-from turncoat.ledger.replicas import TROUBLES, Replicas
-from turncoat.ledger.server import Server, split
+from turncoat.ledger.network import messages
+from turncoat.ledger.network.calls import Keepers
+from turncoat.ledger.network.messages import (
+    MAX_COMMITS,
+    MAX_SMALL_ITEMS_BYTES,
+    SMALL_BYTES,
+    Reply,
+    Report,
+    Request,
+)
+from turncoat.ledger.network.packed_aggregate import unpack_aggregate
+from turncoat.ledger.network.server import Server, split
+from turncoat.ledger.quorum.old_values import add_checksums
+from turncoat.ledger.quorum.rejoin import Membership
+from turncoat.ledger.replication.identity import DiskOwner
+from turncoat.ledger.replication.replicas import TROUBLES, Replicas
 from turncoat.spec import SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder
 from turncoat.system.heap import return_freed_memory

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Condition, Entry, Found, Operation, get_from, put, touch, version_is
-from turncoat.ledger.items import Commit
+from turncoat.ledger.files.items import Commit
 from turncoat.protocol.statements import Hash
 from turncoat.spec.schema import StorageSpec
 

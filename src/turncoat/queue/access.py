@@ -17,7 +17,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from turncoat.ledger.cluster import LOOPBACK, Cluster
-from turncoat.ledger.keys import HTTPS_NAME, ROTATED_NAME
+from turncoat.ledger.trust.keys import HTTPS_NAME, ROTATED_NAME
 from turncoat.queue.job import FORMAT
 from turncoat.spec.seeds import derive
 

@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct
 
 from turncoat.protocol.lead import Slow
-from turncoat.queue.pool import Room
+from turncoat.queue.policy.pool import Room
 
 FORMAT = 1
 KEEP_DAYS = 400.0  # how long an ended job is kept, unless the nodes are told otherwise

@@ -51,7 +51,7 @@ from turncoat.queue.kept import (
     writes_of,
 )
 from turncoat.queue.roster import ROSTER, Roster, read_roster
-from turncoat.queue.seen_time import Calendar
+from turncoat.queue.scheduling.seen_time import Calendar
 from turncoat.spec.errors import as_reason
 
 NOW, RECEIPTS, FENCE = "queue/now/", "queue/receipts/", "queue/fence"

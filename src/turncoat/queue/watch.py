@@ -19,8 +19,8 @@ from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.health import diagnose
-from turncoat.ledger.permit import Permit
+from turncoat.ledger.replication.health import diagnose
+from turncoat.ledger.trust.permit import Permit
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import Manifest, read_manifest
 from turncoat.results.events import Event, log_event, read_events

@@ -13,7 +13,7 @@ from turncoat.bundle.bundle import build_bundle
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.lab.attacks.encoded import zero_input
 from turncoat.lab.roster import Roster
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FILE_NAME, read_manifest

@@ -8,9 +8,9 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
-from turncoat.host.parent_copies import SNAPSHOT, Holders
-from turncoat.ledger.history import Buffer, History
-from turncoat.ledger.items import Commit, Item, Outline
+from turncoat.host.copies.parent_copies import SNAPSHOT, Holders
+from turncoat.ledger.files.history import Buffer, History
+from turncoat.ledger.files.items import Commit, Item, Outline
 from turncoat.protocol.record import COPY_PERIOD
 from turncoat.replay.plan import COPIED, Work
 from turncoat.spec.layout import Bytes

@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.defenses import Combined, LocalPieces
-from turncoat.host.statistics import next_statistics
-from turncoat.host.step import Encoded, Rules, Step
+from turncoat.host.aggregation.statistics import next_statistics
+from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_conduct, make_lab

@@ -12,13 +12,13 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.exchange.mesh import Directory
-from turncoat.host.parent_copies import Copy, Holders
+from turncoat.host.copies.parent_copies import Copy, Holders
 from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.notes import unpack
 from turncoat.lab.roster import Roster
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import Irreproducible, Unavailable
-from turncoat.ledger.permit import Permit
+from turncoat.ledger.trust.permit import Permit
 from turncoat.process.clean_process import CleanProcess, Crashed, tell
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.manifest import Manifest, hold_manifest, read_manifest

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.notes import Notes, pack
 from turncoat.lab.roster import Roster
-from turncoat.ledger.history import History
+from turncoat.ledger.files.history import History
 from turncoat.protocol.record import Entry, Record, decode_record
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.storing import is_spread, steps_past

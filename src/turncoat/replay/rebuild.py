@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from turncoat.lab.roster import Roster
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.versions import stored_version
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.versions import stored_version
 from turncoat.process.clean_process import run_apart
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import read_manifest

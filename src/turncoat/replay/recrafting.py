@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from turncoat.host.parent_copies import Holders
-from turncoat.ledger.history import History
+from turncoat.host.copies.parent_copies import Holders
+from turncoat.ledger.files.history import History
 from turncoat.process.clean_process import watched
 from turncoat.protocol.record import COPY_PERIOD, decode_record
 from turncoat.protocol.statements import hash_of

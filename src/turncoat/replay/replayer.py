@@ -10,13 +10,13 @@ from typing import TypeVar
 import numpy as np
 
 from turncoat.defenses import Combined
-from turncoat.host.step import Step, hash_slices
+from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.kernels.examine import examine
 from turncoat.lab.notes import Notes, unpack
 from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Damaged, Irreproducible
-from turncoat.ledger.history import History
-from turncoat.ledger.versions import check_state, snapshot_version
+from turncoat.ledger.files.history import History
+from turncoat.ledger.files.versions import check_state, snapshot_version
 from turncoat.process.clean_process import watched
 from turncoat.protocol.record import Conviction, Entry, Record, contents_of, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of

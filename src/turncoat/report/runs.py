@@ -14,7 +14,7 @@ from turncoat.bundle.planned import PLANNED_FILE, Planned, read_planned
 from turncoat.lab.notes import absent_strikers
 from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Damaged
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.manifest import FILE_NAME, Manifest, read_manifest
 from turncoat.protocol.record import decode_record
 from turncoat.protocol.stalls import named

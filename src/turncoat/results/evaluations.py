@@ -7,8 +7,8 @@ which keeps all that they need until they are scored.
 from collections.abc import Callable
 from pathlib import Path
 
-from turncoat.ledger.history import History
-from turncoat.ledger.versions import stored_version
+from turncoat.ledger.files.history import History
+from turncoat.ledger.files.versions import stored_version
 from turncoat.protocol.ports import Version
 from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import Evaluation

@@ -17,7 +17,7 @@ import msgspec
 from turncoat.defenses import make_defense
 from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Missing, Unavailable
-from turncoat.ledger.history import History
+from turncoat.ledger.files.history import History
 from turncoat.ledger.keyspace import Resumes
 from turncoat.process.clean_process import Crashed, Killed
 from turncoat.protocol.lead import State, Status

@@ -22,21 +22,21 @@ from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.gateway import FEW_CLIENTS
-from turncoat.ledger.identity import DiskOwner
-from turncoat.queue.crash_loops import CrashLoops
-from turncoat.queue.demand import DISK_RESERVE_BYTES
+from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.queue.failures import Failures
-from turncoat.queue.fitness import Fitness
-from turncoat.queue.helpers import Helpers
-from turncoat.queue.hosts import Hosts
+from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import NODE_FOLDER, Health
-from turncoat.queue.job_actions import JobActions
-from turncoat.queue.job_files import JobFiles
-from turncoat.queue.retention import Retention
+from turncoat.queue.machine.crash_loops import CrashLoops
+from turncoat.queue.machine.fitness import Fitness
+from turncoat.queue.machine.helpers import Helpers
+from turncoat.queue.machine.hosts import Hosts
+from turncoat.queue.policy.demand import DISK_RESERVE_BYTES
 from turncoat.queue.roster import Roster
-from turncoat.queue.scheduler import Scheduler
+from turncoat.queue.scheduling.job_actions import JobActions
+from turncoat.queue.scheduling.retention import Retention
+from turncoat.queue.scheduling.scheduler import Scheduler
 from turncoat.queue.table import Removed, Replaced, Table
-from turncoat.queue.upkeep import Upkeep
 from turncoat.server.http.context import Context
 from turncoat.server.http.server import serving
 from turncoat.server.own_etcd import OwnEtcd

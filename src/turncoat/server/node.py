@@ -18,12 +18,12 @@ from turncoat.launch.machine import Machine
 from turncoat.launch.sandboxes import MARKER_FILE
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.identity import DiskOwner
-from turncoat.ledger.keys import HTTPS_NAME, TOKEN_VARIABLE
-from turncoat.ledger.member import check_etcd
+from turncoat.ledger.quorum.member import check_etcd
+from turncoat.ledger.replication.identity import DiskOwner
+from turncoat.ledger.trust.keys import HTTPS_NAME, TOKEN_VARIABLE
 from turncoat.queue.access import uses_tls
+from turncoat.queue.files.own_folders import is_of_a_job
 from turncoat.queue.job import NODE_FOLDER
-from turncoat.queue.own_folders import is_of_a_job
 from turncoat.results.events import Event
 from turncoat.system.files import lock_folder, make_folder, names_in
 from turncoat.system.heap import return_freed_memory
@@ -77,7 +77,7 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     make_folder(folder)
     owner = DiskOwner(cluster, index, folder)
     os.environ.pop(TOKEN_VARIABLE, None)  # jobs get this environment
-    keep_warm("turncoat.queue.warm_up", worker_environment())
+    keep_warm("turncoat.queue.machine.warm_up", worker_environment())
     if not landlock_version():
         log.warning(
             "this kernel offers no Landlock, so jobs' plug-ins can open keys/ and each other's files. "

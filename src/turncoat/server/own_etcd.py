@@ -2,11 +2,11 @@
 
 from typing import Any
 
-from turncoat.ledger import old_values
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import TIMEOUT_S, Etcd, Result
-from turncoat.ledger.identity import DiskOwner
+from turncoat.ledger.quorum import old_values
+from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.queue.table import Replaced
 
 

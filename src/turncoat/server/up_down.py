@@ -27,18 +27,18 @@ from turncoat.ledger.cluster import (
 )
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.health import diagnose, require_starting, survey
-from turncoat.ledger.identity import DiskOwner
-from turncoat.ledger.keys import TOKEN_FILE
-from turncoat.ledger.local_disks import disk_of, has_disks, is_in_use
-from turncoat.ledger.member import check_etcd
-from turncoat.ledger.moving import DYING_S, refresh_local_cluster
-from turncoat.ledger.torn import StoppedCluster
+from turncoat.ledger.local.local_disks import disk_of, has_disks, is_in_use
+from turncoat.ledger.local.moving import DYING_S, refresh_local_cluster
+from turncoat.ledger.local.torn import StoppedCluster
+from turncoat.ledger.quorum.member import check_etcd
+from turncoat.ledger.replication.health import diagnose, require_starting, survey
+from turncoat.ledger.replication.identity import DiskOwner
+from turncoat.ledger.trust.keys import TOKEN_FILE
 from turncoat.process.child import Child, module_command
 from turncoat.queue.access import admin_token, is_loopback, url_of
 from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.job import NODE_FOLDER, MachineView
-from turncoat.queue.retention import keep_for
+from turncoat.queue.scheduling.retention import keep_for
 from turncoat.results.files import BUNDLE
 from turncoat.server.node import EXIT_REMOVED
 from turncoat.system.claims import Claims

@@ -17,7 +17,7 @@ from turncoat.bundle.bundle import check_here, check_sources, open_bundle, with_
 from turncoat.bundle.extending import check_extension, extend
 from turncoat.bundle.needs import check_new_run, check_simulation_room
 from turncoat.bundle.rot import refuse_rotten
-from turncoat.ledger.history import FolderHistory
+from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import Manifest, flaws_in

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from turncoat.ledger.items import StepFiles
+from turncoat.ledger.files.items import StepFiles
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status

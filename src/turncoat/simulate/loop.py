@@ -13,10 +13,10 @@ from pathlib import Path
 from turncoat.bundle.bundle import AUDIT_KEY_BYTES, with_audit_key
 from turncoat.lab.roster import Roster
 from turncoat.ledger.backlog import first_needed, most_unscored
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.items import StepFiles
-from turncoat.ledger.store import Store, store_folder
-from turncoat.ledger.versions import stored_version
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import StepFiles
+from turncoat.ledger.files.store import Store, store_folder
+from turncoat.ledger.files.versions import stored_version
 from turncoat.process.clean_process import CannotReproduce, Crashed, tell
 from turncoat.protocol.audit import NotRepeatable
 from turncoat.protocol.lead import Status

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from turncoat.defenses import plugin_files_of
 from turncoat.defenses.plans import Planning
-from turncoat.host.step import hash_slices
+from turncoat.host.aggregation.step import hash_slices
 from turncoat.process.clean_process import watched
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.host import Host

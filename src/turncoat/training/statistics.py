@@ -1,7 +1,7 @@
 """The running statistics of a module's BatchNorm and InstanceNorm layers, as one vector.
 
 A run keeps that at the end of the model's padding, where no defense or optimizer reaches. An input holds
-how its worker's passes changed it, apart from the pieces, and host/statistics.py combines those changes.
+how its worker's passes changed it, apart from the pieces, and host/aggregation/statistics.py combines them.
 """
 
 import numpy as np

@@ -7,9 +7,9 @@ Such a step is checked like any other. Only a copy that was never closed can hol
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from turncoat.ledger.check import Problem
-from turncoat.ledger.history import FolderHistory
-from turncoat.ledger.items import Commit, Item, outline_of
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.files.items import Commit, Item, outline_of
+from turncoat.ledger.replication.check import Problem
 from turncoat.results.files import Metrics, StepLine
 
 

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import numpy as np
 
 from turncoat.defenses import Combined, from_honest_only
-from turncoat.host.step import Step, hash_slices
+from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.process.clean_process import tell, watched
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.record import Record

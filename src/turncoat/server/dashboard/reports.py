@@ -17,7 +17,7 @@ import msgspec
 
 from turncoat.bundle.planned import Planned
 from turncoat.process.clean_process import run_apart
-from turncoat.queue.job_logs import LOGS
+from turncoat.queue.files.job_logs import LOGS
 from turncoat.results.files import SUMMARY_FILE, Convicted
 
 KEPT_PAGES = 8

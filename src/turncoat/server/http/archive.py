@@ -15,14 +15,14 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from turncoat.ledger.copying import copied_files
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.history import Buffer, History
-from turncoat.ledger.store import store_folder
+from turncoat.ledger.files.copying import copied_files
+from turncoat.ledger.files.history import Buffer, History
+from turncoat.ledger.files.store import store_folder
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.queue.errors import BEING_STORED, NotNow
+from turncoat.queue.files.job_logs import LOGS
 from turncoat.queue.job import Job
-from turncoat.queue.job_logs import LOGS
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, STEPS_FILE, RunStatus, reconcile
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.wire import BLOCK_BYTES, SILENCE_S

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import NoQuorum, Unavailable
-from turncoat.ledger.health import culprits
+from turncoat.ledger.replication.health import culprits
 
 FRESH_S, STALE_S = 2.0, 10.0
 WAIT_S = 0.3  # a keeper that does not answer must not hold up the answer

@@ -22,10 +22,10 @@ from turncoat.process.clean_process import Crashed
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.queue import submission
 from turncoat.queue.access import hash_of_text
-from turncoat.queue.bundle_builder import Checked
 from turncoat.queue.errors import BadRequest, NotNow
-from turncoat.queue.peers import Peers, Silent
-from turncoat.queue.places import Asker
+from turncoat.queue.files.peers import Peers, Silent
+from turncoat.queue.machine.bundle_builder import Checked
+from turncoat.queue.machine.places import Asker
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.wire import off_loop, receive, showing_life
 from turncoat.spec import PluginError, SpecError

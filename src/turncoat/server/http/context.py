@@ -13,15 +13,15 @@ from aiohttp import web
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.history import History
+from turncoat.ledger.files.history import History
 from turncoat.queue.access import Grant, Researcher, url_of
-from turncoat.queue.bundle_builder import BundleBuilder
 from turncoat.queue.errors import NotFound, WrongState
+from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import Job, JobView
-from turncoat.queue.job_files import JobFiles
-from turncoat.queue.outlook import Forecasts, view_jobs
+from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.policy.outlook import Forecasts, view_jobs
 from turncoat.queue.table import Table
-from turncoat.queue.upkeep import Upkeep
 
 FRESH_S = 1.0
 OPEN_HISTORIES = 32

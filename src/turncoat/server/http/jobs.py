@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from turncoat.ledger.history import History
+from turncoat.ledger.files.history import History
 from turncoat.protocol.record import decode_record
 from turncoat.queue.errors import Forbidden, NotFound, WrongState
 from turncoat.queue.job import Job

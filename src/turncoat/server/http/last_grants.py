@@ -13,7 +13,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from turncoat.queue.access import Grant
-from turncoat.queue.peers import Peers, Silent
+from turncoat.queue.files.peers import Peers, Silent
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.wire import answer
 from turncoat.system.files import write_atomically

@@ -15,9 +15,9 @@ from prometheus_client.exposition import CONTENT_TYPE_LATEST
 
 from turncoat.protocol.lead import Part
 from turncoat.queue.errors import BadRequest, Forbidden, NotFound, WrongState
+from turncoat.queue.files.peers import Peers, Silent
 from turncoat.queue.job import JobState, MachineView
-from turncoat.queue.outlook import view_machines
-from turncoat.queue.peers import Peers, Silent
+from turncoat.queue.policy.outlook import view_machines
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer
 

@@ -7,9 +7,9 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from turncoat.queue import job_logs
-from turncoat.queue.blobs import NAME_PATTERN, WrongBlob
 from turncoat.queue.errors import BadRequest, NotFound
+from turncoat.queue.files import job_logs
+from turncoat.queue.files.blobs import NAME_PATTERN, WrongBlob
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.wire import answer, off_loop, read_query, receive
 

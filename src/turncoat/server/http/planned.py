@@ -12,8 +12,8 @@ from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.planned import Planned, PlannedRuns, plan
 from turncoat.protocol.manifest import Manifest
 from turncoat.queue.errors import NotFound
+from turncoat.queue.files.job_files import JobFiles, keeps_package
 from turncoat.queue.job import Job, JobView
-from turncoat.queue.job_files import JobFiles, keeps_package
 from turncoat.queue.submission import unpack
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.wire import answer

@@ -14,15 +14,15 @@ from aiohttp import web
 
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
-from turncoat.queue.bundle_builder import Checked
-from turncoat.queue.demand import Demand, demand_of, most_memory, widths_for
-from turncoat.queue.disks import Disks
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.job import FORMAT, Job
-from turncoat.queue.places import Asker
-from turncoat.queue.retention import latest_time
+from turncoat.queue.machine.bundle_builder import Checked
+from turncoat.queue.machine.places import Asker
+from turncoat.queue.policy.demand import Demand, demand_of, most_memory, widths_for
+from turncoat.queue.policy.disks import Disks
+from turncoat.queue.policy.widths import Widths, kind_of
+from turncoat.queue.scheduling.retention import latest_time
 from turncoat.queue.table import Receipt
-from turncoat.queue.widths import Widths, kind_of
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer, off_loop, receive

@@ -7,7 +7,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.keys import BROWSERS_CA_NAME
+from turncoat.ledger.trust.keys import BROWSERS_CA_NAME
 from turncoat.queue.access import (
     ADMIN,
     AUTHORITY_PATH,

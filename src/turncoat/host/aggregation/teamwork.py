@@ -1,0 +1,262 @@
+"""Starts a ticket's preview or combine, and brings their results back to the loop's thread.
+
+Time and threads come only through `Jobs`, so the simulator drives this too.
+"""
+
+from asyncio import TimerHandle
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import Future
+from functools import partial
+
+from turncoat.exchange.group import Group
+from turncoat.exchange.mailbox import Abandoned, Mailbox
+from turncoat.exchange.mesh import Mesh
+from turncoat.host.aggregation.combining import Combining, Course, Exchange, Sealed
+from turncoat.host.aggregation.guess import Guess
+from turncoat.host.audits.audit_requests import AuditRequests
+from turncoat.host.audits.owner_work import Handout
+from turncoat.host.health.phases import Phases
+from turncoat.host.jobs import Job, Jobs
+from turncoat.host.requests.intake import Intake
+from turncoat.host.services import Services
+from turncoat.kernels.examine import Examined, examine
+from turncoat.protocol.host_seal import HostSeal
+from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
+from turncoat.protocol.participation import undrawn
+from turncoat.protocol.ports import Built, Version
+from turncoat.spec.layout import Bytes
+from turncoat.worker.hooks import Phase, Seen
+
+
+class Teamwork:
+    def __init__(
+        self,
+        services: Services,
+        machine: int,
+        mesh: Mesh,
+        intake: Intake,
+        audit_requests: AuditRequests,
+        combining: Combining,
+        jobs: Jobs,
+        phases: Phases,
+        at: Callable[[int, Phase], None],
+        may_work: Callable[[], bool],
+    ) -> None:
+        """`at` is told when a phase of a step begins."""
+        self._services, self._machine, self._mesh = services, machine, mesh
+        self._intake, self._audit_requests, self._combining, self._jobs = (
+            intake,
+            audit_requests,
+            combining,
+            jobs,
+        )
+        self._phases, self._at, self._may_work = phases, at, may_work
+        self.mailbox = Mailbox()
+        self._draft_timer: TimerHandle | None = None
+        self._unnoted: list[Job] = []  # of the seals whose work has not ended
+        self._seal: Seal | None = None  # the latest, until it is abandoned
+        self._sealed_in: Attempt | None = None
+        self._guess: Guess | None = None  # of the next seal
+        self._guessed_wrong_in: Attempt | None = None  # at the last one
+
+    def abandon(self) -> None:
+        while self._unnoted:
+            self._unnoted.pop().abandon()
+        self._seal = None
+        self._drop(self._guess)
+        self._audit_requests.abandon()
+        self._stop_waiting_for_drafts()
+
+    def on_asked(self, begin: Begin, version: Version) -> None:
+        """On top of a candidate, the work begins as soon as this host has its own inputs."""
+        step, spec = version.standing.step + 1, self._services.manifest.spec
+        if self._guess or not (seal := self._seal) or seal.step != step - 1:
+            return
+        present = self._present(begin, version)
+        held = present.intersection(self._services.lab.held(step))
+        if held and not self._services.lab.may_craft_in_vain:
+            return
+        likely = undrawn(spec, seal.step, version.standing.expelled(spec)).union(
+            e.worker for e in seal.entries
+        )
+        guess = self._new_guess(begin, version, sorted(present & likely - held), held)
+        self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
+        guess.missing = {worker for worker in guess.shown if begin.placement[worker] == self._machine}
+        if guess.start and seal.step > begin.step + 1:  # an attempt's first commit ends a gap
+            self._combining.lull.expect()
+        self.on_input(-1)
+
+    def on_input(self, worker: int) -> None:
+        if (guess := self._guess) and not guess.on_released:
+            guess.missing.discard(worker)
+            if not guess.missing and guess.start and self._may_work():
+                guess.start()
+
+    def preview(
+        self, begin: Begin, version: Version, preview: Preview, then: Callable[[Collection[int]], None]
+    ) -> None:
+        """`then` gets the held workers whose drafts came too late to be shown."""
+        intake, guess = self._intake, self._guess
+        self._phases.end(preview.step, "send")
+        if not (guess and guess.job and guess.is_shown(version.standing, preview)):
+            held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
+            guess = self._new_guess(begin, version, preview.workers, held, is_previewed=True)
+            self._plan(guess, _key(preview.ticket), needs_preview=True)
+        guess.on_released = then
+
+        def show() -> None:
+            self._stop_waiting_for_drafts()
+            if guess.start:
+                guess.start()
+
+        self._release(guess)
+        if self._services.manifest.spec.exchange.late == "drop" and intake.drafting():
+            self._draft_timer = self._jobs.later(intake.patience_s, show)
+        intake.after_drafts(show)
+
+    def combine(
+        self, begin: Begin, version: Version, seal: Seal, tell_host_seal: Callable[..., None]
+    ) -> None:
+        """`tell_host_seal` calls a method of the seal's `HostSeal` with arguments, if that still exists."""
+        step = version.standing.step + 1
+        self._phases.end(step, "send")
+        self._phases.end(step, "extension")
+        self._at(step, "seal")
+        guess, work = self._guess, None
+        is_right = guess is not None and guess.is_right(version.standing, seal)
+        is_again = self._seal is None and self._sealed_in == begin.attempt
+        self._guessed_wrong_in = begin.attempt if is_again or (guess and not is_right) else None
+        if guess and is_right and guess.job and guess.sealed:
+            if guess.start:
+                guess.start()
+            self._guess, job, sealed = None, guess.job, guess.sealed
+        else:
+            self._drop(guess)
+            job, sealed = self._new_job(begin, step, _key(seal.ticket)), Future()
+            exchange = self._combining.exchange_for(begin.attempt, version, job.group)
+            work = partial(self._combining.work, job.group, exchange, version)
+        self._seal, self._sealed_in = seal, begin.attempt
+        self._unnoted.append(job)
+        here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
+        sent = [self._services.inputs.at(worker, step) for worker in here]
+
+        def on_combined(slices: range, handouts: dict[int, Handout]) -> None:
+            self._phases.end(step, "combine")
+            self._audit_requests.handouts[seal.ticket] = handouts
+            tell_host_seal(HostSeal.on_combined, slices)
+            self._at(step, "combine")
+
+        def on_built(built: Built) -> None:
+            self._phases.end(step, "build")
+            tell_host_seal(HostSeal.on_built, built)
+
+        def on_noted(note: bytes) -> None:
+            """A run is not finished while an attack's hook may yet raise or hang."""
+            self._unnoted.remove(job)
+            job.abandon()
+            tell = partial(tell_host_seal, HostSeal.on_noted, note)
+            if step == self._services.manifest.spec.steps:
+                self._services.host_workers.after_hooks(tell)
+            else:
+                tell()
+
+        report = job.reporter
+        # Once the peers are named, and not yet woken.
+        self._jobs.later(0, self._at, step, "audit")
+        reports = report(on_combined, waits=False), report(on_built), report(on_noted)
+        sealed.set_result(Sealed(seal.entries, sent, *reports))
+        if work:
+            course = Course(None, sealed, self._combining.twins_in(seal.entries), {}, {})
+            job.start(partial(work, {each.worker: each.data for each in sent}, course))
+
+    def _present(self, begin: Begin, version: Version) -> set[int]:
+        """The workers who are asked for an input on top of this version."""
+        spec, members = self._services.manifest.spec, {member.machine for member in begin.members}
+        expelled = version.standing.expelled(spec)
+        placed = {worker for worker, machine in enumerate(begin.placement) if machine in members}
+        return placed - expelled - undrawn(spec, version.standing.step + 1, expelled)
+
+    def _new_guess(
+        self, begin: Begin, version: Version, shown: list[int], held: set[int], is_previewed: bool = False
+    ) -> Guess:
+        self._drop(self._guess)
+        copies = {
+            w: index for w, index in self._services.lab.copies(version.standing.step + 1).items() if w in held
+        }
+        self._guess = Guess(begin, version, shown, copies if held or is_previewed else None, self._services)
+        return self._guess
+
+    def _plan(self, guess: Guess, key: Ticket, needs_preview: bool) -> None:
+        """It goes on to the combine only if the last guess was right, since a wrong one takes the cores."""
+        job = self._new_job(guess.begin, guess.step, key)
+        may_guess = guess.has_quorum and self._combining.may_guess(guess.version, job.group)
+        is_apart = not guess.copies or guess.copies.keys().isdisjoint(guess.shown)
+        if may_guess and is_apart and self._guessed_wrong_in != guess.begin.attempt:
+            guess.sealed = Future()
+        if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
+            exchange = self._combining.exchange_for(guess.begin.attempt, guess.version, job.group)
+            guess.job, guess.start = job, partial(self._start, guess, job, exchange)
+        else:
+            job.abandon()
+
+    def _start(self, guess: Guess, job: Job, exchange: Exchange) -> None:
+        services, intake, step, placement = self._services, self._intake, guess.step, guess.begin.placement
+        self._phases.end(step, "send")
+        held = set(services.lab.held(step))
+        shown = [
+            services.inputs.at(w, step)
+            for w in guess.shown
+            if placement[w] == self._machine and w not in held
+        ]
+        inputs = {each.worker: each.data for each in shown}
+        guess.start, guess.here = None, {each.worker: each.digest for each in shown}
+        guess.undrafted, expelled = intake.drafting(), guess.version.standing.expelled(services.manifest.spec)
+        drawn = intake.held.keys() - expelled
+        drafts = {
+            w: data for w, data in intake.drafts.items() if w in drawn and placement[w] == self._machine
+        }
+
+        def on_examined(crafted: Sequence[Examined], seen: Seen) -> None:
+            guess.crafted = crafted, seen
+            self._release(guess)
+
+        def on_crafted(crafted: Sequence[Bytes], seen: Seen) -> None:
+            """Only the held workers need the hashes, so the combine does not wait for them."""
+            self._phases.end(step, "craft")
+            report = job.reporter(on_examined, waits=False)
+            job.start(lambda: report([examine(services.manifest.layout, data) for data in crafted], seen))
+
+        ranks = {member.machine: rank for rank, member in enumerate(guess.begin.members)}
+        copies = {worker: (ranks[placement[worker]], index) for worker, index in (guess.copies or {}).items()}
+        course = Course(
+            None if guess.copies is None else on_crafted, guess.sealed, guess.twins, copies, drafts
+        )
+        job.start(partial(self._combining.work, job.group, exchange, guess.version, inputs, course))
+
+    def _release(self, guess: Guess) -> None:
+        if guess.crafted and guess.on_released:
+            self._intake.release(*guess.crafted)
+            guess.on_released(guess.undrafted)
+
+    def _drop(self, guess: Guess | None) -> None:
+        if guess and guess is self._guess:
+            self._guess = guess.start = None
+            if guess.job:
+                guess.job.abandon()
+            if guess.sealed:
+                guess.sealed.set_exception(Abandoned())
+
+    def _new_job(self, begin: Begin, step: int, key: Ticket) -> Job:
+        self.mailbox.open(key, step)
+        layout = self._services.manifest.layout
+        return Job(self._jobs, Group(self._mesh, self.mailbox, layout, self._machine, begin, key), step)
+
+    def _stop_waiting_for_drafts(self) -> None:
+        self._intake.after_drafts(None)
+        if self._draft_timer:
+            self._draft_timer.cancel()
+
+
+def _key(ticket: Ticket, is_ahead: bool = False) -> Ticket:
+    """Of the frames of a ticket's work, or of a guess that comes between it and the next."""
+    return Ticket(ticket.attempt, 2 * ticket.number + is_ahead)

@@ -1,0 +1,1 @@
+"""Putting a step before peers, owners and referees."""

@@ -1,0 +1,185 @@
+"""Puts a seal's audits and slices before peers, owners and referees, and brings back what they sign."""
+
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from turncoat.exchange.mesh import Mesh
+from turncoat.exchange.threads import Pool
+from turncoat.host.audits.owner_work import Handout
+from turncoat.host.audits.referees import Referees
+from turncoat.host.requests.workers import Live
+from turncoat.host.services import Services
+from turncoat.kernels.packing import pack, unpack
+from turncoat.protocol.audit import Recheck
+from turncoat.protocol.messages import Ticket
+from turncoat.protocol.ports import Version
+from turncoat.protocol.statements import NOTHING, Signed, Statement
+from turncoat.spec.layout import Bytes
+from turncoat.worker.frames import Answer, AuditRequest, SliceRequest
+
+PACKING_THREADS = 2
+
+Hearer = Callable[[Statement, Signed | None], None]  # gets a claim, and what was signed if that is authentic
+
+
+class Lent(Struct, frozen=True, tag=True, array_like=True):
+    """The header of a parent on its way to the peer who audits its worker. A short one is packed."""
+
+    ticket: Ticket
+    worker: int
+
+
+class AuditRequests:
+    def __init__(self, services: Services, referees: Referees, mesh: Mesh) -> None:
+        self._services, self._referees, self._mesh = services, referees, mesh
+        layout = services.manifest.layout
+        self._input_bytes = layout.input_bytes
+        self._packs = layout.encoding == "int8" and not mesh.is_on_one_computer
+        self._packer = Pool("lend", PACKING_THREADS)
+        self._live: dict[int, Live] = {}  # by number, of peers and owners who have not answered
+        self._refereed: list[Live] = []
+        self._claims: list[Statement] = []  # of peers and owners
+        self._lent: dict[Lent, Bytes] = {}  # may arrive before their seal
+        self._borrowers: dict[Lent, Callable[[Bytes], None]] = {}
+        self._borrowed: dict[int, Bytes] = {}  # by worker, for a referee who checks the peer
+        self.handouts: dict[Ticket, dict[int, Handout]] = {}  # for each slice here, once the defense has run
+        self._handed_out: dict[int, Handout] = {}  # those of the seal that is being checked
+
+    def asked(self, kind: str) -> list[int]:
+        """The workers who owe this seal a statement of this kind, even if they still await a parent."""
+        return sorted({claim.signer for claim in self._claims if claim.kind == kind})
+
+    def is_at_work(self, workers: Collection[int]) -> bool:
+        return self._services.host_workers.is_at_work(workers, on_inputs=False)
+
+    def abandon(self) -> None:
+        self.handouts.clear()
+        self.dismiss()
+
+    def dismiss(self) -> None:
+        for live in self._live.values():
+            self._services.host_workers.withdraw(live)
+        for live in self._refereed:
+            live.withdrawn = True
+        self._live, self._refereed, self._claims, self._borrowers, self._borrowed = {}, [], [], {}, {}
+        self._handed_out = {}
+
+    def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
+        header, data = (
+            msgspec.msgpack.encode(Lent(ticket, worker)),
+            self._services.inputs.find(worker, digest),
+        )
+        assert data is not None, "a parent stays until the step that builds on it is committed"
+        send = partial(self._mesh.send_background, machine, header)
+        if self._packs:
+            self._packer.submit(lambda: send([pack(data.view(np.int8))]))
+        else:
+            send([data])
+
+    def room_for_lent(self, size: int) -> Bytes:
+        """Safe on any thread."""
+        return (
+            np.empty(size, np.uint8) if size < self._input_bytes else self._services.arena.take_input("lent")
+        )
+
+    def on_lent(self, lent: Lent, data: Bytes) -> None:
+        if len(data) < self._input_bytes:
+            self._packer.submit(self._unpack, lent, data)
+        elif borrower := self._borrowers.pop(lent, None):
+            borrower(data)
+        else:
+            self._lent[lent] = data
+
+    def ask_peer(
+        self,
+        ticket: Ticket,
+        version: Version,
+        claim: Statement,
+        lent: bool,
+        then: Hearer,
+    ) -> None:
+        def ask(parent: Bytes | None) -> None:
+            if lent and parent is not None:
+                self._borrowed[claim.subject] = parent
+            self._ask([self._audit(version, claim, parent, partial(self._on_answer, then))])
+
+        self._claims.append(claim)
+        key = Lent(ticket, claim.subject)
+        if not lent:
+            ask(self._parent(claim))
+        elif key in self._lent:
+            ask(self._lent.pop(key))
+        else:
+            self._borrowers[key] = ask
+
+    def ask_owners(self, ticket: Ticket, claims: Sequence[Statement], then: Hearer) -> None:
+        self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
+        self._handed_out = self.handouts.pop(ticket)
+        self._claims += claims
+        on_answer = partial(self._on_answer, then)
+        self._ask([self._slice(claim, on_answer) for claim in claims])
+
+    def recheck_slice(self, step: int, index: int, is_disputed: bool, then: Callable[[bytes], None]) -> None:
+        claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
+        self._ask_referee(self._slice(claim, lambda _, answer: then(answer.result)), False, is_disputed)
+
+    def recompute(self, version: Version, recheck: Recheck, then: Callable[[bytes, bool], None]) -> None:
+        standing, (worker, parent) = version.standing, recheck.subject
+        claim = Statement("audit", -1, standing.step + 1, standing.basis, worker, parent, NOTHING)
+        is_poisoned = self._services.lab.poisons(worker)
+        live = self._audit(
+            version,
+            claim,
+            self._parent(claim),
+            lambda _, answer: then(answer.result, answer.finite or is_poisoned),
+        )
+        self._ask_referee(live, recheck.again, recheck.again)
+
+    def _ask(self, lives: Sequence[Live]) -> None:
+        self._live |= {live.request.number: live for live in lives}
+        self._services.host_workers.ask(lives)
+
+    def _ask_referee(self, live: Live, again: bool, may_convict: bool) -> None:
+        self._refereed.append(live)
+        self._referees.ask(live, again, may_convict)
+
+    def _unpack(self, lent: Lent, packed: Bytes) -> None:
+        data = self.room_for_lent(self._input_bytes)
+        unpack(packed, data.view(np.int8))
+        self._services.inbox.post(self.on_lent, lent, data)
+
+    def _parent(self, claim: Statement) -> Bytes | None:
+        if claim.given == NOTHING:
+            return None
+        parent = self._services.inputs.find(claim.subject, claim.given)
+        if parent is None:
+            parent = self._borrowed.get(claim.subject)
+        if parent is None:
+            parent = self._services.inputs.find_any(claim.given)
+        assert parent is not None, "a parent stays until the step that builds on it is committed"
+        return parent
+
+    def _audit(
+        self,
+        version: Version,
+        claim: Statement,
+        parent: Bytes | None,
+        on_answer: Callable[[Live, Answer], None],
+    ) -> Live:
+        arena = self._services.arena
+        refs = arena.ref(version.state[1]), None if parent is None else arena.slot(parent)
+        request = AuditRequest(next(self._services.host_workers.numbers), claim, *refs)
+        return Live(request, (version.state, parent), on_answer)
+
+    def _slice(self, claim: Statement, on_answer: Callable[[Live, Answer], None]) -> Live:
+        handout = self._handed_out[claim.subject]
+        request = SliceRequest(next(self._services.host_workers.numbers), claim, handout.work)
+        return Live(request, handout.holds, on_answer)
+
+    def _on_answer(self, then: Hearer, live: Live, answer: Answer) -> None:
+        del self._live[answer.number]
+        then(live.request.claim, live.signed(answer))

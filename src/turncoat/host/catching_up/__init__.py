@@ -1,0 +1,1 @@
+"""Getting the model and the workers' momentum back after a crash or an absence."""

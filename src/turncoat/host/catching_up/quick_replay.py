@@ -1,0 +1,132 @@
+"""Replays a lost parent where the models lie: it travels from host to host, and no model does.
+
+Each worker's takes another route, so all machines share the gradients and the bytes.
+"""
+
+import contextlib
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
+from typing import Any
+
+from turncoat.exchange.threads import Latest
+from turncoat.host.catching_up.understudies import Understudies, Untrue
+from turncoat.host.copies.parent_copies import Advance, Copy, Get, Holders, Newest, Reply
+from turncoat.host.requests.inputs import Inputs
+from turncoat.protocol.ports import Version
+from turncoat.protocol.statements import NOTHING
+from turncoat.spec.layout import Bytes
+from turncoat.worker.hooks import Sent
+
+log = logging.getLogger(__name__)
+
+AT_ONCE = 16  # workers
+STARTS = 3  # copies to try. The newest may be of an input that was not admitted
+
+
+class QuickReplay:
+    """Blocks, but for `on_adopted`."""
+
+    def __init__(
+        self, understudies: Understudies, inputs: Inputs, make_holders: Callable[[], Holders]
+    ) -> None:
+        self.understudies, self.recent = understudies, understudies.recent
+        self._inputs, self._make_holders = inputs, make_holders
+        self._tidier = Latest("tidy")
+        self.awaited: set[int] = set()  # the workers here whose parents are being got back
+        self.runs_on: dict[int, int] = {}  # the machine of each worker who is about to come home
+
+    def on_adopted(self, version: Version) -> None:
+        self.recent.on_adopted(version)
+        if not self.understudies.is_empty:
+            self._tidier.submit(self.understudies.tidy)
+
+    def newest(self, worker: int) -> tuple[Copy, Bytes] | None:
+        """A worker's parent, if it is here. On the loop's thread."""
+        if not (standing := self.recent.latest):
+            return None
+        digest = standing.parents[worker]
+        data, sent_step = self._inputs.find(worker, digest), self._inputs.step_of(worker, digest)
+        return None if data is None else (Copy(standing.step, worker, sent_step or 0, digest), data)
+
+    def serve(self, call: Advance) -> Reply:
+        def fetch() -> Any:
+            with contextlib.closing(self._make_holders()) as holders:
+                if (answer := holders.call(call.source, Get(call.copy))) and len(answer[1]):
+                    return answer[1]
+            raise OSError(f"machine {call.source} does not give the parent")
+
+        try:
+            return Reply(copies=[self.understudies.advance(call.copy, call.last, fetch)])
+        except Untrue:
+            return Reply()
+        except OSError as error:
+            return Reply(error=repr(error))
+
+    def fetch_newest(self, holders: Holders, worker: int) -> tuple[Copy, Bytes] | None:
+        """The parent of a worker who is about to come home, which is then held here."""
+        if not ((answer := holders.call(self.runs_on.get(worker, -1), Newest(worker))) and answer[0].copies):
+            return None
+        self.understudies.hold(answer[0].copies[0], answer[1])
+        return self.understudies.held(worker)
+
+    def take_home(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
+        """Those of these parents that a homecoming has at hand, each with the step that admitted it."""
+
+        def take(digest: bytes) -> list[tuple[int, Sent]]:
+            senders = [worker for worker in wanted if wanted[worker] == digest]
+            with contextlib.closing(self._make_holders()) as holders:
+                held = self.advance_here(senders[0], step) or self.fetch_newest(holders, senders[0])
+            if not held or held[0].digest != digest:
+                return []
+            return [(min(held[0].sent_step, step), self._inputs.take(w, digest, held[1])) for w in senders]
+
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            coming = Counter(digest for worker, digest in wanted.items() if worker in self.runs_on)
+            return [*chain(*pool.map(take, dict(coming.most_common())))]
+
+    def advance_here(self, worker: int, last: int) -> tuple[Copy, Bytes] | None:
+        """The worker's parent after step `last` or a later one, if this host alone can make it."""
+        with contextlib.suppress(OSError, Untrue):
+            while (held := self.understudies.held(worker)) and held[0].step < last:
+                self.understudies.advance(held[0], last, lambda: held[1])
+            return held
+        return None
+
+    def replay(self, seen: Holders, step: int, lost: Mapping[int, bytes]) -> None:
+        """Have some host hold each of these parents after a step, if that can be. `seen` has just looked."""
+        places = sorted(chain(*seen.copies.values()), reverse=True)
+
+        def steps_of(worker: int) -> int | None:
+            starts = [(copy, m) for copy, m in places if copy.worker == worker and copy.step < step][:STARTS]
+            with contextlib.closing(self._make_holders()) as holders:  # which makes one call at a time
+                for copy, machine in [*starts, (Copy(0, worker, 0, NOTHING), 0)]:
+                    if _travel(holders, seen.models, Advance(copy, machine, step), lost[worker]):
+                        return step - copy.step
+            return None
+
+        began_at = time.monotonic()
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            lengths = list(filter(None, pool.map(steps_of, lost)))
+        if lengths:
+            took_s = time.monotonic() - began_at
+            log.info("replayed %d parents over %d steps after %.1f s", len(lengths), max(lengths), took_s)
+
+
+def _travel(holders: Holders, models: Mapping[int, set[int]], call: Advance, digest: bytes) -> bool:
+    failed: set[int] = set()
+    while call.copy.digest != digest:
+        able = [m for m, steps in sorted(models.items()) if call.copy.step in steps and m not in failed]
+        if not able or call.copy.step >= call.last:
+            return False
+        machine = able[call.copy.worker % len(able)]
+        if (answer := holders.call(machine, call)) is None:
+            failed.add(machine)
+        elif answer[0].copies:
+            call = Advance(answer[0].copies[0], machine, call.last)
+        else:
+            return False
+    return True

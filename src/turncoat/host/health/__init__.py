@@ -1,0 +1,1 @@
+"""What a host tells of its own speed, troubles and crashes."""

@@ -1,0 +1,1 @@
+"""Asking a machine's workers for their inputs, and waiting for the answers."""

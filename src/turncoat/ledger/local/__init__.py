@@ -1,0 +1,1 @@
+"""A stopped cluster whose disks all lie on this computer."""

@@ -1,0 +1,1 @@
+"""The frames and calls between hosts and keepers."""

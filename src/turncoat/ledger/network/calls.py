@@ -1,0 +1,155 @@
+"""Calling keepers, over channels that stay open."""
+
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import msgspec
+
+from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.errors import Missing, Unavailable
+from turncoat.ledger.files.items import Item
+from turncoat.ledger.network.messages import (
+    PURPOSE,
+    GetItem,
+    GetReport,
+    GetSmallItems,
+    Reply,
+    Report,
+    Request,
+    is_named_by_hash,
+)
+from turncoat.ledger.network.server import split
+from turncoat.ledger.network.speeds import Speeds, TooSlow
+from turncoat.ledger.network.wire import Channel, Progress
+from turncoat.ledger.trust.permit import scope_of
+from turncoat.protocol.statements import hash_of
+
+HASTY_S, PATIENT_S = 0.4, 3.0  # of silence from one keeper, in the first and the second pass over them
+SUSPECT_S = 3.0
+REPORT_S = 1.0
+MAX_IDLE = 4
+_REPLY = msgspec.msgpack.Decoder(Reply)
+
+
+class Keepers:
+    """Thread-safe. Every request is safe to repeat."""
+
+    def __init__(self, cluster: Cluster, machine: int | None = None, others_only: bool = False) -> None:
+        self._cluster = cluster
+        self.order = [k for k in cluster.keepers_from(machine) if not (others_only and k == machine)]
+        self._idle: dict[int, deque[Channel]] = {keeper: deque() for keeper in cluster.keepers}
+        self._suspect_until = dict.fromkeys(cluster.keepers, 0.0)
+        self._speeds = Speeds()
+
+    def call(
+        self,
+        keeper: int,
+        request: Request,
+        *parts: Any,
+        patience_s: float,
+        on_progress: Progress | None = None,
+    ) -> tuple[Reply, Any]:
+        """Return the reply and its payload. `patience_s` bounds each silence, not the whole call."""
+        header = msgspec.msgpack.encode(request)
+        while True:
+            channel: Channel | None = None
+            try:
+                channel, is_fresh = self._channel(keeper, patience_s)
+                channel.send(header, *parts, bare=is_named_by_hash(request))
+                answer, payload = channel.receive(on_progress=on_progress)
+                break
+            except TooSlow:
+                assert channel
+                channel.close()
+                raise
+            except OSError as error:
+                if channel:
+                    channel.close()
+                if not channel or is_fresh or isinstance(error, TimeoutError):  # else it had gone stale
+                    self._suspect_until[keeper] = time.monotonic() + SUSPECT_S
+                    raise Unavailable(
+                        f"keeper {keeper} does not answer ({error.strerror or error})"
+                    ) from error
+        if len(self._idle[keeper]) < MAX_IDLE:
+            self._idle[keeper].append(channel)
+        else:
+            channel.close()
+        reply = _REPLY.decode(answer)
+        if reply.error:
+            raise Unavailable(f"keeper {keeper}: {reply.error}")
+        return reply, payload
+
+    def answers(self, request: Request, problems: dict[int, str]) -> Iterator[tuple[Reply, Any]]:
+        """Ask one keeper after another, and then with more patience those that failed or were too slow."""
+        now, speed = time.monotonic(), self._speeds.bytes_per_s
+        remaining = sorted(self.order, key=lambda k: (max(now, self._suspect_until[k]), -speed(k)))
+        for is_hasty in (True, False):
+            for keeper in list(remaining) if is_hasty else sorted(remaining, key=speed, reverse=True):
+                others = {other: self._wait_s(other) for other in remaining if is_hasty and other != keeper}
+                patience_s, watch = HASTY_S if is_hasty else PATIENT_S, self._speeds.watch(keeper, others)
+                try:
+                    answer = self.call(keeper, request, patience_s=patience_s, on_progress=watch)
+                except Unavailable as error:
+                    problems[keeper] = str(error)
+                    continue
+                remaining.remove(keeper)
+                problems.pop(keeper, None)
+                yield answer
+
+    def first(self, request: Request, accept: Callable[[Reply, Any], bool], what: str) -> tuple[Reply, Any]:
+        problems: dict[int, str] = {}
+        for reply, payload in self.answers(request, problems):
+            if accept(reply, payload):
+                return reply, payload
+        error = Unavailable if problems else Missing
+        raise error("; ".join([f"no keeper that answers has {what}", *problems.values()]))
+
+    def fetch(self, run: str, item: Item) -> memoryview | None:
+        """A file's checked bytes, or None if a keeper has thinned it."""
+        reply, payload = self.first(
+            GetItem(run, item),
+            lambda reply, payload: reply.thinned or (reply.found and hash_of(payload) == item.hash),
+            f"the {item.kind} of step {item.step}",
+        )
+        return None if reply.thinned else memoryview(payload)
+
+    def fetch_small(self, run: str, items: Sequence[Item]) -> dict[Item, memoryview]:
+        """The checked bytes of as many of these files as one keeper sends in one answer."""
+        for reply, payload in self.answers(GetSmallItems(run, list(items)), {}):
+            sent = zip(items, split(memoryview(payload), reply.sizes), strict=True)
+            return {item: data for item, data in sent if hash_of(data) == item.hash}
+        return {}
+
+    def reports(self, keepers: Sequence[int], request: Request | None = None) -> dict[int, Report]:
+        """Ask several keepers at once, and leave out those that do not answer."""
+
+        def ask(keeper: int) -> Report | None:
+            try:
+                return self.call(keeper, request or GetReport(), patience_s=REPORT_S)[0].report
+            except Unavailable:
+                return None
+
+        with ThreadPoolExecutor(max(1, len(keepers))) as pool:
+            return {k: report for k, report in zip(keepers, pool.map(ask, keepers), strict=True) if report}
+
+    def close(self) -> None:
+        for channels in self._idle.values():
+            while channels:
+                channels.pop().close()
+
+    def _wait_s(self, keeper: int) -> float:
+        """What turning to a keeper may cost before it sends anything."""
+        return PATIENT_S if self._suspect_until[keeper] > time.monotonic() else 0.0
+
+    def _channel(self, keeper: int, patience_s: float) -> tuple[Channel, bool]:
+        try:
+            channel = self._idle[keeper].pop()
+        except IndexError:
+            machine, secret = self._cluster.current(keeper), self._cluster.secret
+            where, purpose = (machine.address, machine.keeper_port), f"{PURPOSE} {keeper}"
+            return Channel.connect(*where, secret, purpose, patience_s, scope_of(self._cluster.run)), True
+        channel.socket.settimeout(patience_s)
+        return channel, False

@@ -1,0 +1,1 @@
+"""How a keeper's copies of runs stay whole, current and checked."""

@@ -1,0 +1,1 @@
+"""Secrets and certificates, and what the processes that may not hold them get in their place."""

@@ -1,0 +1,78 @@
+"""A cluster's `keys/` folder: one secret, and the certificates of `certificates.py`.
+
+Every write is safe to interrupt: `write_keys` completes whatever it finds.
+"""
+
+import secrets
+from collections.abc import Collection
+from pathlib import Path
+
+from turncoat.ledger.errors import ClusterError
+from turncoat.system.files import make_folder, write_atomically
+
+KEYS_FOLDER = "keys"
+TOKEN_FILE = "admin.token"  # beside it, if `up` made the cluster
+TOKEN_VARIABLE = "TURNCOAT_TOKEN"
+SECRET_NAME = "secret"
+RETIRED_FOLDER = "retired"  # earlier secrets, which only give the workers' keys of jobs begun under them
+ROTATED_NAME = "rotated"  # exists once the first secret has been retired
+MACHINES_CA_NAME, CERT_NAME, KEY_NAME = "machines-ca.pem", "node.pem", "node.key"
+BROWSERS_CA_NAME, HTTPS_NAME = "ca.pem", "https.pem"  # the second has a certificate and its key
+SECRET_BYTES = 32
+PRIVATE = 0o600
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        secret = bytes.fromhex(path.read_text(encoding="utf-8-sig"))
+    except (OSError, ValueError) as error:
+        raise ClusterError(
+            f"cannot read the cluster's secret ({error}). Copy {KEYS_FOLDER}/ from another machine "
+            "of the cluster; for a new cluster, `turncoat keys CLUSTER_FILE` makes it"
+        ) from error
+    if len(secret) != SECRET_BYTES:
+        raise ClusterError(f"{path} must hold {2 * SECRET_BYTES} hexadecimal digits")
+    return secret
+
+
+def write_secret(path: Path, secret: bytes | None = None) -> bytes:
+    """A new one, unless one is given."""
+    secret = secret or secrets.token_bytes(SECRET_BYTES)
+    make_folder(path.parent)
+    path.parent.chmod(0o700)
+    write_atomically(path, f"{secret.hex()}\n".encode(), mode=PRIVATE)
+    return secret
+
+
+def write_keys(folder: Path, addresses: Collection[str]) -> bool:
+    """Issue certificates for the addresses, keeping the secret. Returns whether browsers' are new."""
+    from turncoat.ledger.trust import certificates  # slow to import, and hosts never need it
+
+    secret_file, https = folder / SECRET_NAME, folder / HTTPS_NAME
+    secret = read_secret(secret_file) if secret_file.exists() else write_secret(secret_file)
+    folder.chmod(0o700)
+    issued = certificates.for_machines(secret, addresses)
+    write_atomically(folder / KEY_NAME, issued.key, mode=PRIVATE)
+    write_atomically(folder / MACHINES_CA_NAME, issued.authority)
+    write_atomically(folder / CERT_NAME, issued.certificate)
+    whole = https.exists() and (folder / BROWSERS_CA_NAME).exists()
+    if whole and certificates.still_serves(https.read_bytes(), addresses):
+        return False
+    issued = certificates.for_browsers(addresses)
+    write_atomically(folder / BROWSERS_CA_NAME, issued.authority)
+    write_atomically(https, issued.certificate + issued.key, mode=PRIVATE)
+    return True
+
+
+def retire_secret(folder: Path) -> None:
+    """Put the keys out of use, so that `write_keys` makes all of them anew."""
+    secret = read_secret(folder / SECRET_NAME)
+    last = max((int(path.name) for path in retired_files(folder) if path.name.isdecimal()), default=0)
+    write_secret(folder / RETIRED_FOLDER / str(last + 1), secret)
+    write_atomically(folder / ROTATED_NAME, b"")
+    (folder / HTTPS_NAME).unlink(missing_ok=True)
+    (folder / SECRET_NAME).unlink()
+
+
+def retired_files(folder: Path) -> list[Path]:
+    return sorted((folder / RETIRED_FOLDER).glob("[0-9]*"))

@@ -1,0 +1,1 @@
+"""The files of jobs: how a node stores, fetches and checks them."""

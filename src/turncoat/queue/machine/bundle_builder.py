@@ -1,0 +1,239 @@
+"""Checks submissions and builds bundles, in clean processes, because both run researchers' code.
+
+Each call has a process of its own, and calls with plug-ins take their turns apart from the rest. So a
+plug-in can neither change nor hold up a job that has none.
+"""
+
+from collections.abc import Callable, Collection
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from turncoat.bundle.bundle import (
+    PREPARE_PATIENCE,
+    build_bundle,
+    bundle_problems,
+    check_here,
+    plugin_files,
+    task_of,
+    watching_files,
+    with_encoding,
+)
+from turncoat.bundle.identity import shown
+from turncoat.bundle.watching import UPLOADED
+from turncoat.faults.script import check_faults, reaches_other_runs
+from turncoat.ledger.trust.signing import secret_of_job
+from turncoat.process.clean_process import CleanProcess, watched
+from turncoat.protocol.manifest import read_manifest
+from turncoat.queue.job import Job
+from turncoat.queue.machine.places import NOBODY, Asker, Places
+from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, file_settings, unpack
+from turncoat.results.files import BUNDLE
+from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
+from turncoat.spec.flaws import EDITION, as_of
+from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
+from turncoat.spec.frozen.pinned import SUBMITTED_FILE
+from turncoat.spec.load import check_path
+from turncoat.spec.shadowed import settings_in
+from turncoat.system.sandbox import Sandbox
+from turncoat.training.data.sources import fetch_examples
+from turncoat.training.stored import Form
+
+T = TypeVar("T")
+
+
+class Checked(Struct, frozen=True):
+    spec: Spec
+    size: int  # parameters
+    gradient_s: float
+    plugins: bool
+    machines: int | None  # if its owner chose how many
+    examples: str = ""  # their hash, if they may come from outside the submission
+    data_bytes: int = 0
+
+
+class BundleBuilder:
+    """Its calls block, and any thread may make them. `sandbox` is that for work in a folder, by edition."""
+
+    def __init__(self, sandbox: Callable[[Path, int], Sandbox | None] = lambda *_: None) -> None:
+        self._sandbox = sandbox
+        self._places = {plugins: Places() for plugins in (False, True)}
+
+    def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> list[Checked]:
+        """Unpack a submission into `base` and check each of its specs. Raises SpecError."""
+        submission = unpack(package, base)
+        if len(submission.files) > MAX_FILES or submission.files.keys() & {CHECKED_FILE, SUBMITTED_FILE}:
+            raise SpecError(
+                "files", f"accepts at most {MAX_FILES}, and none named {CHECKED_FILE} or {SUBMITTED_FILE}."
+            )
+        specs = [_spec_within(tables, base) for tables in submission.specs]
+        plugins = [any(key == "file" for _, key in file_settings(spec_to_dict(spec))) for spec in specs]
+        for spec, tables in zip(specs, submission.specs, strict=True):
+            _check_momentum(spec, tables, base)
+            fetch_examples(spec.data)
+        costs = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
+        return [
+            Checked(spec, size, step_s, has_plugins, submission.machines or None, examples, data_bytes)
+            for (spec, size, step_s, data_bytes, examples), has_plugins in zip(costs, plugins, strict=True)
+        ]
+
+    def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
+        """Build a job's bundle somewhere in `scratch`, as the release that took the job would have."""
+        if job.edition > EDITION:
+            raise SpecError("", "A later release took this job. Upgrade every machine, and submit it again.")
+        try:
+            return self._prepare(job, package, scratch, secret)
+        except (SpecError, PluginError) as error:
+            if job.edition == EDITION:
+                raise
+            advice = "An earlier release took this job. Check its spec against this one, and submit it again."
+            raise SpecError("", f"{str(error).rstrip()}\n{advice}") from error
+
+    def _prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
+        base = scratch / "files"
+        spec = _spec_within(unpack(package, base).specs[at := int(job.id) - int(job.submission)], base)
+        is_checked = (base / CHECKED_FILE).exists()
+        whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
+        durable = False  # only the files that become new blobs are synced
+        freezes = is_checked or (base / UPLOADED).exists()  # unless an earlier release took it
+        options = whole, job.defaults_of_0_4, None, durable, job.edition, freezes
+        bundle, own_secret = scratch / BUNDLE, secret_of_job(secret, job.run)
+        fetch_examples(spec.data)
+        sandbox, flaws = self._sandbox(scratch, job.edition), as_of(job.edition, spec).flaws
+        self._call(
+            NOBODY,
+            job.plugins,
+            sandbox,
+            build_bundle,
+            spec,
+            base,
+            bundle,
+            job.run,
+            own_secret,
+            *options,
+            flaws=flaws,
+        )
+        then = msgspec.json.decode((base / CHECKED_FILE).read_bytes())[at] if is_checked else ""
+        if then and then != read_manifest(bundle)[0].examples:
+            self._call(NOBODY, job.plugins, sandbox, check_examples, spec, base, bundle, then)
+        # A manifest names its files by hash, and the nodes would hand over any job's.
+        if job.plugins and (problem := next(bundle_problems(bundle, *read_manifest(bundle)), None)):
+            raise PluginError(f"The job's files were changed as it was prepared: {problem}.")
+        if plugin_files(spec) and not plugin_files(read_manifest(bundle)[0].spec):  # it would get no relay
+            raise PluginError("The job's manifest was changed as it was prepared: it names no plug-in.")
+        return bundle
+
+    def _call(
+        self,
+        asker: Asker,
+        plugins: bool,
+        sandbox: Sandbox | None,
+        function: Callable[..., T],
+        *arguments: object,
+        flaws: Collection[str] = (),
+    ) -> T:
+        with (
+            self._places[plugins].take(asker) as is_in_the_way,
+            CleanProcess(sandbox, is_in_the_way, flaws) as process,
+        ):
+            return process.call(function, *arguments)
+
+
+def check_all(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, str]]:
+    """Runs in a clean process, and returns each spec's costs and the hash of its examples."""
+    sources = {msgspec.json.encode(spec.data): spec for spec in specs}
+    with watching_files(specs, base):
+        costs = _costs(specs, base)
+        hashes = {source: _examples(spec, base) for source, spec in sources.items()}
+    return [(*cost, hashes[msgspec.json.encode(spec.data)]) for spec, cost in zip(specs, costs, strict=True)]
+
+
+def _examples(spec: Spec, base: Path) -> str:
+    from turncoat.training.prepare import hash_of_source  # loads PyTorch
+
+    if not (spec.data.file or Path(str(spec.data.settings.get("path"))).is_absolute()):
+        return ""
+    with watched(PREPARE_PATIENCE):
+        return shown(hash_of_source(spec, base))
+
+
+def check_examples(spec: Spec, base: Path, bundle: Path, submitted: str) -> None:
+    """Runs in a clean process. A data plug-in that never gives the same twice says nothing of any file."""
+    with watching_files([spec], base):
+        now = read_manifest(bundle)[0].examples or _examples(spec, base)
+        if now != submitted and now == _examples(spec, base):
+            raise SpecError("data", "gives other examples than when the job was submitted. Submit it again.")
+
+
+def seen_in_checks(specs: list[Spec], base: Path) -> Frozen:
+    """Runs in a clean process of a client, and returns what the plug-ins read and seek on its disk."""
+    is_checked = True
+    with watching_files(specs, base, is_for_job=True) as watcher:
+        kinds = {
+            msgspec.json.encode(
+                [s.model, s.data, s.loss, s.optimizer, s.worker, s.defense, s.attack, s.metric]
+            ): s
+            for s in specs
+        }
+        for spec in kinds.values():
+            try:
+                check_here(spec, base)
+            except (SpecError, PluginError) as error:  # the cluster's check decides
+                is_checked &= ADVICE not in str(error)
+        assert watcher
+        watcher.learn()
+    frozen = watcher.frozen
+    frozen.is_checked = is_checked
+    for read in frozen.seen.values():
+        read[:] = [each for each in read if not each.startswith(f"{HUBS}/")]
+    return frozen
+
+
+def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int]]:
+    """Each spec with its encoding, its parameter count, the time of a gradient, and its data's bytes."""
+    from turncoat.training.cost import gradient_s  # loads PyTorch
+
+    costs, times_s, tasks = [], {}, dict[bytes, tuple[int, Form, int]]()
+    for spec in specs:
+        try:
+            check_faults(spec)
+            if reaches_other_runs(spec):
+                raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
+            size = check_here(spec, base, tasks)
+            if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
+                with watched(PREPARE_PATIENCE):
+                    times_s[kind] = gradient_s(spec, base, size)
+            input_s, data_bytes = times_s[kind] * spec.worker.local_steps, tasks[task_of(spec)][2]
+            costs.append((with_encoding(spec, base), size, input_s, data_bytes))
+        except SpecError as error:
+            where = f" (in {spec.name!r})" if len(specs) > 1 else ""
+            raise SpecError(error.field, error.message + where) from error
+    return costs
+
+
+def _without_filled_in_momentum(tables: dict[str, Any]) -> dict[str, Any]:
+    """Clients up to 0.4.0 send every default, also a momentum of 0.0 that was never meant for a plug-in."""
+    match tables.get("optimizer"):
+        case {"momentum": float(0.0), **rest} if {"file", "name", "warmup", "worker_momentum"} <= rest.keys():
+            return tables | {"optimizer": rest}
+    return tables
+
+
+def _check_momentum(spec: Spec, tables: dict[str, Any], base: Path) -> None:
+    file = spec.optimizer.file if _without_filled_in_momentum(tables) != tables else None
+    if file and "momentum" in settings_in(base / file, "update"):
+        reason = "is 0 from a client of 0.4.0, also if it was left out, and the plug-in takes it"
+        raise SpecError("optimizer.momentum", f"{reason}. Upgrade Turncoat where you submit.")
+
+
+def _spec_within(tables: dict[str, Any], base: Path) -> Spec:
+    """A spec whose plug-ins all came with it."""
+    base.mkdir(exist_ok=True)
+    spec = spec_from_dict(_without_filled_in_momentum(tables), base)
+    for table, key in file_settings(spec_to_dict(spec)):
+        check_path(key, table[key])
+        if table[key].startswith("~") or not (base / table[key]).resolve().is_relative_to(base.resolve()):
+            raise SpecError(key, f"accepts only files of the submission, not {table[key]!r}.")
+    return spec

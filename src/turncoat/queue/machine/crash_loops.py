@@ -1,0 +1,33 @@
+"""When this machine turns a job away because its host keeps crashing, or running out of memory.
+
+The job then gets a spare, and fails once every machine has turned it away. The host goes on being
+restarted, and one commit clears it. Nothing counts while the machine, its disk or the keepers are unwell.
+"""
+
+import time
+
+from turncoat.launch.crashes import loop_in
+from turncoat.launch.machine import Machine
+from turncoat.queue.machine.fitness import Fitness
+from turncoat.queue.table import Table
+
+PATIENCE_S = 60.0  # from the first crash to the last
+MAX_REASON_LENGTH = 1000
+
+
+class CrashLoops:
+    def __init__(self, table: Table, machine: Machine, fitness: Fitness) -> None:
+        self._table, self._machine, self._fitness = table, machine, fitness
+        self._well_since = 0.0
+
+    def given_up(self) -> dict[str, str]:
+        """Why, by job. Call it every second or so."""
+        now, jobs, reasons = time.monotonic(), self._table.jobs, {}
+        if not self._table.in_touch or self._fitness.host_problem or self._fitness.is_full:
+            self._well_since = now
+        for job_id, head in self._table.heads.items():
+            crashes = self._machine.crashes(jobs[job_id].run) if job_id in jobs else []
+            loop = loop_in(crashes, max(head.since, self._well_since), now)
+            if loop and loop[-1].at - loop[0].at >= PATIENCE_S:
+                reasons[job_id] = f"its host keeps crashing: it {loop[-1].how[:MAX_REASON_LENGTH]}"
+        return reasons

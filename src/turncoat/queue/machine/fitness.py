@@ -1,0 +1,96 @@
+"""Whether this machine can do its work. That it still writes to etcd does not show it.
+
+etcd takes a write through any one member and needs no local disk. A host and a scheduler need their disk,
+and direct links to a majority of keepers. So the node tries both, and reports what it finds.
+"""
+
+import errno
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.replication.health import survey
+from turncoat.queue.files.download import EMPTY
+from turncoat.queue.files.peers import Peers, Silent
+from turncoat.system.disk import FULL, add_block, sync_block
+from turncoat.system.stopwatch import Stopwatch
+
+PROBE_FILE = "probe"
+TRIES = 3  # in a row that must fail
+HUNG_S = 4.0  # for one small write
+OWN_LIMITS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # which say nothing of the disk
+
+
+class Fitness:
+    def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
+        self._cluster, self._index, self._folder = cluster, index, folder
+        self._keeper = cluster.machines[index].keeper
+        self._peers = Peers(cluster, index)
+        self._writing: Stopwatch | None = None
+        self._is_hung = False
+        self._disk_error = ""
+        self._disk_failures = self._keeper_failures = self._node_failures = 0
+        self.is_full = False
+
+    @property
+    def disk_problem(self) -> str:
+        """A full disk is none: it answers at once, and jobs must be deleted from it."""
+        if self._is_hung:
+            return f"the disk of machine {self._index} does not answer"
+        if self._disk_failures >= TRIES:
+            return f"machine {self._index} cannot write to its disk ({self._disk_error})"
+        return ""
+
+    @property
+    def host_problem(self) -> str:
+        if problem := self.disk_problem:
+            return problem
+        if self._keeper_failures >= TRIES:
+            return f"machine {self._index} reaches too few keepers"
+        return ""
+
+    @property
+    def problem(self) -> str:
+        """What would keep it from being the scheduler."""
+        is_alone = self._node_failures >= TRIES
+        return self.host_problem or (
+            f"machine {self._index} reaches too few keepers' nodes" if is_alone else ""
+        )
+
+    def try_disk(self) -> None:
+        self._writing = Stopwatch()
+        try:
+            sync_block(self._folder / PROBE_FILE)
+            add_block(self._folder)
+            self._disk_failures, self.is_full = 0, False
+        except OSError as error:
+            if error.errno not in OWN_LIMITS:
+                self.is_full, self._disk_error = error.errno in FULL, str(error.strerror)
+                self._disk_failures = 0 if self.is_full else self._disk_failures + 1
+        finally:
+            self._writing = None
+
+    def time_disk(self) -> None:
+        """Call it every `TICK_S`, on a thread that never touches the disk."""
+        self._is_hung = (writing := self._writing) is not None and writing.read() > HUNG_S
+
+    def try_links(self, has_stalled_job: bool) -> None:
+        """A machine that is no keeper tries only with a cause, as there may be many."""
+        majority = self._cluster.majority
+        if self._keeper or has_stalled_job or self._keeper_failures:
+            self._keeper_failures = 0 if self._count_keepers() >= majority else self._keeper_failures + 1
+        if self._keeper:
+            with ThreadPoolExecutor(len(self._cluster.keepers)) as pool:
+                reached = 1 + sum(pool.map(self._answers, self._peers.keepers()))
+            self._node_failures = 0 if reached >= majority else self._node_failures + 1
+
+    def _count_keepers(self) -> int:
+        with suppress(OSError):  # no open files are left
+            return len(survey(self._cluster))
+        return 0
+
+    def _answers(self, keeper: int) -> bool:
+        with suppress(Silent, OSError), self._peers.ask(keeper, "HEAD", f"blobs/{EMPTY}"):
+            return True
+        return False

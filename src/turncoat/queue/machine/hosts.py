@@ -1,0 +1,179 @@
+"""Keeps this machine's hosts in step with the queue: one for each running job that is placed here.
+
+Without a quorum nothing changes, so a machine that is cut off leaves its hosts as they are. A paused
+job's host gets SIGTERM, which makes it save its workers' parents. So does one whose job has got other
+machines, and it then starts again with the new ones. An ended job's host leaves by itself; its logs are
+then kept for a day in `logs/RUN`, and the rest of its folder goes. So does that of a job that moved.
+"""
+
+import math
+import shutil
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+
+from turncoat.launch.machine import Machine
+from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.network.link_priority import precedence
+from turncoat.protocol.timing import Timing
+from turncoat.queue.errors import NotNow
+from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.own_folders import is_of_a_job
+from turncoat.queue.job import Job
+from turncoat.queue.policy.demand import SHORTEST_STEP_S
+from turncoat.queue.table import Table
+from turncoat.results.files import BUNDLE
+from turncoat.system.files import sync
+from turncoat.worker.adoptions import ADOPTED_FOLDER
+
+LEAVE_S = 5.0  # for a host to see the end of its run
+FAREWELL_S = (
+    2 * Timing.muster_s + LEAVE_S
+)  # of a finished one: to get the last step, and for its workers to log it
+KEEP_LOGS_S = 86_400.0
+LOG_PATTERNS = ("*.log", "*.jsonl", ADOPTED_FOLDER)
+CHORES = 8
+RETRY_S = 0.5
+MAX_PROBLEM_LENGTH = 1000
+
+
+class Hosts:
+    def __init__(self, cluster: Cluster, table: Table, machine: Machine, job_files: JobFiles) -> None:
+        self._cluster = cluster
+        self._table = table
+        self._machine = machine
+        self._job_files = job_files
+        self._pool = ThreadPoolExecutor(CHORES, thread_name_prefix="hosts")
+        self._chores: dict[str, Future[None]] = {}  # by run
+        self._ids: dict[str, str] = {}  # run: job, of each host that was started and not yet retired
+        self._placed: dict[str, tuple[int, ...]] = {}  # by run, the machines that its host was started with
+        self._ended_at: dict[str, float] = {}
+        self._starting = threading.Lock()
+        self.problems: dict[str, str] = {}
+
+    def tick(self) -> None:
+        self._chores = {run: chore for run, chore in self._chores.items() if not chore.done()}
+        jobs = {job.run: job for job in self._table.live_jobs() if job.bundle and not job.outcome}
+        for run in [run for run, job in jobs.items() if self._machine.index not in self._machines_of(job)]:
+            self._machine.stop_host(run, 0.0)
+            del jobs[run]
+        self.problems = {run: problem for run, problem in self.problems.copy().items() if run in jobs}
+        for run, job in jobs.items():
+            self._ended_at.pop(run, None)
+            moved = self._machine.host_state(run) == "running" and self._placed[run] != self._machines_of(job)
+            if job.phase != "running" or moved:
+                self._machine.stop_host(run)
+            elif (last := max(self._machines_of(job))) >= len(self._cluster.machines):
+                self.problems[run] = f"the cluster file of machine {self._machine.index} lacks machine {last}"
+            elif not self._job_files.holds(job):
+                self._do(run, partial(self._get_files, job))
+            elif run not in self._chores:
+                self._start(job)
+        runs = set(self._ids)
+        with suppress(OSError):  # hosts must end on a dead disk too
+            runs.update(folder.name for folder in self._machine.folder.glob("runs/*") if is_of_a_job(folder))
+        for run in runs - set(jobs):
+            ended_at = self._ended_at.setdefault(run, time.monotonic())
+            ended = self._table.jobs.get(self._ids.get(run, ""))
+            leave_s = FAREWELL_S if ended and ended.outcome == "finished" else LEAVE_S
+            if self._machine.host_state(run) != "running" or time.monotonic() - ended_at > leave_s:
+                self._do(run, partial(self._retire, run))
+
+    def hosted(self) -> list[str]:
+        """The jobs whose host holds memory here."""
+        ids = self._ids.copy()
+        return [ids[run] for run in ids if self._machine.host_state(run) in ("running", "stopping")]
+
+    def ended(self) -> list[str]:
+        """The jobs whose host has seen the end of its run."""
+        ids = self._ids.copy()
+        return [ids[run] for run in ids if self._machine.host_state(run) == "ended"]
+
+    def refused(self) -> dict[str, str]:
+        ids = self._ids.copy()
+        return {
+            ids[run]: self._machine.refusal(run) or "no reason given"
+            for run in ids
+            if self._machine.host_state(run) == "refused"
+        }
+
+    def job_problems(self) -> dict[str, str]:
+        """Why the host of a job cannot start here, or keeps failing."""
+        problems = self._machine.host_troubles() | self.problems
+        return {run.partition("-")[0]: text[-MAX_PROBLEM_LENGTH:] for run, text in problems.items()}
+
+    def drop_old_logs(self) -> None:
+        for folder in self._machine.folder.glob("logs/*"):
+            if is_of_a_job(folder) and time.time() - folder.stat().st_mtime > KEEP_LOGS_S:
+                shutil.rmtree(folder, ignore_errors=True)
+
+    def _get_files(self, job: Job) -> None:
+        with precedence(self._machine.folder):
+            self._job_files.complete(job)
+        if self._table.jobs.get(job.id) == job:
+            self._start(job)
+
+    def _machines_of(self, job: Job) -> tuple[int, ...]:
+        """Also any that this node's cluster file lacks, since all of a job's hosts must count alike."""
+        machines = job.machines or job.placed(len(self._cluster.machines))
+        return (*machines, *job.leaving)
+
+    def _start(self, job: Job) -> None:
+        """A host gets the cores that it could use while it computes, which is more than its job's share."""
+        with self._starting:
+            if self._machine.host_state(job.run) in ("absent", "stopped"):
+                machines, listed = self._machines_of(job), self._cluster.machines
+                wanted = job.need.cores * job.step_s / SHORTEST_STEP_S
+                share = min(1.0, wanted / sum(listed[machine].cores for machine in machines))
+                cores = math.ceil(share * listed[self._machine.index].cores)
+                left = set(self._placed.get(job.run, ())).intersection(self._cluster.removed) - {*machines}
+                self._ids[job.run], self._placed[job.run] = job.id, machines
+                bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._check_files, job)
+                self.problems.pop(job.run, None)
+                self._machine.start_host(
+                    job.run,
+                    bundle,
+                    cores,
+                    machines,
+                    check=check,
+                    edition=job.edition,
+                    listed=listed,
+                    leaving=[*job.leaving, *left],
+                )
+
+    def _check_files(self, job: Job) -> None:
+        try:
+            self._job_files.complete(job)
+        except NotNow as error:
+            raise OSError(str(error)) from error
+
+    def _do(self, run: str, chore: Callable[[], object]) -> None:
+        def attempt() -> None:
+            try:
+                chore()
+                self.problems.pop(run, None)
+            except (NotNow, OSError) as error:
+                self.problems[run] = f"run {run} cannot start here: {error}"
+                time.sleep(RETRY_S)
+
+        if run not in self._chores:
+            self._chores[run] = self._pool.submit(attempt)
+
+    def _retire(self, run: str) -> None:
+        folder, logs = self._machine.host_folder(run), self._machine.folder / "logs" / run
+        try:
+            logs.mkdir(parents=True, exist_ok=True)
+            for path in [path for pattern in LOG_PATTERNS for path in folder.glob(pattern)]:
+                if path.is_dir():
+                    shutil.rmtree(logs / path.name, ignore_errors=True)  # of an earlier stay here
+                path.replace(logs / path.name)
+            for path in [*logs.glob(f"{ADOPTED_FOLDER}/*"), *logs.glob(ADOPTED_FOLDER), logs]:
+                sync(path)
+        finally:
+            self._machine.forget(run)
+            self._ids.pop(run, None)
+            self._placed.pop(run, None)
+            self._ended_at.pop(run, None)

@@ -1,0 +1,1 @@
+"""Which jobs run, where, and when. The scheduler carries these decisions out."""

@@ -1,0 +1,244 @@
+"""What jobs ask of a cluster and what it has, in the scheduler's terms.
+
+A step computes, which more machines shorten, and waits for messages and the keepers' fsync, which they do
+not. So a job gets machines until it computes no longer than it waits, and asks only for the cores that it
+keeps busy on average: another job can compute while it waits.
+"""
+
+import math
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from turncoat.bundle.needs import estimate
+from turncoat.ledger.cluster import Cluster
+from turncoat.protocol.record import quorum
+from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
+from turncoat.queue.job import Health, Job, Pace
+from turncoat.queue.policy.pool import Capacity, Room, Task, memory_of
+from turncoat.spec import Spec
+from turncoat.spec.layout import stripes_for
+
+SHORTEST_STEP_S = 0.03
+PARAMETER_WAIT_S = 32e-9  # of a step for each parameter, whose sums and aggregate travel
+HOST_STEP_S = 0.008  # processor time of a step on each machine, whatever the job's size
+INPUT_S = 0.0004  # of each worker's input, whatever the model's size
+PARAMETER_S = 1e-9  # of each parameter of each input, besides its gradient
+GPU_CORES = 500  # that a GPU is worth at gradients
+START_S = 2.0
+START_STEPS = 5  # the time of so many is lost to a start, when all memory is touched for the first time
+RESTART_BYTES_PER_S = 4e9  # of a job's memory, for saving and loading its parents
+SLOW_START_S = 15.0  # a start on busy machines; until then a short job is still expected to end soon
+UNSETTLED_S = 60.0  # a job that is silent for longer has troubles of its own, and holds up no start
+REPORTED_S = 3.0  # after a job's first commit, by when its machines have reported the memory that it took
+REMEMBERED_JOBS = 200
+LIKE_JOBS = 5
+MEMORY_MARGIN = 1.25  # for activations, which the estimate leaves out
+USABLE_MEMORY = 0.95
+DISK_RESERVE_BYTES = 512 << 20
+
+
+class Demand(NamedTuple):
+    need: Room
+    width: int  # how many machines
+    step_s: float
+
+
+def demand_of(
+    spec: Spec, size: int, gradient_s: float, cluster: Cluster, machines: int | None = None
+) -> Demand:
+    """`machines` is the owner's choice, if any. `Disks.fit` adds the disk."""
+    mean_cores = statistics.fmean(cluster.machines[machine].cores for machine in cluster.members)
+    gpus = spec.compute.device == "cuda"
+    work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + (0.0 if gpus else gradient_s))
+    wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S + gpus * spec.drawn * gradient_s / GPU_CORES
+    most = (widths := widths_for(spec, cluster))[-1]
+    if machines or gpus:
+        width = min(machines or 1, most)
+    else:
+        width = min(max(math.ceil(work_s / (mean_cores * wait_s)), widths[0]), most)
+    work_s += width * HOST_STEP_S
+    step_s = wait_s + work_s / (width * mean_cores)
+    memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
+    return Demand(Room(work_s / step_s, memory_bytes, gpus=gpus), width, step_s)
+
+
+def widths_for(spec: Spec, cluster: Cluster) -> range:
+    """Those that the scheduler may choose."""
+    if spec.compute.device == "cuda":
+        return range(1, 1 + max(1, min(len(cluster.with_gpus), spec.workers)))
+    cores = sorted(cluster.machines[machine].cores for machine in cluster.members)
+    most = min(len(cores), spec.workers, stripes_for(spec.workers))
+    return range(
+        next((k for k in range(1, most) if _outlives_a_machine(spec.workers, cores, k)), most), most + 1
+    )
+
+
+def _outlives_a_machine(workers: int, cores: Sequence[float], width: int) -> bool:
+    """Even if that is the largest, among the smallest. Rounding can give it one worker more."""
+    most = math.ceil(workers * cores[-1] / (cores[-1] + sum(cores[: width - 1])) - 1e-9)
+    return workers - most >= quorum(workers)
+
+
+def most_memory(healths: Mapping[int, Health], width: int) -> float:
+    """What so many of these machines could give to one job."""
+    return USABLE_MEMORY * sum(sorted(health.memory_bytes for health in healths.values())[-width:])
+
+
+def capacity_of(
+    cluster: Cluster, healths: Mapping[int, Health], holding: Iterable[Job], paces: Iterable[Pace]
+) -> Capacity:
+    """What the machines that are up have for jobs, counting what the jobs in `holding` took already.
+
+    A step commits on a majority, so one full disk does not stop jobs from starting. An added machine counts
+    once all of them have it in their cluster files.
+    """
+    cores = [machine.cores for machine in cluster.machines]
+    removed = {machine: machine in healths and healths[machine].can_host for machine in cluster.removed}
+    healths = {machine: health for machine, health in healths.items() if machine not in removed}
+    held: dict[int, float] = defaultdict(float)
+    for job in holding:
+        for machine, memory_bytes in memory_of(job.need, job.placed(len(cores)), cores).items():
+            held[machine] += memory_bytes
+    known = min([len(cores), *(health.listed for health in healths.values() if health.listed)])
+    able = {machine for machine, health in healths.items() if health.can_host and health.disk_free_bytes}
+    memory = {
+        machine: min(USABLE_MEMORY * health.memory_bytes, health.memory_free_bytes + held[machine])
+        for machine, health in healths.items()
+        if machine < known and (machine in able or not able)
+    }
+    disks = sorted(healths[keeper].disk_free_bytes if keeper in healths else 0 for keeper in cluster.keepers)
+    disk_bytes = len(disks) * max(0, disks[-cluster.majority] - DISK_RESERVE_BYTES)
+    ailing = {machine for machine, health in healths.items() if is_full(health) or not health.can_host}
+    ailing.update(slow.machine for pace in paces for slow in pace.slow if slow.taken != "nothing")
+    free = {
+        machine: health.disk_free_bytes
+        for machine, health in healths.items()
+        if machine not in cluster.keepers
+    }
+    return Capacity(
+        cores,
+        memory,
+        disk_bytes,
+        cluster.keepers,
+        ailing,
+        known,
+        cluster.with_gpus,
+        free_disks=free,
+        removed=removed,
+    )
+
+
+class Experience:
+    """How much longer than estimated the latest jobs took here, and those that are running take."""
+
+    def __init__(self, jobs: Mapping[str, Job], last_id: int, paces: Mapping[str, Pace]) -> None:
+        ratios: dict[tuple[int, float], list[float]] = defaultdict(list)  # by the kind of job, newest first
+        finished = (
+            jobs.get(str(number)) for number in range(last_id, max(0, last_id - 10 * REMEMBERED_JOBS), -1)
+        )
+        for job in [job for job in finished if job and job.outcome == "finished"][:REMEMBERED_JOBS]:
+            if job.turns == 1 and job.started and job.ended:
+                took_s = max(job.ended - job.started, SHORTEST_STEP_S)  # by two clocks, perhaps
+                ratios[job.workers, job.step_s].append(took_s / (restart_s(job) + job.steps * job.step_s))
+        for job_id, pace in paces.items():
+            if job_id in jobs and pace.steps_per_s:
+                job = jobs[job_id]
+                ratios[job.workers, job.step_s].insert(0, 1 / (pace.steps_per_s * job.step_s))
+        self._ratios = {kind: statistics.median(each[:LIKE_JOBS]) for kind, each in ratios.items()}
+        self._usual = statistics.median(self._ratios.values() or [1.0])
+
+    def ratio(self, job: Job) -> float:
+        return self._ratios.get((job.workers, job.step_s), self._usual)
+
+
+def restart_s(job: Job) -> float:
+    return START_S + START_STEPS * job.step_s + job.need.memory_bytes / RESTART_BYTES_PER_S
+
+
+def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) -> Task:
+    """In a cluster of so many `machines`. A job needs disk only for the steps that remain."""
+    pace = pace or Pace()
+    left = job.steps - max(job.step, pace.step)
+    ratio = 1.0 if job.turns and job.step else experience.ratio(job)  # a pause has measured its steps
+    remaining_s, silent_s = (
+        left * (1 / pace.steps_per_s if pace.steps_per_s else ratio * job.step_s),
+        pace.silent_s,
+    )
+    if pace.state == "starting":
+        remaining_s += max(0.0, ratio * restart_s(job) - pace.ran_s)
+        silent_s = max(0.0, silent_s - SLOW_START_S)
+    waits_briefly = any(wait in pace.reason for wait in (CATCHING_UP, RECOVERING, AWAITS_SCORER))
+    is_resuming = pace.state == "starting" or waits_briefly
+    disk_bytes = job.need.disk_bytes - bool(job.bundle) * job.need.bundle_bytes
+    return Task(
+        job.id,
+        job.owner,
+        replace(job.need, disk_bytes=disk_bytes * left / job.steps),
+        job.width or machines,
+        remaining_s,
+        restart_s(job),
+        job.placed(machines),
+        job.exact,
+        job.unfit,
+        pace.worked_s,
+        silent_s,
+        job.setbacks if is_resuming else 0,
+    )
+
+
+def starts_allowed(
+    cluster: Cluster, starts: Mapping[str, Sequence[int]], running: Iterable[tuple[Sequence[int], Pace]]
+) -> list[str]:
+    """The first of these jobs, each with its machines, that may start now.
+
+    Loads are only estimates, and other programs may take the cores. Then jobs are slow to start or stall,
+    and more of them would starve etcd. So a machine has at most one more such job than it has cores.
+    """
+    unsettled = Counter(
+        machine
+        for machines, pace in running
+        if pace.state != "running" and pace.silent_s < UNSETTLED_S
+        for machine in machines
+    )
+    allowed = []
+    for job_id, machines in starts.items():
+        if any(unsettled[machine] > math.ceil(cluster.machines[machine].cores) for machine in machines):
+            break
+        unsettled.update(machines)
+        allowed.append(job_id)
+    return allowed
+
+
+def starts_with_memory(
+    cluster: Cluster,
+    healths: Mapping[int, Health],
+    starts: Iterable[Task],
+    running: Iterable[tuple[Task, Pace]],
+) -> list[str]:
+    """The first of these jobs, each on its machines, that fit beside the jobs that are starting.
+
+    Memory that those have yet to take is still reported as free.
+    """
+    cores = [machine.cores for machine in cluster.machines]
+    promised: dict[int, float] = defaultdict(float)
+    for task, pace in running:
+        if pace.worked_s < REPORTED_S and pace.silent_s < UNSETTLED_S:
+            for machine, memory_bytes in memory_of(task.need, task.machines, cores).items():
+                promised[machine] += memory_bytes
+    allowed: list[str] = []
+    for task in starts:
+        for machine, memory_bytes in memory_of(task.need, task.machines, cores).items():
+            is_contested = machine in promised and machine in healths
+            promised[machine] += memory_bytes
+            if is_contested and promised[machine] > healths[machine].memory_free_bytes:
+                return allowed
+        allowed.append(task.id)
+    return allowed
+
+
+def is_full(health: Health) -> bool:
+    return health.disk_free_bytes < DISK_RESERVE_BYTES

@@ -1,0 +1,253 @@
+"""The queue at one moment, put to the fair scheduler and to users.
+
+Any node can say why a job waits and for how long, by asking the same pure functions about the same
+table as the scheduler does.
+"""
+
+import dataclasses
+import threading
+import time
+from collections import Counter
+from collections.abc import Hashable, Iterable, Mapping
+from functools import partial
+from typing import Any
+
+from msgspec.structs import asdict, replace
+
+from turncoat.ledger.cluster import Cluster
+from turncoat.queue.access import url_of
+from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Measure, Pace
+from turncoat.queue.policy import fair
+from turncoat.queue.policy.demand import Experience, capacity_of, starts_with_memory, task_of
+from turncoat.queue.policy.forecast import forecast
+from turncoat.queue.policy.pool import Pool, Task
+from turncoat.queue.policy.spares import Swap
+from turncoat.queue.table import Sighting, Table
+from turncoat.results.causes import cause_of
+
+FORECAST_SHARE = 0.03  # of a core
+FRESH_FORECAST_S = 1.0
+FRONT_EACH = 32  # of a researcher's queued jobs
+NO_MACHINE = "no machine is up"
+MAX_SCORED_EACH = 32  # of a researcher's ended jobs, whose scorers take memory that nothing books
+
+
+class Outlook:
+    """Of a long line only the front is put to the scheduler, since no other job can start in this round."""
+
+    def __init__(self, cluster: Cluster, table: Table, jobs: list[Job], paces: Mapping[str, Pace]) -> None:
+        """`jobs` are the live ones, in their owners' order."""
+        healths = table.up()
+        hosted = {job_id for health in healths.values() for job_id in health.jobs}
+        begun = [job for job in jobs if job.phase != "queued"]
+        running = [job for job in begun if job.phase == "running"]
+        leaving = [job for job in begun if job.phase == "paused" and job.id in hosted]
+        experience = Experience(*table.jobs_and_last_id(), paces)
+        self._task = task = partial(task_of, machines=len(cluster.machines), experience=experience)
+        self._usage, self._jobs, self._hosted = table.board.usage, jobs, hosted
+        self._cluster, self._healths, self._paces = cluster, healths, paces
+        self.capacity = capacity_of(cluster, healths, [*running, *leaving], paces.values())
+        self.running = {job.id: task(job, paces.get(job.id)) for job in running}
+        self._leaving = [task(job, None) for job in leaving]
+        scored = Counter(job.owner for job in begun if job.phase == "closing" and job.started)
+        self._held = {owner for owner, count in scored.items() if count >= MAX_SCORED_EACH}
+        paused = [task(job, None) for job in begun if job.phase == "paused" and job.id not in hosted]
+        set_aside = sum(each.need.disk_bytes for each in paused if each.machines)
+        self.capacity = dataclasses.replace(
+            self.capacity, disk_bytes=max(0.0, self.capacity.disk_bytes - set_aside)
+        )
+        self._excesses: dict[Hashable, str] = {}
+        self.front: list[Job] = []  # all jobs but the queued ones that cannot be next
+        places: Counter[str] = Counter()
+        for job in jobs:
+            if job.phase != "queued":
+                self.front.append(job)
+            elif places[job.owner] < FRONT_EACH and not self._bar(job):
+                self.front.append(job)
+                places[job.owner] += 1
+
+    def plan(self) -> fair.Plan:
+        """For the jobs of the front."""
+        waiting = self._tasks(self.front)
+        if not self.capacity.memory_bytes:
+            return fair.Plan(waits={task.id: NO_MACHINE for task in waiting})
+        return fair.plan(waiting, [*self.running.values()], self._leaving, self.capacity, self._usage)
+
+    def starts_now(self, decided: fair.Plan) -> dict[str, tuple[int, ...]]:
+        """The planned starts that need not wait to see what memory earlier ones leave."""
+        tasks = {job.id: self._task(job, None) for job in self.front if job.id in decided.start}
+        starts = [dataclasses.replace(tasks[key], machines=places) for key, places in decided.start.items()]
+        running = [(task, self._paces.get(task.id, Pace())) for task in self.running.values()]
+        allowed = starts_with_memory(self._cluster, self._healths, starts, running)
+        return {key: decided.start[key] for key in allowed}
+
+    def waits(self, decided: fair.Plan, jobs: Iterable[Job]) -> dict[str, str]:
+        """Why each of these does not run."""
+        waits = decided.waits | dict.fromkeys(decided.start, "next to start")
+        lasts = {job.owner: job.id for job in self.front if job.phase == "queued"}
+        for job in jobs:
+            if job.phase == "queued" and job.id not in waits and job.id not in self._hosted:
+                last = lasts.get(job.owner, "")
+                ahead = waits[last] if fair.BEHIND in waits.get(last, "") else f"{fair.BEHIND} {last}"
+                waits[job.id] = self._bar(job) or ahead
+        return waits
+
+    def mend(self, swaps: Mapping[str, Swap]) -> dict[str, tuple[int, ...]]:
+        """The new machines of each running job that has lost some, if there is a spare for any."""
+        pool = Pool(self.capacity, [*self.running.values(), *self._leaving])
+        mended = [pool.mend(self.running[job_id], *swap) for job_id, swap in swaps.items() if swap.lost]
+        return {task.id: task.machines for task in mended if task != self.running[task.id]}
+
+    def waiting_ids(self) -> set[str]:
+        return {job.id for job in self._jobs if job.waiting and job.id not in self._hosted}
+
+    def forecast(self) -> dict[str, float]:
+        waiting = self._tasks(job for job in self._jobs if job.phase != "queued" or not self._bar(job))
+        return forecast(waiting, [*self.running.values()], self.capacity, self._usage)
+
+    def _tasks(self, jobs: Iterable[Job]) -> list[Task]:
+        return [self._task(job, None) for job in jobs if job.waiting and job.id not in self._hosted]
+
+    def _bar(self, job: Job) -> str:
+        """What keeps a queued job out of its owner's line, if anything does."""
+        if job.owner in self._held:
+            return "waits for its owner's ended jobs to be scored"
+        if not self.capacity.memory_bytes:
+            return NO_MACHINE
+        if (kind := (job.need, job.width, job.exact, job.steps, job.step_s)) not in self._excesses:
+            self._excesses[kind] = fair.why_too_large(self._task(job, None), self.capacity)
+        return self._excesses[kind]
+
+
+class Forecasts:
+    """Keeps the last forecast for a while, since one of a long queue can take a second."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._waits_s: dict[str, float] = {}
+        self._covered: set[str] = set()
+        self._made_at = self._good_until = 0.0
+
+    def waits_s(self, outlook: Outlook, waiting: set[str]) -> dict[str, float]:
+        with self._lock:
+            now, began_s = time.monotonic(), time.thread_time()
+            if now >= self._good_until or not waiting <= self._covered:
+                self._waits_s, self._covered, self._made_at = outlook.forecast(), outlook.waiting_ids(), now
+                self._good_until = now + max(
+                    FRESH_FORECAST_S, (time.thread_time() - began_s) / FORECAST_SHARE
+                )
+            passed_s = now - self._made_at
+            return {
+                key: max(FRESH_FORECAST_S, self._waits_s[key] - passed_s)
+                for key in waiting
+                if key in self._waits_s
+            }
+
+
+def view_jobs(
+    cluster: Cluster, table: Table, jobs: Iterable[Job], forecasts: Forecasts | None = None
+) -> list[JobView]:
+    jobs = list(jobs)
+    waits, waits_s = {}, {}
+    if any(job.waiting for job in jobs):
+        outlook = Outlook(cluster, table, table.live_jobs(), table.board.paces)
+        decided = outlook.plan()
+        waits = outlook.waits(decided, jobs)
+        waiting = {job.id for job in jobs if job.id in waits and job.id not in decided.start}
+        waits_s = (forecasts or Forecasts()).waits_s(outlook, waiting) | dict.fromkeys(decided.start, 0.0)
+    return [_view(job, cluster, table, waits.get(job.id, ""), waits_s.get(job.id)) for job in jobs]
+
+
+def view_machines(cluster: Cluster, table: Table) -> list[MachineView]:
+    up, listed = table.up(), cluster.reread()
+    slow = [each for pace in table.board.paces.values() for each in pace.slow]
+    return [
+        MachineView(
+            **_shown(
+                up.get(index) or replace(table.healths.get(index, Health()), jobs=[], load=0.0),
+                unaware=[other for other in sorted(up) if 0 < up[other].listed <= index],
+            ),
+            machine=index,
+            url=url_of(listed, index),
+            up=index in up,
+            leaving=index in cluster.removed,
+            keeper=machine.keeper,
+            scheduler=index == table.board.machine and index in up,
+            cores=machine.cores,
+            gpus=machine.gpus or 0,
+            slow=[each for each in slow if each.machine == index],
+        )
+        for index, machine in enumerate(cluster.machines[: len(listed.machines)])  # more may be added
+        if index not in cluster.removed or table.jobs_on(index, len(cluster.machines))
+    ]
+
+
+def _shown(health: Health, unaware: list[int]) -> dict[str, Any]:
+    unlisted = f"it gets no work until the cluster file of machine {unaware[0]} has it" if unaware else ""
+    problem = "; ".join(filter(None, [health.problem, unlisted, *health.job_problems.values()]))
+    return asdict(replace(health, problem=problem))
+
+
+def pace_now(job: Job, told: Pace, head: Sighting, now: float) -> Pace:
+    """Correct what the scheduler last told, which may be old, by what this node has seen of the ledger."""
+    told_stall = told.state == "stalled" and told.step >= head.step
+    pace = replace(told, step=max(told.step, head.step))
+    if told_stall or head.step == job.steps:
+        return pace
+    if not head.moved:  # the board may be from before a crash, so only a commit shows that it runs
+        goal = f"their workers, to resume after step {head.step}" if head.step else "their workers"
+        return replace(pace, state="starting", reason=f"its hosts are starting {goal}", steps_per_s=None)
+    if head.is_stalled(job, now):
+        return replace(pace, state="stalled", reason=f"nothing has been committed since step {head.step}")
+    return pace if told.state == "running" else replace(pace, state="running", reason="")
+
+
+def _view(job: Job, cluster: Cluster, table: Table, wait: str, wait_s: float | None) -> JobView:
+    pace = table.board.paces.get(job.id, Pace()) if job.phase in ("running", "closing") else Pace()
+    if job.phase == "running" and (head := table.heads.get(job.id)):
+        pace = pace_now(job, pace, head, time.monotonic())
+    elif job.phase == "running" and pace.state != "stalled":
+        pace = replace(pace, state="starting", reason=pace.reason or "this node has not seen it commit yet")
+    state: JobState
+    if job.phase == "running":
+        state, reasons = pace.state, [pace.reason if job.bundle else "its data and model are being prepared"]
+        reasons += [
+            f"machine {machine} was turned away: {health.refused[job.id]}"
+            for machine, health in table.up().items()
+            if job.id in health.refused
+        ]
+        if state != "running":
+            up = table.up()
+            needed = [
+                m for m in table.healths if m in (job.machines or table.healths) or m in cluster.keepers
+            ]
+            needed = [machine for machine in needed if machine not in cluster.removed]
+            reasons += [up[m].problem if m in up else f"machine {m} is down" for m in needed]
+            reasons += [health.job_problems.get(job.id, "") for health in up.values()]
+    elif job.outcome is None:
+        state, reasons = "paused" if job.phase == "paused" else "queued", [job.reason, wait]
+    elif job.phase == "closing" and job.outcome != "cancelled":
+        state, reasons = "running", ["its results are being stored"]
+    else:
+        state, reasons = job.outcome, [job.reason]
+    reason = "; ".join(filter(None, [*reasons, table.board.problems.get(job.id) if job.live else None]))
+    return JobView(
+        id=job.id,
+        name=job.name,
+        owner=job.owner,
+        submission=job.submission,
+        state=state,
+        reason=reason,
+        cause=cause_of(reason),
+        step=max(job.step, pace.step, table.last_steps.get(job.id, 0)),
+        steps=job.steps,
+        workers=job.workers,
+        machines=list(job.machines),
+        steps_per_s=pace.steps_per_s,
+        wait_s=wait_s,
+        submitted=job.submitted,
+        started=job.started,
+        ended=job.ended,
+        accuracy=job.accuracy,
+        measure=job.measure or (None if job.accuracy is None else Measure("accuracy", job.accuracy, True)),
+    )

@@ -1,0 +1,327 @@
+"""What the scheduler does for one job: prepare it, score it, save its logs, store its results, delete it.
+
+Each action may block, may fail half-way, and is safe to run again on this keeper or another. None waits
+for a scorer, which takes as long as a researcher's code does.
+"""
+
+import secrets
+import shutil
+import threading
+from collections import Counter
+from collections.abc import Collection
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from turncoat.launch.sandboxes import for_a_job
+from turncoat.ledger.client import Ledger
+from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.errors import Unavailable
+from turncoat.process.clean_process import Crashed, Hung
+from turncoat.protocol.audit import Diverged, NotRepeatable
+from turncoat.protocol.lead import Status
+from turncoat.protocol.manifest import FormatError, Manifest, read_manifest
+from turncoat.queue.errors import NotNow
+from turncoat.queue.files import job_logs
+from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.job import Job, Measure, Outcome, Pace, Speed
+from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.policy.disks import disk_of_job
+from turncoat.queue.policy.widths import TIMED_STEPS
+from turncoat.queue.scheduling.retention import latest_time
+from turncoat.queue.scheduling.scorer import Scorer, write_ending
+from turncoat.queue.table import Table
+from turncoat.results.events import read_events
+from turncoat.results.files import (
+    STATUS_FILE,
+    SUMMARY_FILE,
+    RunStatus,
+    Summary,
+    read_summary,
+    write_status,
+)
+from turncoat.spec import PluginError, SpecError
+from turncoat.spec.errors import as_reason
+from turncoat.system.disk import require_working
+
+PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
+WEIGH_EVERY = 500  # steps at most
+OUTCOMES: dict[str, Outcome] = {"finished": "finished", "diverged": "diverged", "failed": "failed"}
+
+
+class JobActions:
+    def __init__(self, cluster: Cluster, index: int, table: Table, job_files: JobFiles) -> None:
+        self._cluster = cluster
+        self._index = index
+        self._table = table
+        self._job_files = job_files
+        self._bundle_builder = BundleBuilder(partial(for_a_job, cluster.path, job_files.folder.parent))
+        self._crashes: Counter[str] = Counter()
+        self._scorers: dict[str, Scorer] = {}  # by run
+        self._at_rest: dict[str, int] = {}  # by run: the turn after which its logs were saved whole
+        self._weighed: dict[str, int] = {}  # by run that is scored: the last step that was
+        self._lock = threading.Lock()
+
+    def prepare(self, job: Job) -> None:
+        """Build the bundle, open the run in the ledger, and put the bundle on a majority of keepers."""
+        if job.need.gpus and self._index not in self._cluster.with_gpus:
+            raise NotNow("waits for a keeper with a GPU, which prepares it")
+        package = self._job_files.need(job.package)
+        with self._job_files.blobs.scratch() as scratch:
+            try:
+                bundle = self._bundle_builder.prepare(job, package, scratch, self._cluster.secret)
+            except (SpecError, PluginError, Diverged, NotRepeatable, Crashed) as error:
+                require_working(scratch)
+                self._crashes[job.id] += 1
+                may_pass = isinstance(error, Crashed) and not isinstance(error, Hung)
+                if may_pass and self._crashes[job.id] < PREPARE_TRIES:
+                    raise NotNow(str(error)) from error
+                while current := self._unprepared(job):
+                    self._table.end(current, "failed", str(error))
+                return
+            manifest, genesis = read_manifest(bundle)
+            names = {self._job_files.blobs.adopt(file) for file in bundle.rglob("*") if file.is_file()}
+        with self._ledger(job) as ledger:
+            try:
+                ledger.create(genesis, manifest.spec.storage)
+            except ValueError:  # with another bundle, which nobody need have kept unless the job names it
+                while current := self._unprepared(job):
+                    self._table.change(current, run=f"{job.id}-{secrets.token_hex(4)}")
+                if self._table.jobs.get(job.id, job).run != job.run:
+                    ledger.delete()
+                return
+        while current := self._unprepared(job):
+            self._table.name_blobs(current, partial(self._job_files.share, names), bundle=genesis.hex())
+
+    def score(self, job: Job) -> Scorer:
+        with self._job_files.lock_of(job.run), self._lock:
+            if job.run not in self._scorers:
+                self._job_files.scoring.add(job.run)
+                self._scorers[job.run] = Scorer(self._cluster, self._index, self._table, self._job_files, job)
+                self._scorers[job.run].child.start()
+            return self._scorers[job.run]
+
+    def score_only(self, runs: Collection[str]) -> None:
+        for run, scorer in self._scorers.copy().items():
+            if run in runs:
+                scorer.kill_if_hung()
+            else:
+                self._stop_scorer(run)
+
+    def is_scored(self, job: Job) -> bool:
+        return job.run in self._scorers
+
+    def scorer_stopped(self, job: Job) -> bool:
+        scorer = self._scorers.get(job.run)
+        return scorer is not None and (scorer.child.done or scorer.trouble is not None)
+
+    def awaits_scorer(self, job: Job) -> bool:
+        """Whether `finish` has done all that it can for now."""
+        scorer = self._scorers.get(job.run)
+        return scorer is not None and scorer.is_told and not (scorer.child.done or scorer.is_hopeless)
+
+    def trouble_of(self, job: Job) -> str:
+        scorer = self._scorers.get(job.run)
+        return f"its scorer keeps failing ({trouble})" if scorer and (trouble := scorer.trouble) else ""
+
+    def status_of(self, job: Job) -> Pace | None:
+        """What the job's scorer last wrote."""
+        if (scorer := self._scorers.get(job.run)) is None or not scorer.is_ready:
+            return None
+        try:
+            data = (self._job_files.live_folder(job.run) / STATUS_FILE).read_bytes()
+            status = msgspec.json.decode(data, type=RunStatus)
+        except (OSError, msgspec.DecodeError):
+            return None
+        state = status.state if status.state == "starting" or status.state == "stalled" else "running"
+        return Pace(max(status.step, job.step), state, status.reason, slow=status.slow or ())
+
+    def may_have_unsaved_logs(self, job: Job) -> bool:
+        if scorer := self._scorers.get(job.run):
+            return scorer.is_ready
+        return job.phase == "paused" and job.bundle is not None and self._at_rest.get(job.run) != job.turns
+
+    def has_unsaved_events(self, job: Job) -> bool:
+        scorer = self._scorers.get(job.run)
+        return scorer is not None and scorer.events_bytes() != scorer.saved_events_bytes
+
+    def save_logs(self, job: Job) -> None:
+        """Put their new lines on a majority of keepers, and name those in the job."""
+        files, folder = self._job_files, self._job_files.live_folder(job.run)
+        with files.lock_of(job.run):
+            scorer = self._scorers.get(job.run)
+            events_bytes = scorer.events_bytes() if scorer else 0
+            files.copy_logs(job, self._cluster.keepers)
+            is_held = job_logs.count_held(folder, job.logs) == len(job.logs)
+            news = job_logs.cut(folder, job.logs) if is_held else None
+            if scorer and not (scorer.check_sources() and is_held):
+                self._stop_scorer(job.run)  # its disk has failed it, or another scheduler has saved lines
+                return
+        if news:
+            segments, data = news
+            with files.blobs.scratch() as scratch:
+                (scratch / "segment").write_bytes(data)
+                name = files.blobs.adopt(scratch / "segment")
+            if not self._table.name_blobs(job, partial(files.share, [name]), logs=segments):
+                return
+        if scorer is None:
+            self._at_rest[job.run] = job.turns
+        else:
+            scorer.saved_events_bytes = events_bytes
+
+    def is_due_for_weighing(self, job: Job, step: int) -> bool:
+        """Seldom, since it reads an aggregate."""
+        last = self._weighed.get(job.run, 0)
+        return job.run in self._scorers and step > last + min(last, WEIGH_EVERY)
+
+    def weigh(self, job: Job) -> None:
+        """Set more disk aside if its steps are larger than foreseen, as with a plug-in's `state`."""
+        with suppress(Unavailable), self._ledger(job) as ledger:
+            history = ledger.history()
+            step = history.head()[0]
+            if not step or (logged := history.aggregate(step)) is None:
+                return
+            manifest = self._manifest(job)
+            cluster, width = self._cluster, len(job.placed(len(self._cluster.machines)))
+            disk = disk_of_job(manifest.spec, manifest.size, 0, cluster, width, memoryview(logged).nbytes)
+            disk_bytes = len(cluster.keepers) * (disk.keeper - 4 * manifest.size) + job.need.bundle_bytes
+            now = self._table.jobs.get(job.id, job)
+            need = replace(now.need, disk_bytes=disk_bytes)
+            if disk_bytes <= now.need.disk_bytes or self._table.change(now, need=need):
+                self._weighed[job.run] = step
+
+    def notice_end(self, job: Job) -> None:
+        with self._ledger(job) as ledger:
+            lead = ledger.read()
+        if lead.status.ended:
+            self._table.end(job, OUTCOMES[lead.status.state], lead.status.reason, step=lead.step)
+        elif (scorer := self._scorers.get(job.run)) and scorer.is_hopeless:
+            self._table.end(job, "failed", "it could not wait for its scorer any longer", step=lead.step)
+
+    def finish(self, job: Job) -> None:
+        """Make sure that the run commits no more. Once it is scored, store its results and close the job."""
+        if job.bundle is None:
+            self._close(job)
+            return
+        folder = self._job_files.live_folder(job.run)
+        folder.mkdir(parents=True, exist_ok=True)
+        write_ending(job, folder)
+        step = self._end_run(job)
+        if job.started is None:
+            self._close(job)
+            return
+        scorer = self.score(job)
+        scorer.is_told = True
+        if not self.awaits_scorer(job):
+            self._store_results(job, scorer, step)
+
+    def delete(self, job: Job) -> None:
+        with self._ledger(job) as ledger:
+            ledger.delete()
+        self._table.remove(job)
+
+    def close(self) -> None:
+        self.score_only([])
+
+    def _ledger(self, job: Job) -> closing[Ledger]:
+        return closing(Ledger(self._cluster, job.run, self._index))
+
+    def _manifest(self, job: Job) -> Manifest:
+        assert job.bundle is not None
+        return msgspec.json.decode(self._job_files.need(job.bundle).read_bytes(), type=Manifest)
+
+    def _unprepared(self, job: Job) -> Job | None:
+        """The job as it is now, if it still waits for the bundle of this run."""
+        now = self._table.jobs.get(job.id)
+        return now if now and now.run == job.run and now.bundle is None and not now.outcome else None
+
+    def _stop_scorer(self, run: str) -> None:
+        with self._lock:
+            if scorer := self._scorers.pop(run, None):
+                scorer.stop()
+            self._job_files.scoring.discard(run)
+            self._weighed.pop(run, None)
+
+    def _end_run(self, job: Job) -> int:
+        """End the run in its leader's name, unless it has ended by itself. Returns its last step."""
+        with self._ledger(job) as ledger:
+            while not (lead := ledger.read()).status.ended:
+                ledger.end(lead.epoch, Status("failed", job.reason))
+        return lead.step
+
+    def _store_results(self, job: Job, scorer: Scorer, step: int) -> None:
+        files, folder, summary = self._job_files, self._job_files.live_folder(job.run), None
+        if scorer.is_hopeless:
+            scorer.stop()
+            scorer.child.join()
+        else:
+            with suppress(FileNotFoundError, FormatError):
+                summary = read_summary(folder)
+        is_untold = job.outcome == "cancelled" and not scorer.knew_ending
+        is_sound = scorer.is_hopeless or (
+            summary is not None and (summary.state == "stopped" or not is_untold)
+        )
+        if not (scorer.check_sources() and is_sound) or job_logs.count_held(folder, job.logs) < len(job.logs):
+            self._stop_scorer(job.run)
+            raise NotNow("its results are scored again")
+        outcome, reason = _ending(job, summary, self.trouble_of(job))
+        if summary is None:
+            write_status(folder, "stopped" if outcome == "cancelled" else outcome, step, reason)
+        results = {}
+        with files.blobs.scratch() as scratch:
+            for name in (*job_logs.LOGS, STATUS_FILE, *([SUMMARY_FILE] if summary else [])):
+                if summary or (folder / name).exists():
+                    try:
+                        results[name] = files.blobs.adopt(Path(shutil.copy(folder / name, scratch)))
+                    except FileNotFoundError:
+                        self._stop_scorer(job.run)
+                        raise
+        figures = {}
+        if summary:
+            measure = _measure_of(summary, self._manifest(job))
+            figures = {
+                "accuracy": summary.accuracy,
+                "measure": measure,
+                "speed": _speed_of(job, summary, folder),
+            }
+        self._close(
+            job, results.values(), step=step, results=results, outcome=outcome, reason=reason, **figures
+        )
+
+    def _close(self, job: Job, names: Collection[str] = (), **fields: Any) -> None:
+        fields |= {"phase": "closed", "logs": (), "closed": latest_time(self._cluster, self._table)}
+        if names:
+            self._table.name_blobs(job, partial(self._job_files.share, set(names)), **fields)
+        else:
+            self._table.change(job, **fields)
+
+
+def _measure_of(summary: Summary, manifest: Manifest) -> Measure | None:
+    """As in a report: the metric that ranks, or else the loss if there is no accuracy."""
+    name, value, is_share = "loss", summary.loss if summary.accuracy is None else None, False
+    if column := next((each for each in manifest.columns if each.ranks), None):
+        name, value, is_share = column.name, summary.figures.get(column.name), column.is_share
+    return None if value is None else Measure(name, value, is_share)
+
+
+def _speed_of(job: Job, summary: Summary, folder: Path) -> Speed | None:
+    timings = [event.timing for event in read_events(folder) if event.timing]
+    if summary.steps < TIMED_STEPS or not (summary.median_step_s and timings):
+        return None
+    speed = Speed(len(job.machines), summary.median_step_s, timings[-1].median_inputs_ms / 1000)
+    return speed if timings[-1].machines == speed.width else None  # or else it has moved
+
+
+def _ending(job: Job, summary: Summary | None, trouble: str) -> tuple[Outcome, str]:
+    """The last steps' scores may change how a job ends, unless it was cancelled."""
+    assert job.outcome is not None
+    if summary is None:
+        reason = "; ".join(filter(None, [job.reason, f"its results are incomplete, because {trouble}"]))
+        return "cancelled" if job.outcome == "cancelled" else "failed", as_reason(reason)
+    if job.outcome == "cancelled" or summary.state not in OUTCOMES:
+        return job.outcome, job.reason
+    return OUTCOMES[summary.state], as_reason(summary.reason)

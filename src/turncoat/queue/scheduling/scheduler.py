@@ -1,0 +1,319 @@
+"""The one keeper at a time that moves jobs from phase to phase.
+
+It holds the office by rewriting the board, and another keeper takes over when the board stands still.
+It keeps nothing that etcd and the keepers' files do not have, and each change is a compare-and-swap on
+one job, so a scheduler that was paused and wakes beside its successor can do no harm. Whatever may
+block is an action in another thread, and is simply run again if it fails. No researcher's actions wait
+for another's.
+"""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from itertools import islice
+
+from turncoat.launch.machine import Machine
+from turncoat.ledger.cluster import Cluster
+from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.files.window import WINDOW_STEPS
+from turncoat.queue.errors import NotNow
+from turncoat.queue.job import Board, Health, Job, Pace
+from turncoat.queue.policy import fair
+from turncoat.queue.policy.demand import is_full, starts_allowed
+from turncoat.queue.policy.outlook import Outlook
+from turncoat.queue.policy.spares import STALLED_S, Absences, Swap
+from turncoat.queue.scheduling.job_actions import JobActions
+from turncoat.queue.table import SILENT_S, Table
+
+BOARD_EVERY_S = 0.5
+TAKE_OVER_S = 2.5
+TAKE_OVER_STAGGER_S = 0.3
+BLIND_S = 2.0  # between two rounds, after which every machine gets its time to report anew
+RETRY_S = 0.5
+SAVE_LOGS_EVERY_S = 5.0
+OWN_SILENCE_S = 10.0  # of a node's reports, after which it is unfit for the office
+MAX_JOB_ACTIONS = 1024
+MAX_CLEANUPS_EACH = 16  # of one researcher's jobs that are being closed or deleted
+MAX_PREPARES_EACH = 3  # and prepared with plug-ins, which leaves one of the builder's processes to others
+BUG_TRIES = 3  # of a preparation that fails in a way that nothing foresees
+MAX_PROBLEMS = 100  # on the board
+MAX_PROBLEM_LENGTH = 1000
+PREPARED_AHEAD = 8
+STARTS_AT_ONCE = 4  # in one round, which must leave time to write the board
+SPEED_WINDOW_S = 10.0
+
+Action = tuple[str, Callable[[Job], object]]  # a job's id, and what is done for it
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class Turn:
+    """One stretch of a job's running. Times are on time.monotonic()."""
+
+    began: float
+    moved: float
+    working: float  # its first commit, or now if it has none yet
+    heads: list[tuple[float, int]] = field(default_factory=list)  # recent times, and the step at each
+
+    def pace(self, now: float, seen: Pace) -> Pace:
+        if self.heads and seen.step != self.heads[-1][1]:
+            self.moved = now
+        if seen.state == "starting":
+            self.working = now
+        if seen.state != "running" or (self.heads and now - self.heads[-1][0] > SPEED_WINDOW_S / 3):
+            self.heads = []  # a stall, or one that the scheduler shared, says nothing of the steps to come
+        self.heads = [*(head for head in self.heads if now - head[0] <= SPEED_WINDOW_S), (now, seen.step)]
+        then, step = self.heads[0]
+        speed = (seen.step - step) / (now - then) if seen.step > step else None
+        return Pace(
+            seen.step,
+            seen.state,
+            seen.reason,
+            speed,
+            now - self.began,
+            now - self.moved,
+            now - self.working,
+            seen.slow,
+        )
+
+
+class Scheduler:
+    def __init__(self, cluster: Cluster, table: Table, machine: Machine, job_actions: JobActions) -> None:
+        self._cluster = cluster
+        self._table = table
+        self._machine = machine
+        self._job_actions = job_actions
+        self._pool = ThreadPoolExecutor(MAX_JOB_ACTIONS, thread_name_prefix="action")
+        self._under_way: dict[Action, Future[None]] = {}
+        self._problems: dict[Action, str] = {}
+        self._sent_at: dict[str, float] = {}  # by job
+        self._bugs: Counter[str] = Counter()
+        self._turns: dict[str, Turn] = {}
+        self._absences = Absences()
+        self._boarded_at = self._ticked_at = self._watching_since = self._saved_at = time.monotonic()
+
+    def tick(self) -> None:
+        """One round, on a table that was just refreshed."""
+        table, index = self._table, self._machine.index
+        fit, now = self._is_fit(), time.monotonic()
+        if table.board.machine != index or now - self._ticked_at > BLIND_S:
+            self._watching_since, self._absences = now, Absences()
+        self._ticked_at = now
+        if table.board.machine != index or not fit:
+            self._turns.clear()
+            self._problems.clear()
+            self._job_actions.score_only([])
+            patience_s = TAKE_OVER_S + TAKE_OVER_STAGGER_S * self._cluster.keepers.index(index)
+            if fit and (table.board.machine is None or table.board_age_s > patience_s):
+                self._boarded_at = time.monotonic()
+                table.write_board(Board(machine=index, usage=table.board.usage, paces=table.board.paces))
+            return
+        jobs = table.live_jobs()
+        scored = [job for job in jobs if job.phase in ("running", "closing")]
+        self._job_actions.score_only([job.run for job in scored])
+        self._under_way = {
+            key: job_action for key, job_action in self._under_way.items() if not job_action.done()
+        }
+        running = [job for job in scored if job.phase == "running"]
+        paces = self._measure(running)
+        for job in running:
+            self._attend(job)
+            if self._job_actions.is_due_for_weighing(job, paces[job.id].step):
+                self._send(self._job_actions.weigh, job)
+        with_plugins = [job for job in running if job.bundle is None and job.plugins]
+        self._send_in_turn(self._job_actions.prepare, with_plugins, MAX_PREPARES_EACH)
+        outlook = Outlook(self._cluster, table, jobs, paces)
+        jobs = outlook.front
+        if not self._mend(outlook, running, paces):
+            self._share_out(outlook, jobs, paces)
+        self._prepare_ahead(jobs)
+        self._clean_up(jobs)
+        self._save_logs(jobs)
+        self._post(outlook, jobs, paces)
+
+    def _is_fit(self) -> bool:
+        """A keeper that cannot prepare, score and store leaves the office to one that can."""
+
+        def rank(keeper: int, health: Health | None) -> tuple[bool, bool, bool]:
+            lacks_gpus = not self._cluster.machines[keeper].gpus
+            return (
+                (True, True, True)
+                if health is None
+                else (not health.can_schedule, is_full(health), lacks_gpus)
+            )
+
+        index = self._machine.index
+        up, own = self._table.up(), rank(index, self._table.up(OWN_SILENCE_S).get(index))
+        return all(own <= rank(keeper, up.get(keeper)) for keeper in self._cluster.keepers)
+
+    def _send(self, job_action: Callable[[Job], object], job: Job) -> None:
+        key = job.id, job_action
+
+        def run() -> None:
+            try:
+                job_action(job)
+                self._problems.pop(key, None)
+            except Exception as error:
+                self._problems[key] = str(error)
+                time.sleep(RETRY_S)
+                if not isinstance(error, Unavailable | NotNow | OSError):
+                    self._bugs[job.id] += 1
+                    if self._bugs[job.id] <= BUG_TRIES:
+                        log.exception("job %s: %s failed", job.id, job_action.__name__)
+                    if job.bundle is None and self._bugs[job.id] >= BUG_TRIES:
+                        self._table.end(job, "failed", f"it could not be prepared: {error!r}")
+
+        if key not in self._under_way:
+            self._under_way[key], self._sent_at[job.id] = self._pool.submit(run), time.monotonic()
+
+    def _send_in_turn(self, job_action: Callable[[Job], object], jobs: list[Job], most_each: int) -> None:
+        """Each researcher has places of their own, and jobs that keep failing take turns with the rest."""
+        taken = Counter(job.owner for job in jobs if (job.id, job_action) in self._under_way)
+        for job in sorted(jobs, key=lambda job: self._sent_at.get(job.id, 0.0)):
+            if taken[job.owner] < most_each and (job.id, job_action) not in self._under_way:
+                taken[job.owner] += 1
+                self._send(job_action, job)
+
+    def _measure(self, running: list[Job]) -> dict[str, Pace]:
+        now = time.monotonic()
+        known, self._turns = self._turns, {}
+        paces = {}
+        for job in running:
+            last = self._table.board.paces.get(job.id, Pace(job.step))
+            inherited = Turn(now - last.ran_s, now - last.silent_s, now - last.worked_s)
+            turn = self._turns[job.id] = known.get(job.id, inherited)
+            paces[job.id] = turn.pace(now, self._job_actions.status_of(job) or last)
+        return paces
+
+    def _attend(self, job: Job) -> None:
+        refusals, healths = self._refusals(job), self._table.healths.values()
+        suited = self._cluster.with_gpus if job.need.gpus else self._cluster.members
+        if job.bundle is None:
+            if not job.plugins:
+                self._send(self._job_actions.prepare, job)
+        elif refusals and {*refusals, *job.unfit}.issuperset(suited):
+            self._table.end(job, "failed", f"every machine was turned away: {refusals[min(refusals)]}")
+        elif self._has_lost_unlisted(job):
+            self._table.change(job, machines=job.placed(len(self._cluster.machines)))
+        elif any(job.id in health.ended for health in healths) or self._job_actions.scorer_stopped(job):
+            self._send(self._job_actions.notice_end, job)
+        elif not self._job_actions.is_scored(job):
+            self._send(self._job_actions.score, job)
+
+    def _has_lost_unlisted(self, job: Job) -> bool:
+        """A machine that is down and not in the cluster file gets no spare, and the others wait for it."""
+        unlisted = [machine for machine in job.machines if machine >= len(self._cluster.machines)]
+        return bool(unlisted) and self._table.up().keys().isdisjoint(unlisted)
+
+    def _refusals(self, job: Job) -> dict[int, str]:
+        return {
+            m: health.refused[job.id] for m, health in self._table.healths.items() if job.id in health.refused
+        }
+
+    def _mend(self, outlook: Outlook, running: list[Job], paces: dict[str, Pace]) -> bool:
+        """Move jobs off machines that are lost, slow, turned away or removed. Returns whether any moved."""
+        now = time.monotonic()
+        up = self._table.up()
+        silent = range(len(self._cluster.machines)) - up.keys()
+        is_judge = self._machine.index in up and up[self._machine.index].can_host  # else the keepers are away
+        unable = {machine for machine, health in up.items() if is_judge and not health.can_host}
+        benched = [(key, s.machine) for key, pace in paces.items() for s in pace.slow if s.taken == "workers"]
+        for_s = min(SILENT_S, now - self._watching_since)
+        self._absences.note(now, dict.fromkeys(silent | unable, for_s), benched)
+        swaps = {}
+        for job in running:
+            swap = self._absences.swap(outlook.running[job.id], paces[job.id], outlook.capacity.ailing)
+            removed = [m for m in outlook.running[job.id].machines if m in outlook.capacity.removed]
+            swaps[job.id] = Swap([*self._refusals(job), *removed, *swap.lost], {*swap.barred, *unable})
+        moves, heard = outlook.mend(swaps), self._table.up(STALLED_S).keys()
+        givers = {machine for machine, works in outlook.capacity.removed.items() if works}
+        for job in running:
+            if machines := moves.get(job.id):
+                log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
+                unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
+                leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
+                step = paces[job.id].step + WINDOW_STEPS
+                self._table.change(job, machines=machines, leaving=leaving, left_at=step, unfit=tuple(unfit))
+            elif job.leaving and (paces[job.id].step >= job.left_at or heard.isdisjoint(job.leaving)):
+                self._table.change(job, leaving=())
+        return bool(moves)
+
+    def _share_out(self, outlook: Outlook, jobs: list[Job], paces: dict[str, Pace]) -> None:
+        table, decided = self._table, outlook.plan()
+        by_id = {job.id: job for job in jobs}
+        for job_id, rival in decided.pause.items():
+            job, pace = by_id[job_id], paces[job_id]
+            stuck = outlook.running[job_id].stuck
+            table.change(
+                job,
+                phase="paused",
+                step=max(job.step, pace.step),
+                step_s=1 / pace.steps_per_s if pace.steps_per_s else job.step_s,
+                behind=table.jobs_and_last_id()[1] if stuck else job.behind,
+                setbacks=(0 if pace.step > job.step else job.setbacks) + stuck,
+                reason=f"gave way to job {rival}",
+            )
+        running = [(task.machines, paces[task.id]) for task in outlook.running.values()]
+        for job_id in starts_allowed(self._cluster, outlook.starts_now(decided), running)[:STARTS_AT_ONCE]:
+            table.start(by_id[job_id], decided.start[job_id])
+
+    def _prepare_ahead(self, jobs: list[Job]) -> None:
+        """One at a time and only when nothing urgent is being prepared, so that a start seldom waits."""
+        if any(job.bundle is None and (job.id, self._job_actions.prepare) in self._under_way for job in jobs):
+            return
+        firsts: dict[str, list[Job]] = {}
+        for job in jobs:
+            if job.waiting:
+                firsts.setdefault(job.owner, []).append(job)
+        owners = sorted(firsts, key=lambda owner: self._table.board.usage.get(owner, 0.0))
+        ahead = [job for depth in (0, 1) for owner in owners for job in firsts[owner][depth : depth + 1]]
+        for job in ahead[:PREPARED_AHEAD]:
+            if job.bundle is None:
+                self._send(self._job_actions.prepare, job)
+                return
+
+    def _clean_up(self, jobs: list[Job]) -> None:
+        actions = self._job_actions
+        closing = [job for job in jobs if job.phase == "closing" and not actions.awaits_scorer(job)]
+        self._send_in_turn(actions.finish, closing, MAX_CLEANUPS_EACH)
+        deleting = [job for job in self._table.jobs.values() if job.phase == "deleting"]
+        self._send_in_turn(actions.delete, deleting, MAX_CLEANUPS_EACH)
+
+    def _save_logs(self, jobs: list[Job]) -> None:
+        """All at one moment, so that other nodes read the changes together. A paused job's at once.
+
+        So are events, since a later scorer can make only the other logs again.
+        """
+        actions = self._job_actions
+        is_due = time.monotonic() - self._saved_at >= SAVE_LOGS_EVERY_S
+        if is_due:
+            self._saved_at = time.monotonic()
+        for job in jobs:
+            is_urgent = job.phase == "paused" or actions.has_unsaved_events(job)
+            if (is_due or is_urgent) and actions.may_have_unsaved_logs(job):
+                self._send(actions.save_logs, job)
+
+    def _problems_of(self, jobs: list[Job]) -> dict[str, str]:
+        live, actions = {job.id: job for job in jobs}, self._job_actions
+        problems = {job.id: trouble for job in jobs if (trouble := actions.trouble_of(job))}
+        for (job_id, job_action), text in self._problems.copy().items():
+            if job_id not in live or (job_action == actions.prepare and live[job_id].bundle):
+                self._problems.pop((job_id, job_action), None)
+            else:
+                problems[job_id] = text
+        self._sent_at = {key: at for key, at in self._sent_at.items() if key in self._table.jobs}
+        return {key: text[-MAX_PROBLEM_LENGTH:] for key, text in islice(problems.items(), MAX_PROBLEMS)}
+
+    def _post(self, outlook: Outlook, jobs: list[Job], paces: dict[str, Pace]) -> None:
+        now, table = time.monotonic(), self._table
+        if now - self._boarded_at < BOARD_EVERY_S:
+            return
+        elapsed_s = min(now - self._boarded_at, TAKE_OVER_S)
+        usage = fair.charge(table.board.usage, outlook.running.values(), outlook.capacity, elapsed_s)
+        self._boarded_at = now
+        problems = self._problems_of(jobs)
+        table.write_board(Board(machine=self._machine.index, usage=usage, paces=paces, problems=problems))
