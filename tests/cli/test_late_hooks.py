@@ -46,6 +46,18 @@ class Crashes(Attack):
     def own(self, turn, result):
         os._exit(1)
 
+LATEST = [0]
+
+class MindsOrder(Attack):
+    def write_input(self, job, turn):
+        LATEST[0] = turn.step
+        assert turn.step < 12, "the twelfth"
+        return write_scaled(job, -1)
+
+    def own(self, turn, result):
+        assert LATEST[0] <= turn.step, "out of order"
+        return result
+
 class Audits(Attack):
     def audit(self, turn, committed, recompute):
         time.sleep(0.7)
@@ -97,6 +109,13 @@ def test_a_hook_that_is_only_slow_is_waited_for_and_named(experiment):
     assert run_with(experiment, 20, "time.sleep(5)", code=0)["state"] == "finished"
     assert [line["attackers_admitted"] for line in experiment.lines("metrics")] == [1] * 20
     assert any("hook that is slow; awaiting worker 2" in str(event) for event in experiment.lines("events"))
+
+
+def test_a_steps_slices_wait_behind_no_hook_of_the_next_whose_error_leaves_it_committed(experiment):
+    add_hooks(experiment, "MindsOrder", "ids = [2]")
+    experiment.run("--machines=2", "--set=audit.expel=false", "--set=exchange.late=wait", code=1)
+    summary = experiment.read("summary")
+    assert summary["steps"] == 11 and "the twelfth" in summary["reason"]
 
 
 def test_a_hook_that_kills_its_process_fails_the_run_in_the_last_step_too(experiment):

@@ -212,7 +212,9 @@ class Combining:
             redone = {index: hand_out(index, *arrays) for index, arrays in brought.items()}
             seal.result().on_combined(slices, dict.fromkeys(slices, usual) | redone)
 
-        if owners_go_first := seal.done() and not (group.others and isinstance(pieces, SpreadPieces)):
+        # A worker answers in order, so a slow or deadly hook of the next step would else hold this one up.
+        costs_nothing = seal.done() and not (group.others and isinstance(pieces, SpreadPieces))
+        if owners_go_first := costs_nothing or bool(self._rules.lab.plugins()):
             ask_owners()
         join.fill([whole])
         built, sealed = step.build(state, combined, took_s), seal.result()

@@ -85,7 +85,7 @@ class Workers:
         self._watched: dict[int, _Member] = {}  # those with either watch
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
-        self._wavered: tuple[int, str] | None = None  # the step, and why the run must end
+        self._failure: tuple[int, str] | None = None  # the step, and why the run must end
         self._recorded = 0
         self._is_flush_due, self._unseen_s = False, 0.0
         self.numbers = itertools.count(1)
@@ -129,7 +129,8 @@ class Workers:
     def on_recorded(self, step: int) -> None:
         """This step is proposed or committed."""
         self._recorded = max(self._recorded, step)
-        self._fail_if_wavered()
+        if self._failure:
+            self._fail_in(*self._failure)
 
     @property
     def listeners(self) -> list[int]:
@@ -213,18 +214,19 @@ class Workers:
         """An error in a scripted worker is the lab's own. Any other worker's is only its absence,
         unless it has got two inputs from one batch: no referee need ever see that again.
         """
+        claim = live.request.claim
         if member.watch:
-            self._fail(script_error(live.request, answer))
+            self._fail_in(claim.step, script_error(live.request, answer))
         elif NOT_REPEATABLE in answer.error and not live.withdrawn:
-            claim = live.request.claim
             what = f"worker {claim.signer} got two results for one batch at step {claim.step}"
-            self._wavered = self._wavered or (claim.step, f"the model {NOT_REPEATABLE}: {what}")
-            self._fail_if_wavered()
+            self._fail_in(claim.step, f"the model {NOT_REPEATABLE}: {what}")
 
-    def _fail_if_wavered(self) -> None:
+    def _fail_in(self, step: int, reason: str) -> None:
         """Inputs are asked for early, and the run must not end without the sound step under them."""
-        if self._wavered and self._wavered[0] <= self._recorded + 1:
-            self._fail(self._wavered[1])
+        if step <= self._recorded + 1:
+            self._fail(reason)
+        elif not self._failure or step < self._failure[0]:
+            self._failure = step, reason
 
     def _on_new_process(self, worker: int, had_live: bool) -> None:
         member = self._members[worker]
