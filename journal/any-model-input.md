@@ -79,3 +79,14 @@ None matters. Run one after another, the same variants had seemed to differ by 2
 baseline took 86 to 115 ms within three minutes on one machine, and single steps 100 to 344 ms on the other. Each worker writes 8 MB
 into cold memory, so the figure is that of the memory's other users, and it was the median of 2 s. It is now that of the fastest
 five steps in a row within 6 s, which errs against the product.
+
+## Which path a model takes
+
+| Model | Path |
+| --- | --- |
+| An `nn.Sequential` of an optional `nn.Flatten` and `nn.Linear` layers with an `nn.ReLU` between each two, with no subclass, hook or `forward` of your own, the default loss and a batch of up to 64 | Native kernels throughout. The bits are the same on every processor. |
+| Any other | PyTorch, with native kernels behind each product of up to 64 rows with a weight of at least 4,096 values: an `nn.Linear`, `functional.linear`, `@`, `mm` or `addmm`. Every other large gradient is encoded and freed as soon as autograd has finished it. |
+
+A plug-in's gradient is first tried both ways. PyTorch alone computes it if the kernels give another result, if a large weight has no gradient at first, or if the model
+has a hook from `register_backward_hook`. The same holds for any batch in which a hook is hung on autograd's nodes for a large weight. A plug-in that runs natively
+throughout is not computed twice.

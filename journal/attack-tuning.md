@@ -64,3 +64,25 @@ over the retreats on whole vectors. The table has the mean harm as a share of th
 We took the plain races. They lose where the defense is broken anyway, and the harm is the longest shift times a factor that varies widely: a few
 draws then often favour a shorter one. The first test compared one draw in each of 20 steps, where a single rejection is 4% of the sum. The races
 scored 0.95 there, so it now takes 25 draws in each step, with the same bound.
+
+## What each try sees
+
+No try knows the draw of DnC or of bucketing. Against them each shift is tried under at least four draws, and the half with the most harm on average
+goes on. That takes up to 600 tries, and about 65 more on the whole vectors, so tuning costs five to ten times as much.
+
+| Defense | Is run on |
+| --- | --- |
+| On whole vectors, the default, of at most 1,024 coordinates | The inputs themselves, with each try rounded as it would be sent. |
+| On longer ones, with CAF, SignGuard or a plug-in | The inputs themselves. Each of the tries costs what the defense does. |
+| On longer ones otherwise | 1,024 fixed coordinates stretched to the true lengths. The attack stops 4% short of the result. |
+| Slice by slice, or on each coordinate | 4 fixed slices, with each try rounded as it would be sent. |
+
+With `sees = "all"` a try also holds what resting attackers and other tables send, and so does `fang_krum`'s Krum. Tables that try the
+defense craft last, in their order, and the first of several with the same built-in search aims for all of them. Some inputs are not known yet: those of a later table with
+another search, of a plug-in that declines or has its own `write_input`, and of resting members of a table with `sees = "coalition"`. For each a made-up
+input with the honest spread stands in, and a tuned shift stops 10% short. Tables with different searches are not tuned jointly. With
+`sees = "coalition"` the drafts stand for all other inputs. A search that lacks inputs in these ways can do less harm than the best fixed value.
+
+An estimate from 1,024 coordinates may be rejected. So the attack then tries it and up to seven shorter shifts on the whole vectors, and
+sends the best. Each try costs what the defense does, and the hosts hold a second copy of the inputs. No try is on the whole of a long vector against `mean`,
+`centered_clip` or `norm_clip` with no first stage, which reject nothing, against a root set, or with `sees = "coalition"`.

@@ -62,3 +62,7 @@ Rounding at random adds a sixth of a squared step to a value, and momentum β ke
 
 Not covered: scales that drift apart only in training, and a branch on other data, which keeps its origin's encoding. The trial runs once for each run, so
 machines cannot disagree. Two runs on processors that round differently could, if they stand exactly at a limit.
+
+## What the choice follows
+
+It follows the model, the data, the loss, `worker.file`, `workers` and `worker_momentum`. A branch keeps its origin's.

@@ -57,3 +57,17 @@ paused members, which had to finish 800 of them before anyone was answered. Henc
 
 So this small rig shows the amplification but not the endless storm: its clients share four interpreters, which brakes
 them. [many-machines](many-machines.md) has the real cluster, and the cuts in the requests themselves.
+
+## The load on etcd
+
+| Client | Requests |
+| --- | --- |
+| A run's leader | A write for each step, a heartbeat every second (0.15 s between slow steps), and 8 reads a second |
+| Any other host | A read a second while steps commit. Otherwise 8 a second from the run's first 8 hosts, which stand ready to lead, and from any that is catching up |
+| A keeper | 2 reads a second, and 5 while a run is under way. All keys of each member for a comparison, in at most 0.5% of the time |
+| A node | A write a second, and 5 reads. Past 8 machines, those that are no keepers read as seldom as every 0.8 s, and leave out the others' health |
+
+Connections stay open. A repeated request or a new connection comes out of a client's budget: 32 at once, 4 more a second,
+and one more for ten answers. In a cluster of m > 8 machines, clients that are neither keepers nor leaders get 8/m of that,
+but 6 at once, and wait up to 0.8 s before they try another member. So etcd's load grows no faster than the machines, also
+when it is slow.

@@ -138,3 +138,8 @@ The bytes were checked on 8 machines in network namespaces, with 3 iterations.
 
 The links were capped at 300 Mbit/s but for the 28.7, and the computer was busy. The run that sent 36 logged several attempts, each of which sends
 all pieces again. Why they ended was not looked into.
+
+## Room for pieces
+
+With `path = "stripes"`, or where sums cannot serve, a host reserves room for its pieces twice over, as large as with one machine away. It does not if that is over
+a thirty-second of the free memory, and a fault then costs more time.

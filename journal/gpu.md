@@ -55,3 +55,20 @@ So one step a second needs about 32 cores, or the host's passes on the GPU, wher
 - A ResNet's pass takes about 3 ms, and the headline's step 0.29 s. Neither was profiled.
 - A plug-in's device process compiles the Triton kernels anew, since it may read little. With that, a small plug-in took 78 s to its first step.
   A Hugging Face model was still being prepared after 170 s: each of its trial processes spent over 10 s on imports there.
+
+## The measured runs
+
+These ran once each, on one NVIDIA H200 with PyTorch 2.11, 16 cores and 125 GiB. Each had 512 workers, a quarter of them with ALIE, and three keepers.
+Every honest input was admitted, and only attackers were convicted.
+
+| Run | Steps | Median step |
+| --- | --- | --- |
+| real.toml, whose attackers are all expelled in step 1 | 50, which `verify` replayed in 123 s | 2.21 s |
+| ... with `audit.expel = false` | 6 | 2.38 s |
+| headline.toml | 40 | 0.29 s |
+| ... with a ResNet-20 and a batch of 32 | 12 | 1.47 s |
+
+The training loss of real.toml fell from 5.66 to about 3.5, around which it swings. A plain PyTorch loop needs 8.5 s for its 384 honest gradients alone in bfloat16,
+and 10.9 s under autocast. `python bench/gpu.py RUN` times those. The processor limits the step, since the GPU's part takes 0.72 s.
+
+The check for 128 GiB of free disk was lifted for real.toml.

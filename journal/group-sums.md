@@ -139,3 +139,15 @@ Core-ms for each input of 2M parameters on five Zen 5 cores of a busy computer: 
 - Keys must be as long as a slice, or each stretch that reuses them needs its own fingerprint. Draw them anew in each step.
 - The rounding comes after the check, and errors of two groups that cancel in their total pass it. To cover both, round twice and check each group alone. Rounding twice would cost about the
   difference between the columns again. Checking each group was not timed.
+
+## The three precisions
+
+| `precision` | Rounds | Distance from the rule in float64 |
+| --- | --- | --- |
+| `"exact"` | Each input's weight in a slice to 20 bits of the largest, and each group's sum so that the total fits 32 bits | Usually under 0.001% |
+| `"short"` | Also the result, at random, to 16 bits for each slice | 0.02% |
+| `"grid"` | Each group's sum and the result more coarsely, at random, which leaves a third of the bytes between machines | Usually 0.03 to 0.04%, with no bias |
+
+A group is up to 8 workers with consecutive ids: one for every 64 in the run. With under 128 workers a defense adds on `"grid"` as on `"exact"`.
+The grid follows the last aggregate's length. A step whose result is too short for its rounding is combined again: exactly, and if need be with more
+digits of the weights. So the distance stays under 0.1%, also where huge inputs cancel.

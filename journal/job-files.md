@@ -30,3 +30,9 @@ results are stored. If one is damaged, the unsaved lines are dropped and scored 
 
 Not covered: a host's own copy that rots while its workers run. Audits catch that, and the job fails. Nor is a scorer checked
 as it is stopped for a pause or a change of scheduler, which leaves its last 5 s to `verify`.
+
+## How files spread and are checked
+
+The first six of a job's machines ask the keepers for its bundle, and each passes it on to three more. A node that returns asks up to four other nodes and the keepers at once.
+
+A host keeps its training data in memory. If that is over an eighth of the free memory, it checks each block as it reads it, and starts again if one has changed.

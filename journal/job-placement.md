@@ -168,3 +168,12 @@ wait for lost parents. Now it awaits those, and none was left out. The two resta
 
 A leaving machine that was killed during the first restart cost a gap of 11.3 s, since hosts that start wait 8 s for the unheard. These restart together, so they now wait 4 s,
 and longer for a large model. The gap was then 6.4 s. Four of seven machines removed at once left nobody out, and after a kill of the other three, 11 steps later, the replay took 26 steps.
+
+## The thresholds
+
+- On machines of 8 cores, the estimate is 4 machines for 512 workers, and more from about 800 on.
+- A job gets twice the machines only where that was measured to be 1.07 times as fast, or 1.41 times beyond the estimate.
+- One job of a submission tries half as many if gradients took under a third of the step, or twice as many if they took over 60%.
+- A job is refused for disk if it exceeds what is free plus what running jobs may give back. A full disk counts whole. Room for a plug-in's `state` is set aside once a step shows it.
+- For the first minute of a job's start, no other starts on memory that it may yet take. A stalled job counts as starting for a minute.
+- A stuck job also goes behind the other researchers' next jobs that were waiting when it gave way.

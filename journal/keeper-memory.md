@@ -60,3 +60,8 @@ its largest receive buffer up to 64 MiB, and each of 16 hosts sends about that m
 `fetch` copied a whole store on a keeper's disk without checking for room, which bc4894d fixed. On a4ce8ca six `fetch`es at once were slow, and printed nothing
 meanwhile. Three got the 3.4 GB in 4.3 to 5.6 minutes, and the other three were stopped after 5.3; 75 small jobs were running then. The check for room did not count copies in
 progress: a node with 7.9 GB seemed to be packing three. No full disk was seen. That is why runs are [streamed](#fetching).
+
+## The limits
+
+A keeper gives freed memory back within 5 s. It writes a run's large files past the page cache, unless an aggregate was read from it in the
+last 10 s. Then it leaves at most 128 MiB more than `storage.aggregates_mb` there.

@@ -50,3 +50,13 @@ Memory stayed at 7.9 GB. Finding the 512 parents takes half a second. Making the
 
 - A worker whose last input is over 50 steps old has its parent replayed, though the arena has it, since the step that admitted it is sought only so far.
 - The preparer and the evaluator load PyTorch themselves. From the starter, the preparer would refuse a bad spec seconds later.
+
+## Rounds of copies
+
+Every step copies an equal share of the parents. A round takes 50 steps, or up to 100 if those take under 10 s. A crafted vector goes to the host's disk and one keeper's.
+
+| With rounds of | 50 steps | 100 steps |
+| --- | --- | --- |
+| Gradients replayed for each worker, on average | 25 | 50 |
+| ... if a keeper's disk is lost too | 42 | 83 |
+| Aggregates that a keeper holds while the run is under way | 100 to 150 | 200 to 250 |

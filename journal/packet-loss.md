@@ -81,3 +81,9 @@ In namespaces, a link that dropped packets over 1,200 bytes was named after 3 ou
 Such a link is in touch for as little as 0.22 s, which is probably why one of three runs never named it. A second return within one outage now ends it too.
 On a leader that was a keeper too, naming took 17 s, and the longest gap was 2.4 s. A keeper that was down for 1 s in 3 was named after 8 s.
 A pair that flapped got its work back after each probation, since only members' conflicts counted. Now a benched machine's do as well.
+
+## The thresholds
+
+The second connection repeats within a few milliseconds once a host loses over 0.1% of its packets.
+
+Lent parents, copies of parents and steps on their way to the keepers yield a machine's link to the step's own frames. While it is busy they get a sixteenth as much.

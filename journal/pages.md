@@ -56,3 +56,11 @@ now run closed, open, open, closed, which cancels a steady drift.
 A step is measured only once the next has committed, so a stalled job's grid showed the step before the last, and marked the workers who were absent there. Those who
 caused the stall had been present in every committed step. Measuring the last step at a stall would have added an evaluation that depends on timing. Reading the names
 from the reason fails beyond twelve. So the leader's heartbeat carries the workers whose inputs it lacks, and the page reads the unmeasured records from the keepers.
+
+## Small rules of display
+
+- A stall lasts from the commit before it to the one after, or to the run's end. If the run was paused or stopped meanwhile, its length is unknown.
+- A table's colours go half by value and half by rank.
+- Only all is 100%, and only none is 0%. Only a finished job has final figures.
+- The time left follows the last 10 seconds' steps, leaving out any stall.
+- A node keeps its latest 8 reports, and draws an ended job's as soon as its `view` is asked for.

@@ -123,3 +123,16 @@ etcd grows with its age alone, and levels off. The same benchmark, with `steps=5
 | ... its calm control, after 15 minutes | 2,261 | 243 | 39 | 204 |
 
 Mapped files are shared with other programs, so their part varies. Without them the last two are 1,951 and 1,952 MiB. What one heap costs a step was not timed.
+
+## The copies and the full replay in detail
+
+In the first 12 of every 50 steps, or 45 on one computer, a host sends its workers' parents to another machine, or to four from nine machines on. They are synced to
+`runs/RUN/copies-1/`. The holder is another each time, so the copies before outlive the loss of that one too. No step waits for
+this. A vector that the lab crafted is synced by two machines, which have it anyway. On five machines or more, each aggregate of
+1 MiB or more is synced by one, so that replays read from all hosts and spare the keepers. With `--machines 1` the copies stay on that machine.
+
+A crafted parent comes from the copy of the crafted vector, with the worker's own `jitter` again. That fails if the copy is missing, if the step had over 4 vectors, or if a plug-in's
+`write_input` reads its parent or state. Every honest worker is then replayed, which takes about 25 steps' time and memory for two inputs of each.
+
+A worker's own machine replays for it. If that machine stays away for 2.5 s, the next one replays for all its workers. A replay is given up when nobody waits for it.
+One that has taken 5 s begins again when a silent host returns, which may have better copies. Parents of over 16 MiB are replayed sooner than sent over a slow link.

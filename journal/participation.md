@@ -52,3 +52,7 @@ examples/participation.toml without its attack gave this, for `mean` and `center
 | --- | --- | --- |
 | 0 | 82.1 to 82.6% | 83.5 to 84.5% |
 | 0.9 | 79.7 to 80.5% | 80.7 to 81.3% |
+
+## The wait for a top-up
+
+Drawn workers who are silent get 2.5 times what a quorum usually takes. That is at least 0.2 s, and 3 to 10 s in a leader's first step.

@@ -95,3 +95,11 @@ nobody hears and that acknowledges nothing now counts as lost after 0.3 s.
 
 A report does not count if its machine did recovery work in that time, and a machine's inputs may take longer by the workers that it took over. No machine's workers were taken in the 60M run.
 The other way, to suspend all judging during a recovery, would never name a slow machine while another fails every 15 s.
+
+## Memory and limits
+
+A host gives the recent models 256 MiB, or 2.25 inputs for each of its workers if that is more. Where that is too little there are more shifts. If a shift would have fewer
+than two machines, as with a large model and under about 230 workers, no models are kept. On 16 machines the main job takes 120 MB of each, and one of 60M parameters 3.8 GB.
+
+A host that returns fetches its workers' parents before it joins, and computes their inputs too until then. So they go home without missing a step.
+If fetching takes over 3 s, or more for a model of over 8M parameters, it joins without them, and its workers are late until they have come.

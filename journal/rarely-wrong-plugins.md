@@ -69,3 +69,18 @@ The cost, with 64 workers and `bench/plain_model.py` (2M parameters), in two run
 Four runs of 0.1.0 at 0.1% all failed on a referee's result within 11 steps, where about 60 were expected. That looked like a
 real race under load. It was chance: with every odd result logged, each of five more failures fell on a planted one, and
 858 steps with p = 0 had none.
+
+## The repeats, and what they miss
+
+An audit stops after one pass that confirms the input, and an accuser is rechecked on its own machine. `update` and `write_input` are called twice, and so are `craft` and `learn` unless several machines
+compare their results. Two machines call a defense on whole vectors, and owners repeat a sliced one. The first, second, fourth and every 32nd call of a defense, an optimizer or an attack are also made again.
+
+Referees repeat a disputed computation K times. For a host's first dispute K is 8,192, or as many as fit in 5 s, but at least 512. Each later step with a new suspect adds at least 16,
+or as many as fit in 0.25 s. If each call goes wrong independently with probability p, they miss that with a chance of at most (1 − p)^K. The lab's check then catches it.
+
+| p | K = 512, for the slowest plug-in | K = 8,192, if a call takes under 0.6 ms for each of a host's referees |
+| --- | --- | --- |
+| 2% | 1 in 31,000 | 1 in 10^71 |
+| 0.5% | 7.7% | 1 in 10^17 |
+| 0.1% | 60% | 1 in 3,600 |
+| 0.01% | 95% | 44% |

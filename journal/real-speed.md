@@ -40,3 +40,21 @@ That GPT-2 with 4 workers on 4 cores, in seconds, before the last two trims. Tho
 
 The goal of one minute is missed. After the trims it took 130 s, and 0.5.0 took 126 s on one machine, in one run each. The passes that were dropped only pay for the
 encoding's trial, which 0.5.0 lacks, and for the float32 inputs that it chooses here. The trials run one after another, and each builds the model anew. Running them side by side would leave about 80 s, by this table.
+
+## An input beside a bare gradient
+
+These are processor milliseconds for an input, with the bare PyTorch gradient in brackets, on a busy AMD EPYC with AVX512-BF16. They vary by about a tenth.
+
+| Model | Default | `native` | `bfloat16` |
+| --- | --- | --- | --- |
+| `resnet`, 32 images of 28 × 28 | 90 (91) | 69 (65) | 42 (40) |
+| `transformer` of 57M parameters, 256 tokens | 1,280 (1,150) | 1,190 (1,100) | 460 (430) |
+| A GPT-2 plug-in of 60M, 256 tokens | 3,400 (1,630) | | |
+| ... with `once` | 1,620 (1,430) | | 870 (730) |
+
+With the default audits, 512 workers compute 560 gradients a step. At 256 tokens each, one step a second takes these cores:
+
+| Model | Default | `compute.dtype = "bfloat16"` |
+| --- | --- | --- |
+| `transformer` of 57M parameters | 720 | 260 |
+| A GPT-2 plug-in of 60M | 1,820 | 490, with `compute.once` |

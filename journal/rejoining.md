@@ -62,3 +62,18 @@ went on making steps. Now one answer holds up to 4 MiB of files of up to 1 MiB, 
 `python -m bench.ledger history` restores 2,000 steps in 3.7 s and not 6.6, the keeper's start included. That is on loopback: no link with a delay was at hand,
 and the 208 s were not measured again. Two live runs with aggregates of 0.4 MB on an overloaded computer gained little (22 against 24 s, and 8 against 11). There the
 time is the bytes, 45% in writing and 35% in fetching. Overlapping the two was not built, because a restore should not take more of the link from the steps.
+
+## The rarer cases
+
+| Event | What happens |
+| --- | --- |
+| etcd is killed under a live keeper | The same, except that without a quorum it restarts in place, because the keeper has seen that the disk is the same |
+| etcd fails three times to start on its disk | The disk counts as empty, if the others can do without it. `keepers` gives etcd's last words, and `up` fails with them if most keepers are so |
+| etcd's database is corrupted | Every value has a checksum, and a reader that finds it wrong asks another member. A keeper checks its database before etcd starts on it. Members are compared before each rejoin and about once a minute, and a damaged one counts as empty |
+| etcd's log is corrupted | A corrupt record, or a log that ends before what its database has applied, makes the disk count as empty, and `keepers` says why. Only the torn last write of a crash is cut off. A sole keeper waits for a restore |
+| One of two voters loses its disk while the third rejoins | The other has every write, and goes on alone until they have joined it |
+| A host on its machine is behind too | A keeper that lacks more than a step or two fetches nothing large while that host gets its job's files or catches up. It waits at most 10 s in a row, and after that a fifth of its time |
+
+A keeper that starts acknowledges nothing until its member votes. It may show as ready up to 6 s later, once its etcd serves clients.
+Every start and clean stop raises the keeper's incarnation. A commit names the incarnations that acknowledged its
+step, so an acknowledgement does not outlive the process that gave it.

@@ -158,3 +158,11 @@ being turned away at all. A nursery that refuses ends with the host's requests u
 the refusal comes only after that. uvloop calls a reader just once after an error. A host that was busy at that moment stayed
 up without workers and without a word, and it would have missed its nursery's death in the same way. The test was left as it
 was. It still needs machine 3 to start within the 8 s for which a run waits.
+
+## Where a returning host gets its state
+
+A host that is over 8 steps behind takes another host's state, and otherwise asks the keepers. The basis, the parents' hashes and the list of the convicted come with that
+state, on the other host's word.
+
+On five machines or more, up to eight hosts then send it a packed share of each new aggregate, which it checks against the record.
+Of keepers that send below 100 MB/s the quickest is asked first, and one is left in mid-file if another would be twice as quick.

@@ -36,3 +36,16 @@ given to the owners, so a fault in a distance is caught only by `verify`.
 
 A referee that sides with the owner ends the run. Trying the step again would hide a machine that computes wrongly, in a testbed
 whose results must be exact.
+
+## What an owner gets
+
+| | An owner gets | So it catches |
+| --- | --- | --- |
+| `stripes`, and `simulate` | Everyone's pieces of its slice | Any fault in its host's combining of that slice |
+| `sums` | Each machine's partial sums of its slice, for each iteration. Beyond 16 it starts afresh, from its host's point | Any fault in its host's adding of them |
+| `sums`, for `audit.slices` slices drawn in each step | Everyone's pieces | Also a wrong partial sum that the hosts' own check has missed |
+
+Owners take the distances, the weights and each machine's partial sums on their hosts' word. So the hosts check those before a step commits, and
+before the lab's vector is sent. A host takes fingerprints of each 8-bit input as it arrives, under random keys, and a sum must have the weighted
+sum of its inputs' fingerprints. 64-bit checksums tie what each host contributed to what the slice's holder used. An error in any number of a sum's
+values passes with a chance below 2⁻³⁰. A difference fails the run, names the slice, and convicts nobody.

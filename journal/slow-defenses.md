@@ -72,3 +72,13 @@ was not tried.
 docs/figures.md has the table. An earlier one, in [defense-kernels](defense-kernels.md), was taken on a busy machine and
 flattered us: it had ByzFL's norm clipping at 13 s, against 0.4 s on a quiet one. To give both sides the same CPU build
 of PyTorch, torchvision was replaced by a stand-in. ByzFL imports it only for its own benchmark's data sets.
+
+## Memory and worst cases
+
+The median, the trimmed mean and the mean around the median take the outputs of a last `nnm` or `bucketing` as they
+are made. For other rules those are stored as float32: with `scope = "whole"`, up to four more bytes of memory for
+each worker and parameter on the hosts, and as much again among the owners.
+
+Distances between inputs that lie far apart are summed in doubles. Where neighbours lie over 2²⁸ times as far as the nearest, Krum, Bulyan and `nnm` decide again on exact integers. That takes a pass over all inputs for each different large one.
+
+With 512 inputs that vary alike in all directions, CAF can take 2 s.

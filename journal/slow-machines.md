@@ -127,3 +127,38 @@ the run up, but the target of no eviction is missed, and the sign was its large 
 
 **A lossy link was missed.** 5% loss on one machine left 46% of calm speed, and no machine was named. The quickest probe is the right measure against sharing, and
 the wrong one here. The kernel's count of segments sent again [now tells the two apart](bugs/lossy-link-never-named.md). Its level on healthy links has not been measured.
+
+## The exact signs and limits
+
+| `part` | Sign |
+| --- | --- |
+| `processor` | The host runs 1.7 times less of the time than the others do: it is throttled, stopped or robbed by its hypervisor |
+| `processor` | It runs 16% less of the time, and half of its inputs take 1.75 times as long |
+| `processor` | Half of its inputs take 1.75 times as long, and a tenth of a step more, while its cores are 90% busy, or 2.5 times as busy as the others' |
+| `link` | Steps take a quarter longer than before its small probes were late, and even its quickest large probe takes twice as long as others', plus 25 ms. Once steps take twice as long, 1.5 times and 10 ms will do |
+| `link` | Steps take a quarter longer, and in four of eight reports, one of them among the last two, 1% of the packets to or from it were lost, and five times as many as the others'. Its worst partner is left out of that count, and so is a connection that is cut |
+| `link` | It flaps, or drops only large packets: it was out of touch for 0.3 s three times in a minute, though its host kept running. Three more are needed for each outage that a third of the others had. Of two machines that keep losing only each other, one is named |
+| `disk` | A synced write takes 4 times as long, and over a quarter of a step and 50 ms |
+
+Late inputs alone are no sign, so attackers cannot get a machine blamed by being slow or silent. A small probe is 64 KiB each way,
+ten times a second. Other jobs and a keeper's traffic delay those too, so they only start a trial: the machine and three witnesses then
+send probes of 2 MiB. A shared link lets some of them through at full speed, and a narrow one none.
+A host's `phases.jsonl` keeps its measurements.
+
+The work of a recovery is no sign either. A report does not count if its machine has just sent, fetched or replayed parents, or handed its state to a host that returns. Nor does
+a keeper's while a replay reads from it. The inputs of a machine that has taken over workers may take longer in proportion.
+
+Slow probes of a machine that runs 8% less of the time than the others, as under a hypervisor that steals, are put down to its processor.
+
+A machine that falls silent has these limits:
+
+| Limit | Value |
+| --- | --- |
+| Between the leader and a host | 3 times the longest recent gap in their pings, from 0.2 to 0.5 s. It is 0.5 s while other hosts still hear the machine, and for 15 s after a host restarts |
+| Between two other hosts | 0.5 s, and more on over 9 machines, where they ping each other in turns |
+| To or from a host that keeps losing over 1% of its packets, as on full links | 2.5 s, in place of those two |
+| Until an absent machine's workers restart on the others | 5 s, or none where the quick replay serves |
+
+A machine that restarts after that joins once its workers are back in on the others, or 10 s after their replay, so that their parents are
+replayed only once. The first two limits grow in proportion for models of over 8M parameters. Over 12M the first is at most 0.3 s for a
+machine that nobody hears and whose kernel acknowledges nothing, as after a power loss.

@@ -50,3 +50,16 @@ window longer. No job of the full size has run on such disks. With `float32` inp
 A small run's folder was mostly aggregates that fitted in the budget of 1,024 MB. They come back by a short replay.
 With 16 MB after the end, examples/first.toml leaves 76 MB from `simulate` in place of 188, and each further cell of a sweep 21 in place of 132. For three cells `sweep` said
 0.12 GB, and left 0.118.
+
+## When hosts hold the window
+
+The aggregates and snapshots that a replay may need are the **window**. Hosts hold it too if 150 aggregates take over 8 times `storage.aggregates_mb`,
+which is from 14M parameters, and at least five of the run's machines are no keepers. All copies then go to those machines.
+
+Three of them sync each file of the window. One lists their files every 5 steps, makes the copies that are missing, and notes in etcd how far all are there.
+A keeper with less free room than 150 aggregates thins the window up to that note. It keeps the checkpoint, so no committed step rests on a host's disk.
+
+A host keeps up to 850 steps while workers are away. With less free room than 16 aggregates it keeps 150. If the keepers are short of room too, a worker
+whose replay needs older steps is replayed from the last mark.
+
+A run also waits for its scorer once the aggregates since the snapshot that the scorer needs exceed 12.5 GB, `aggregates_mb` and two periods of `snapshot_every`.

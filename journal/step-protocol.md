@@ -68,3 +68,21 @@ is 56% of their time. Twice that leaves 11% of margin, too little on a busy mach
   three machines.
 - A flooder's junk was read frame by frame, and its next answer queued behind it. Now a worker that owes nothing is not
   read at all, and one `recvmmsg` call empties its socket before the next request.
+
+## Internal time limits
+
+[The manual](../docs/architecture.md#time-limits) has those that users meet. Limits marked * grow in proportion for models of over 8M parameters.
+
+| Limit | Value |
+| --- | --- |
+| A held worker who is no longer awaited | Has 20 ms after the preview to be on time |
+| A silent referee | Is replaced after 20 times its usual job, at least 0.3 s. The next is replaced only for time in which its machine holds it up |
+| A call that only sleeps | Ends the run after 30 s, or a quarter of that limit if that is more. Each second of processor time, and each 64 KiB written, begins the count anew |
+| A finished run's hosts | Have 30 s to get the last step. They then wait 30 s for workers that are at work, and 2 s for any other, to log it |
+| A seal that does not end | Is made again after 10 s*, and twice as long each time. Not while a host is in a plug-in's call |
+| A host that is behind | Joins once it has the head of 0.6 s* ago. It is evicted if it lags by a step's time, or 0.5 s*, more |
+| A host that cannot give a step to a keeper | Leaves that keeper to the next host, after 3 s of silence and 1 s more for each 5 MB |
+| A leader that no host hears | Is replaced at once, by hosts that hear a majority |
+| A step that is late | Shows as a stall after 2 s or five usual steps: the median of 31, or the last if that was quicker. After a slow step it has half as long again. A leader's first two have 3 s* and 1 s more, and a run's first 10 s* once it is sealed. Too few workers show at once |
+| A host that is asked for a copy of a parent | Has 3 s* of silence, and 1 s more for each 5 MB that it syncs |
+| A step that is proposed | Has 0.15 s* to reach the keepers, before a change of hosts or leader has it made again |

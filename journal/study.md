@@ -93,3 +93,61 @@ The studies add exactly, and have no tuned attack, `fang_krum`, `dnc` or backdoo
 `drowned_neighbours` touch their specs, and only Multi-Krum's cells. The 36 runs of Multi-Krum alone on whole vectors, with both encodings, were made
 again, and gave every digit of the page. All 108 cells of seed 1, cut to 40 steps, have the same model hash and convictions under 0.4.0 and 0.5.0.
 So have the 28 of the study of audit rates, cut to 45 steps.
+
+## The full tables
+
+Points of accuracy with `float32` inputs minus those with `int8`, paired by seed, with the defenses
+alone. Bold marks a difference greater than the spread over seeds of both sides.
+
+| | Mean | Trimmed mean | Centered clipping | Geometric median | Multi-Krum |
+| --- | --- | --- | --- | --- | --- |
+| No attack | 0.0 ± 0.0 | 0.0 ± 0.0 | 0.0 ± 0.1 | 0.0 ± 0.0 | 0.0 ± 0.1 |
+| ALIE, z = 1.5 | −0.9 ± 1.1 | +0.9 ± 1.5 | +0.5 ± 0.9 | +0.1 ± 0.2 | −0.1 ± 2.8 |
+| IPM ×10 | +0.1 ± 0.2 † | −0.3 ± 0.6 | +0.1 ± 0.2 | 0.0 ± 0.1 | 0.0 ± 0.1 |
+| Min-Max | **+1.4 ± 1.6** | −1.2 ± 1.4 | −0.3 ± 0.5 | 0.0 ± 0.1 | −0.1 ± 0.2 |
+| Sign flip ×5 | **+0.4 ± 0.4** † | 0.0 ± 0.1 | 0.0 ± 0.0 | 0.0 ± 0.1 | 0.0 ± 0.0 |
+| Poisoned labels | 0.0 ± 0.1 | +0.1 ± 0.1 | 0.0 ± 0.1 | +0.1 ± 0.1 | 0.0 ± 0.0 |
+
+Nothing that these runs can detect. Under attack, 10 of the 25 differences are positive and their mean is 0.02.
+Neither bold cell holds over 20 seeds. Under Min-Max the mean reaches 56.5 ± 3.0 with `int8` and 56.5 ± 3.8 with
+`float32`. Under sign flips every run diverges, to 9.8 ± 0.3 and 10.0 ± 0.0.
+
+```sh
+turncoat sweep examples/study.toml --out runs/twenty --set audit.expel=false --set defense.scope=whole \
+    --set 'sweep.defense=["mean"]' --set sweep.control=false \
+    --set 'sweep.attack=["min_max",{name="sign_flip",factor=5}]' --set "sweep.seed=[1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20]"
+```
+
+More seeds confirm the loss from slicing. With `--set 'model.hidden=[192]'` slices are 3,840 values wide, close to the 3,904 of 512 workers and 2 million parameters.
+
+```sh
+turncoat sweep examples/study.toml --out runs/twelve --set audit.expel=false --set exchange.encoding=int8 \
+    --set 'sweep.defense=["centered_clip","geometric_median"]' --set 'sweep.seed=[1,2,3,4,5,6,7,8,9,10,11,12]'
+turncoat sweep examples/study.toml --out runs/wide --set 'model.hidden=[192]' \
+    --set audit.expel=false --set exchange.encoding=int8 \
+    --set 'sweep.defense=["centered_clip","multi_krum"]' --set 'sweep.seed=[1,2,3,4,5]'
+```
+
+In brackets is the larger of the two scopes' deviations over seeds.
+
+| | Slices | Seeds | ALIE, z = 1.5 | IPM ×10 | Min-Max | Poisoned labels |
+| --- | --- | --- | --- | --- | --- | --- |
+| Centered clipping | 640 | 12 | **1.37** (1.23) | **1.25** (0.85) | 1.76 (2.23) | **0.58** (0.29) |
+| | 3,840 | 12 | 0.25 (0.71) | 0.57 (0.58) | 0.41 (0.87) | **0.23** (0.20) |
+| Geometric median | 640 | 12 | 0.54 (1.33) | **0.81** (0.31) | 0.17 (1.16) | **0.36** (0.34) |
+| | 3,840 | 12 | 0.30 (0.66) | **0.58** (0.31) | 0.34 (0.70) | 0.13 (0.16) |
+| Multi-Krum | 3,840 | 5 | **5.82** (2.57) | **0.39** (0.16) | **0.47** (0.30) | 0.00 (0.15) |
+
+## FedAvg beside a plain loop
+
+`bench/plain_fedavg.py` is examples/fedavg.toml as a plain PyTorch loop, with no audits, records or figures. The times are on the same 4 cores of an AMD EPYC, in turns,
+while other work loaded the machine.
+
+| | 80 rounds | Against the sweep | 10 rounds, twice |
+| --- | --- | --- | --- |
+| The sweep | 399 and 402 s | | 83 and 80 s |
+| ... with `compute.dtype = "bfloat16"` | | | 75 and 70 s |
+| The loop, cell after cell on 4 threads | 655 s | 1.6 times as long | 91 and 93 s |
+| The loop with a process for each cell (`--pool`) | 418 s | 1.04 times as long | 63 and 51 s |
+
+So the sweep misses its target of twice a plain loop's speed. Both use PyTorch's convolutions, and in a short study the sweep's start and figures outweigh its gain.

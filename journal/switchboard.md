@@ -67,3 +67,8 @@ sends more is read slowly and not awaited. These are medians of ten steps, as mu
 
 A fixed cap of 1,024 saved frames made steps of 1.5 s. As a machine's liars are expelled the last few own all its slices, and flood after each.
 Their time in flooding also counted as computing, for which a step waits.
+
+## The limits
+
+Unasked frames are dropped in bulk, and only while their worker owes an answer. More than 256 for each request are a flood, though a worker can save up the share of
+three requests. With `late = "drop"` a worker who floods is read at 1,000 frames a second, and is not awaited for the next 64 steps.

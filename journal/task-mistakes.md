@@ -51,3 +51,14 @@ A column is taken as words only if no cell starts like a number. Otherwise a dec
 one feature for each value. Missing cells are refused by default, with the key that decides: filling them in changes the data.
 Respelled copies of two tables showed two silent faults in the first version. "clay." became a word beside "clay", and a
 constant column of remarks became a feature.
+
+## The exact rules for odd data
+
+- An unused array of the examples' shape is refused if it has labels. It is also refused if its name has `test` or `val`, unless it is a mask or a statistic.
+- Large sets of bytes are normalized from a sample, to within 0.03 deviations.
+- Series and grey images share one scale, unless a channel along some axis spans under a quarter of the whole range. Along a side of a square of 8 or more,
+  the limit is 1/256, since a picture's border may be nearly blank. Each channel along that axis is then standardised, and the notes say so.
+- In a table, cells such as `4wd` or `500` are words if the column has more different words than such cells. They are also words if up to five that are no plain
+  numbers stand beside a word.
+- A pair of quotes is refused if the lines between them are whole rows, each with a label.
+- To find a loss that skips a label, the check tries the first class, the last, and up to 256 of the commonest.
