@@ -81,6 +81,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [simulator](simulator.md) | How are rare coincidences of faults found and repeated, and what did they show? |
 | [quick-tests](quick-tests.md) | What does each test cost, and how do they share the cores? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises checked on real machines, and did they hold? |
+| [main-job-under-faults](main-job-under-faults.md) | Does the new step keep every promise through the whole main job, and how long does that take? |
 | [checker-errors](checker-errors.md) | When a check fails, is the system wrong or the checker? |
 | [loosened-checks](loosened-checks.md) | Which checks of the protocol had been loosened, and what holds now? |
 | [retries-of-a-run](retries-of-a-run.md) | Does every retry in a run end, hand its work on, or show its cause? |
