@@ -26,7 +26,7 @@ BYTES = {"aggregate": 239_854_592, "snapshot": 479_709_395, "record": 96 << 10, 
 BUNDLE_BYTES, ETCD_BYTES, LINES_BYTES = 295_000_000, 137_000_000, 1930  # the last for each step
 SITE = """
 import sys
-if any(word in " ".join(sys.orig_argv) for word in ("keeper", "host_main", "warm", "starter")):
+if any(word in " ".join(sys.orig_argv) for word in ("keeper", "host_main", "starter")):
     import disks
     disks.scale_rules({workers}, {free}, {aggregate_bytes})
 """

@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from turncoat.lab.roster import Roster
-from turncoat.process.pool import Pool
+from turncoat.process.fork_pool import ForkPool
 from turncoat.protocol.manifest import read_manifest
 from turncoat.training.stored import read_description
 from turncoat.training.task import Task, load_network
@@ -38,7 +38,7 @@ def time_served(task, count):
         return task.hash_input(model, 1, job[0], *rows[job[0] % CLIENTS], job[1])[0]
 
     make((0, "input"))
-    with Pool([make], CLIENTS) as pool:
+    with ForkPool([make], CLIENTS) as pool:
         for need in "input", "digest":
             report(
                 f"served, for the {need}",

@@ -110,6 +110,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [job-placement](job-placement.md) | Where does a job run, and when does it share machines or pause another? |
 | [gpu](gpu.md) | How do 512 workers share one GPU, and what limits the step then? |
 | [warm-starts](warm-starts.md) | How does a job start in a second? |
+| [starting-processes](starting-processes.md) | How many ways to start a process are needed? |
 | [queue-storage](queue-storage.md) | Where do the queue and its files live? |
 | [job-logs](job-logs.md) | What is a resume for a job that outlives its schedulers, and how do they all log the same? |
 | [saved-logs](saved-logs.md) | Whose copy of a running job's logs is the true one? |

@@ -6,5 +6,5 @@
   evaluator's channel. The evaluator then collected its copy of that file, and so closed the channel.
 - **Fix:** A forked starter freezes the objects that it was born with.
 - **Cost:** None.
-- **Test:** tests/system/test_warm.py, `test_a_forked_starters_garbage_closes_no_descriptor_of_its_processes`. It builds the cause by hand:
+- **Test:** tests/system/test_starter.py, `test_a_forked_starters_garbage_closes_no_descriptor_of_its_processes`. It builds the cause by hand:
   twelve more branches did not fail, so the cause is inferred from the tracebacks.

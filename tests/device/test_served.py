@@ -9,7 +9,7 @@ import torch
 from tests.device.devices import DEVICES, device_processes, needs_gpu, served_task
 from tests.training.bundles import EXAMPLES, make_task, new_input
 from turncoat.kernels.examine import examine
-from turncoat.process.pool import Pool
+from turncoat.process.fork_pool import ForkPool
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Layout
 from turncoat.system.gpus import CHOSEN, VISIBLE, hiding_gpus, with_gpus
@@ -95,7 +95,7 @@ def test_an_input_depends_on_neither_its_company_nor_its_process(tmp_path, devic
         model[:] = task.initial_model * (1 + edition / 10)
         task.device.note(model, edition)
         task.compute_input(model, 1, 0, None, rows[48])
-        with Pool([made], 12) as pool:
+        with ForkPool([made], 12) as pool:
             together = pool.map(made, range(48))
         assert together == [examine(layout, row)[1:] for row in rows[:48]]
         seen |= set(together)

@@ -25,7 +25,7 @@ from turncoat.kernels.examine import Examined
 from turncoat.launch.machine import Machine
 from turncoat.ledger.errors import Unavailable
 from turncoat.process.clean_process import Crashed, Hung, Killed, run_apart
-from turncoat.process.pool import Pool
+from turncoat.process.fork_pool import ForkPool
 from turncoat.protocol.statements import hash_of
 from turncoat.replay.recrafting import recraft
 from turncoat.spec.errors import PluginError
@@ -153,7 +153,7 @@ def signalled(number: int) -> int:
 
 
 def signalled_in_a_pool(number: int) -> int:
-    with Pool([signalled], 1) as pool:
+    with ForkPool([signalled], 1) as pool:
         return pool.map(signalled, [number])[0]
 
 

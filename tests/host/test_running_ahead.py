@@ -8,7 +8,7 @@ pytestmark = pytest.mark.cluster
 HELD_BACK = """
 import sys
 
-if "host_main" in " ".join(sys.orig_argv) or "warm" in " ".join(sys.orig_argv):
+if "host_main" in " ".join(sys.orig_argv) or "starter" in " ".join(sys.orig_argv):
     import asyncio
     from turncoat.host.real_ports import RealPorts
     from turncoat.protocol.messages import Heard, Recomputed, Report, Seal, Stored

@@ -17,8 +17,9 @@ from turncoat.ledger.network import messages
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.replication.health import survey
 from turncoat.ledger.trust.permit import permit_for
-from turncoat.process.child import Child, module_command
+from turncoat.process.supervised import Supervised
 from turncoat.protocol.lead import Status
+from turncoat.system.processes.programs import module_command
 
 pytestmark = pytest.mark.cluster
 
@@ -30,7 +31,7 @@ def rig(tmp_path_factory):
     with contextlib.closing(Rig(tmp_path_factory.mktemp("permits"), 1)) as rig:
         name = secrets.token_hex(8)
         command = module_command("turncoat.ledger.trust.relay", cluster=rig.cluster.path, name=name)
-        rig.relay = Child(command, rig.folder / "relay.log")
+        rig.relay = Supervised(command, rig.folder / "relay.log")
         rig.relay.start()
         rig.start()
         rig.ready()

@@ -11,14 +11,16 @@ from turncoat.host.daemon import STOPPED
 from turncoat.host.health.crash_loop import CRASH_FILE
 from turncoat.launch import launcher
 from turncoat.launch.machine import Host, Machine
-from turncoat.process.child import LOOP_CRASHES, Child
+from turncoat.process.supervised import LOOP_CRASHES, Supervised
 from turncoat.protocol.lead import Status
 
 
 def test_orderly_stops_are_no_crash_loop(tmp_path):
     codes = []
     command = [sys.executable, "-c", f"exit({STOPPED})"]
-    child = Child(command, tmp_path / "log", exited=lambda it: codes.append(it) or len(codes) > LOOP_CRASHES)
+    child = Supervised(
+        command, tmp_path / "log", exited=lambda it: codes.append(it) or len(codes) > LOOP_CRASHES
+    )
     child.start()
     child.join()
     assert set(codes) == {STOPPED} and child.trouble is None
@@ -29,7 +31,7 @@ def test_only_a_crash_of_a_host_is_noted(tmp_path, code, is_crash):
     with Machine(tmp_path / "cluster.toml", 0, tmp_path / "disk", keeper=False) as machine:
         pass
     machine._hosts["run"] = Host(
-        tmp_path, tmp_path, Child([], tmp_path / "log"), SimpleNamespace(read_new=list)
+        tmp_path, tmp_path, Supervised([], tmp_path / "log"), SimpleNamespace(read_new=list)
     )
     machine._on_host_exit("run", code)
     assert (tmp_path / CRASH_FILE).exists() == is_crash

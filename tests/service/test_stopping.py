@@ -16,9 +16,9 @@ from aiohttp import web
 from tests.service.lasting import lasting_cluster
 from tests.support import PATIENCE_S, eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
-from turncoat.process.child import module_command
 from turncoat.queue.kept import Kept
 from turncoat.server.http import server
+from turncoat.system.processes.programs import module_command
 from turncoat.worker.fork_server import READY
 
 GATED = """

@@ -9,7 +9,7 @@ import pytest
 from tests.support import alive, eventually
 from turncoat.launch.machine import Machine, copy_bundle
 from turncoat.launch.sandboxes import show_cluster_file
-from turncoat.process.child import Child
+from turncoat.process.supervised import Supervised
 from turncoat.protocol.lead import Lead, Status
 from turncoat.results.files import write_status
 from turncoat.results.follow import SILENCE_S, START_S, Heard, judge
@@ -22,7 +22,7 @@ def supervise(tmp_path):
     children = []
 
     def supervise(program, **options):
-        children.append(Child([sys.executable, "-c", program], tmp_path / "child.log", **options))
+        children.append(Supervised([sys.executable, "-c", program], tmp_path / "child.log", **options))
         children[-1].start()
         return children[-1]
 

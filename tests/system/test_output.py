@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from tests.support import eventually
-from turncoat.process.child import Child
+from turncoat.process.supervised import Supervised
 
 PRINTS = """
 import ctypes, os
@@ -26,7 +26,7 @@ def test_a_child_prints_whatever_becomes_of_its_log(tmp_path, disk):
         log.symlink_to("/dev/full")
     elif disk == "hung":
         os.mkfifo(log)
-    child = Child([sys.executable, "-c", PRINTS], log, exited=lambda code: codes.append(code) or True)
+    child = Supervised([sys.executable, "-c", PRINTS], log, exited=lambda code: codes.append(code) or True)
     child.start()
     eventually(lambda: child.done)
     assert codes == [0] and child.last_logged() == "the last line"

@@ -15,7 +15,7 @@ import ctypes, time
 from pathlib import Path
 import turncoat
 from turncoat.process.clean_process import watched
-from turncoat.process.pool import Pool
+from turncoat.process.fork_pool import ForkPool
 
 def hook(folder: str) -> int:
     Path(folder, "begun").touch()
@@ -29,7 +29,7 @@ def alone(folder: str) -> int:
         return hook(folder)
 
 def pooled(folder: str) -> int:
-    with Pool([hook], 1) as pool:
+    with ForkPool([hook], 1) as pool:
         return pool.map(hook, [folder])[0]
 
 def guarded(folder: str) -> int:

@@ -14,22 +14,23 @@ pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("C
 OUTSIDE = """
 import os, sys
 from pathlib import Path
-from turncoat.system import warm
+from turncoat.system.processes import programs, starter
 from turncoat.system import sandbox
 
 root, version, is_warm, inside = Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3] == "True", sys.argv[4]
-sandbox.landlock_version = warm.landlock_version = lambda real=sandbox.landlock_version(): min(real, version)
+version = min(version, sandbox.landlock_version())
+sandbox.landlock_version = programs.landlock_version = lambda: version
 if is_warm:
-    warm.fork_starter()
+    starter.fork_starter()
 limits = sandbox.Sandbox([root / "to the disk"], own=[root / "disk" / "own"], fixed=[root / "code"])
 command = [sys.executable, "-P", "-c", inside, str(root), str(os.getpid())]
-sys.exit(warm.spawn(command, leads=True, sandbox=limits, handed=b"\\x07").wait())
+sys.exit(programs.start_program(command, leads=True, sandbox=limits, handed=b"\\x07").wait())
 """
 INSIDE = """
 import json, os, subprocess, sys, tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from turncoat.system.warm import spawn, take_handed
+from turncoat.system.processes.programs import start_program, take_handed
 
 root, outsider = Path(sys.argv[1]), sys.argv[2]
 secret, own = root / "disk" / "secret", root / "disk" / "own"
@@ -67,7 +68,7 @@ ways = {
     "another's environment": Path(f"/proc/{outsider}/environ").read_bytes,
     "thread": lambda: ThreadPoolExecutor(1).submit(secret.read_bytes).result(),
     "child": lambda: child(subprocess.Popen),
-    "starter": lambda: child(spawn),
+    "starter": lambda: child(start_program),
     "change code": lambda: (root / "code" / "new").touch(),
     "data": (root / "data" / "x").read_bytes,
     "own": lambda: ((own / "new").write_text("x"), (own / "new").rename(own / "newer").read_text()),

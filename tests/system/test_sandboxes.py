@@ -12,8 +12,8 @@ from turncoat.launch import sandboxes
 from turncoat.launch.machine import copy_bundle
 from turncoat.launch.sandboxes import LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job
 from turncoat.system import glance
+from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import landlock_version
-from turncoat.system.warm import spawn
 
 pytestmark = pytest.mark.skipif(not landlock_version() and not os.environ.get("CI"), reason="needs Landlock")
 
@@ -52,7 +52,7 @@ def job_in(root, **options):
 def opens(sandbox, path, mode="r", meanwhile=lambda: None):
     waits, go = os.pipe()
     command = [sys.executable, "-P", "-c", OPENS, str(path), mode, str(waits)]
-    process = spawn(command, pass_fds=[waits], cold=True, sandbox=sandbox)
+    process = start_program(command, pass_fds=[waits], cold=True, sandbox=sandbox)
     meanwhile()
     os.close(go)
     os.close(waits)

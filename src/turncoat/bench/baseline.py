@@ -10,6 +10,7 @@ A slow spell would flatter every ratio, so the fastest stretch counts (journal/a
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -17,7 +18,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from turncoat.process.clean_process import Crashed, run_apart, watched
-from turncoat.system.processes import die_with_parent, raise_open_files_limit
+from turncoat.system.processes import fork, raise_open_files_limit
 
 WARM_UP_STEPS = 3
 STRETCH_STEPS = 5
@@ -46,21 +47,21 @@ def time_steps(workers: int, work: Callable[[int, int], object], least_s: float)
     The processes last as long as this one.
     """
     raise_open_files_limit()
-    parent = os.getpid()
     answers, answer = os.pipe()
+
+    def serve(worker: int, hear: int) -> None:
+        try:
+            for step in count(1):
+                os.read(hear, 1)
+                work(step, worker)
+                os.write(answer, DONE)
+        finally:
+            os.write(answer, FAILED)
+
     bells = []
     for worker in range(workers):
         hear, bell = os.pipe()
-        if os.fork() == 0:
-            try:
-                die_with_parent(parent)
-                for step in count(1):
-                    os.read(hear, 1)
-                    work(step, worker)
-                    os.write(answer, DONE)
-            finally:
-                os.write(answer, FAILED)
-                os._exit(1)
+        fork(partial(serve, worker, hear))
         os.close(hear)
         bells.append(bell)
 

@@ -23,10 +23,11 @@ from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_lab
 from turncoat.process.clean_process import run_apart
-from turncoat.process.pool import Pool, usable_cores
+from turncoat.process.fork_pool import ForkPool
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import outcome_of
 from turncoat.protocol.statements import NOTHING, Signer, Statement, is_authentic
+from turncoat.system.room import usable_cores
 from turncoat.training.state import advance_state, initial_state
 from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Before
@@ -74,7 +75,7 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
                 signer.sign(Statement(kind, 0, step, NOTHING, worker, NOTHING, NOTHING)), [signer.public]
             )
 
-    with Pool([gradient, check, signatures], cores) as pool:
+    with ForkPool([gradient, check, signatures], cores) as pool:
         jobs = {"gradients": gradient, "checks": check}
         taken = {name: _median_ms(partial(pool.map, job, range(distinct))) for name, job in jobs.items()}
         taken["signatures"] = _median_ms(partial(pool.map, signatures, workers))

@@ -16,16 +16,15 @@ import time
 import traceback
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NoReturn
 
 from turncoat.device.server import NO_ROOM, Server
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.system.family import is_paused
 from turncoat.system.gpus import gpu_names
-from turncoat.system.processes import die_with_parent, raise_open_files_limit
+from turncoat.system.processes import fork, raise_open_files_limit
+from turncoat.system.processes.programs import PAUSE_S, take_handed
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
-from turncoat.system.warm import PAUSE_S, take_handed
 from turncoat.training.device_frames import AUDITS, PIDS, Board, Setup
 from turncoat.training.stored import read_description
 
@@ -69,31 +68,31 @@ class Supervisor:
         if index not in self._children:
             ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
             ours.settimeout(TICK_S)
-            vigil, parent = Vigil(), os.getpid()
+            vigil = Vigil()
+
+            def become() -> int:
+                for door in self._door, ours, *(child.door for child in self._children.values()):
+                    door.close()
+                for descriptor in filter(None, [connection, self._setup.listener]):
+                    os.close(descriptor)
+                return self._run_device(index % self._gpus, theirs, vigil)
+
             with theirs:
-                if not (pid := os.fork()):
-                    for door in self._door, ours, *(child.door for child in self._children.values()):
-                        door.close()
-                    for descriptor in filter(None, [connection, self._setup.listener]):
-                        os.close(descriptor)
-                    self._become_device(parent, index % self._gpus, theirs, vigil)
-            self._children[index] = _Child(pid, ours, vigil)
+                self._children[index] = _Child(fork(become), ours, vigil)
             self._list()
         with contextlib.suppress(OSError):  # its client knocks again
             socket.send_fds(self._children[index].door, [b"c"], [connection])
         os.close(connection)
 
-    def _become_device(self, parent: int, gpu: int, door: socket.socket, vigil: Vigil) -> NoReturn:
+    def _run_device(self, gpu: int, door: socket.socket, vigil: Vigil) -> int:
         try:
-            die_with_parent(parent)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             Server(self._folder, self._setup, gpu, door, vigil).serve()
         except BaseException as error:
             cause = str(error) if isinstance(error, PluginError) else traceback.format_exc()
             cause = error.message if isinstance(error, SpecError) else cause
             self._board.on_end(as_reason(cause), is_crash=NO_ROOM not in cause)
-        finally:
-            os._exit(EXPLAINED)
+        return EXPLAINED
 
     def _look(self, index: int, passed_s: float) -> None:
         child = self._children[index]

@@ -22,8 +22,8 @@ from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
 from turncoat.system.files import write_atomically
 from turncoat.system.floats import make_usual
+from turncoat.system.processes.programs import module_command, take_handed
 from turncoat.system.room import usable_cores
-from turncoat.system.warm import take_handed
 from turncoat.worker.fork_server import cannot_load
 
 
@@ -58,7 +58,7 @@ def _serve(arguments: argparse.Namespace) -> None:
     disk = folder.parent.parent
     is_job = bool(arguments.machines)  # only the queue places a run
     faults = Faults(manifest.spec, machine, disk, folder, cluster, manifest.run, is_job)
-    fork_server = [sys.executable, "-P", "-m", "turncoat.launch.fork_server_main"]
+    fork_server = module_command("turncoat.launch.fork_server_main")
     lab = make_lab(manifest.spec, bundle)
     everywhere, parents = os.sched_getaffinity(0), ParentReplay(briefing.permit, machine, bundle, available)
 

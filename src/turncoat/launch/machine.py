@@ -36,7 +36,7 @@ from turncoat.ledger.cluster import Machine as Listed
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.trust.permit import permit_for
-from turncoat.process.child import OUTSIDE_ENDS, Child, Terms, module_command
+from turncoat.process.supervised import OUTSIDE_ENDS, StartTerms, Supervised
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.results.events import Event
 from turncoat.spec.flaws import EDITION
@@ -44,6 +44,7 @@ from turncoat.system.disk import require_working
 from turncoat.system.family import await_death, family, is_paused
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync, write_atomically
 from turncoat.system.processes import ProcessEntry, Role, read_processes
+from turncoat.system.processes.programs import module_command
 from turncoat.system.room import memory_kills
 from turncoat.system.stopwatch import Stopwatch
 from turncoat.training.stored import TRAINING_SET
@@ -63,7 +64,7 @@ STRIKE_TICK_S = 0.005
 class Host:
     folder: Path
     bundle: Path  # the original
-    child: Child
+    child: Supervised
     strikes: Strikes
     crashes: deque[Crash] = field(default_factory=partial(deque, maxlen=CRASHES_KEPT))
     memory_kills: int = field(default_factory=memory_kills)  # of this computer, as of its last end
@@ -95,13 +96,13 @@ class Machine:
         self._closed = threading.Event()
         self._hosts: dict[str, Host] = {}
         self._marker: int | None = None  # kept open, so that its inode is not used again
-        self._keeper: Child | None = None
+        self._keeper: Supervised | None = None
         self._are_aside = False
         self._mark_disk()
         if keeper:
             flags = {"cluster": self._cluster_file, "machine": index, "folder": self.folder}
             command = module_command("turncoat.ledger.keeper", **flags)
-            self._keeper = Child(
+            self._keeper = Supervised(
                 command, self.folder / "keeper.log", self._mark_disk, self._on_keeper_exit, cpus
             )
             self._keeper.start()
@@ -155,7 +156,7 @@ class Machine:
             is_job = bool(machines)  # only the queue places a run
             prepare = partial(self._prepare_host, run_id, check, is_job, edition, listed)
             exited = partial(self._on_host_exit, run_id)
-            child = Child(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
+            child = Supervised(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
             self._hosts[run_id] = Host(
                 folder, bundle.resolve(), child, Strikes(folder), standby=standby, pause_s=pause_s
             )
@@ -274,19 +275,19 @@ class Machine:
         told = read_trouble(host.folder) if host.child.pid else ""
         return self._trouble("host", host.child) or (told and f"the host of machine {self.index} {told}")
 
-    def _trouble(self, role: Role, child: Child) -> str:
+    def _trouble(self, role: Role, child: Supervised) -> str:
         trouble = None if child.done else child.trouble
         return f"the {role} of machine {self.index} keeps failing ({trouble})" if trouble else ""
 
-    def _children(self) -> list[tuple[Role, Child, Path]]:
-        keeper: list[tuple[Role, Child, Path]] = (
+    def _children(self) -> list[tuple[Role, Supervised, Path]]:
+        keeper: list[tuple[Role, Supervised, Path]] = (
             [("keeper", self._keeper, self.folder)] if self._keeper else []
         )
         return [*keeper, *(("host", host.child, host.folder) for host in self._hosts.copy().values())]
 
     def _prepare_host(
         self, run_id: str, check: Callable[[], None], is_job: bool, edition: int, listed: Sequence[Listed]
-    ) -> Terms:
+    ) -> StartTerms:
         host, cluster_file, sandbox = self._hosts[run_id], self._cluster_file, None
         self._mark_disk()
         if host.crashes:  # or it would join its run, and leave it again
@@ -307,7 +308,7 @@ class Machine:
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
         except (ClusterError, FormatError) as error:
             raise OSError(str(error)) from error
-        return Terms(sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws, *host.standby or ())
+        return StartTerms(sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws, *host.standby or ())
 
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]
@@ -332,7 +333,7 @@ class Machine:
         assert self._keeper
         return self._on_exit("keeper", self._keeper, code)
 
-    def _on_exit(self, role: Role, child: Child, code: int) -> bool:
+    def _on_exit(self, role: Role, child: Supervised, code: int) -> bool:
         self._read_strikes()  # one of them may keep it down
         text = f"the {role} {_how(child, code)} and starts again"
         self._notify(Event(kind="exit", machine=self.index, text=text))
@@ -424,7 +425,7 @@ class Machine:
             self._marker = None
 
 
-def _how(child: Child, code: int) -> str:
+def _how(child: Supervised, code: int) -> str:
     if code < 0:
         return f"was killed by signal {-code}"
     return f"exited with code {code}" + (f" ({words})" if (words := child.last_logged()) else "")

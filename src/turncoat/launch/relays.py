@@ -4,8 +4,9 @@ import secrets
 import threading
 from pathlib import Path
 
-from turncoat.process.child import Child, module_command
+from turncoat.process.supervised import Supervised
 from turncoat.spec import Spec
+from turncoat.system.processes.programs import module_command
 
 _names: dict[Path, str] = {}  # by the machine's folder
 _lock = threading.Lock()
@@ -21,5 +22,5 @@ def relay_for(spec: Spec, cluster_file: Path, disk: Path) -> str:
         if disk not in _names:
             name = _names[disk] = f"turncoat-relay-{secrets.token_hex(16)}"
             command = module_command("turncoat.ledger.trust.relay", cluster=cluster_file, name=name)
-            Child(command, disk / "relay.log").start()
+            Supervised(command, disk / "relay.log").start()
         return _names[disk]

@@ -13,7 +13,6 @@ from turncoat.ledger.cluster import hosts_among, read_machines
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import CannotReproduce, run_apart
-from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.placement import place_workers
 from turncoat.protocol.ports import Setting
@@ -21,6 +20,7 @@ from turncoat.protocol.statements import hash_of
 from turncoat.replay.rebuild import last_admitted, replayed
 from turncoat.results.follow import POLL_S
 from turncoat.spec import SpecError
+from turncoat.system.room import usable_cores
 
 REOPEN_S = 120.0
 

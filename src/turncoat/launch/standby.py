@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from turncoat.system.warm import kept_starter
+from turncoat.system.processes.programs import kept_starter
 from turncoat.training.arithmetic import worker_environment
 
 MODULES = ("launch.host_main", "launch.fork_server_main", "training.task", "replay.replayer")

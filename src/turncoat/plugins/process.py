@@ -8,7 +8,6 @@ import re
 import select
 import signal
 import socket
-import sys
 import threading
 import time
 import weakref
@@ -31,8 +30,14 @@ from turncoat.system import floats
 from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.system.installation import own_folders
 from turncoat.system.plugin_process import OURS, first_surroundings
+from turncoat.system.processes.programs import (
+    PRINTS_ANYTHING,
+    Process,
+    ask_starter,
+    call_command,
+    new_starter,
+)
 from turncoat.system.stopwatch import TICK_S
-from turncoat.system.warm import PRINTS_ANYTHING, Process, ask_starter, new_starter
 from turncoat.training.arithmetic import worker_environment
 
 T = TypeVar("T")
@@ -161,12 +166,11 @@ class _Loader:
     def __init__(self, path: Path, preloaded: str, is_for_workers: bool) -> None:
         self.name, self._last_words, self._is_ready = path.name, _nameless_file(), False
         self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        arguments = first_surroundings()[1], str(path), is_for_workers
-        program = f"from {server.__name__} import load; load(*{arguments!a})"
+        command = call_command(server.load, first_surroundings()[1], str(path), is_for_workers)
         files = {server.SOCKET: theirs.fileno(), server.LAST_WORDS: self._last_words.fileno(), 1: 1, 2: 2}
         try:
             with theirs:
-                self._process = _fork(_starter(preloaded), program, self.name, _environment(), files)
+                self._process = _fork(_starter(preloaded), [*command, self.name], _environment(), files)
         except Died:
             _starters.pop(preloaded, None)
             raise
@@ -187,8 +191,8 @@ class _Loader:
         files = dict(
             zip(server.DESCRIPTORS, descriptors + ([_shown.descriptor] if _shown else []), strict=False)
         )
-        program = f"from {server.__name__} import serve; serve({floats.usual!r}, {bool(_shown)})"
-        return _fork((self._requests, self._process.pid), program, self.name, {}, files)
+        command = call_command(server.serve, floats.usual, bool(_shown))
+        return _fork((self._requests, self._process.pid), [*command, self.name], {}, files)
 
 
 class Plugin:
@@ -297,10 +301,9 @@ def _environment() -> dict[str, str]:
 
 
 def _fork(
-    starter: tuple[socket.socket, int], program: str, name: str, env: dict[str, str], files: dict[int, int]
+    starter: tuple[socket.socket, int], command: list[str], env: dict[str, str], files: dict[int, int]
 ) -> Process:
     with suppress(ChildProcessError, ConnectionError):
-        command = [sys.executable, "-P", "-c", program, name]
         if process := ask_starter(starter[0], command, env, files, pid=starter[1]):
             return process
     raise Died("could not be forked")

@@ -30,8 +30,8 @@ from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
 from turncoat.system.floats import make_usual
+from turncoat.system.processes.starter import Starter
 from turncoat.system.scheduling import give_way
-from turncoat.system.warm import Starter
 from turncoat.training.randomness import seed_globals
 
 SOCKET, INCOMING, OUTGOING, LAST_WORDS, SHOWN = DESCRIPTORS = range(900, 905)  # above a plug-in's own files

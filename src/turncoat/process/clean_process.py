@@ -30,10 +30,10 @@ from turncoat.protocol.manifest import FormatError
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.system import vigil
 from turncoat.system.hangs import hang_limit_s
+from turncoat.system.processes.programs import call_command, start_program
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
-from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import pin, worker_environment
 from turncoat.training.stored import Rotten
 
@@ -149,8 +149,8 @@ class CleanProcess:
         with theirs, os.fdopen(os.memfd_create("turncoat-vigil"), "rb") as page:
             self._vigil = Vigil(page.fileno())
             files = (theirs.fileno(), self._last_words.fileno(), page.fileno())
-            self._process = spawn(
-                [sys.executable, "-P", "-c", f"from {__name__} import serve; serve(*{files})"],
+            self._process = start_program(
+                call_command(serve, *files),
                 [output.descriptor for output in self._outputs],
                 pass_fds=files,
                 env={**worker_environment(flaws), "PYTHONDONTWRITEBYTECODE": "1"},

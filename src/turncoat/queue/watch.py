@@ -26,7 +26,7 @@ from turncoat.protocol.manifest import Manifest, read_manifest
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import BUNDLE
 from turncoat.results.follow import POLL_S, Follower
-from turncoat.system.warm import take_handed
+from turncoat.system.processes.programs import take_handed
 
 ENDING_FILE = "ending.json"
 UNREADABLE = "some committed steps could not be read"

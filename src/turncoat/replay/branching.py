@@ -15,12 +15,12 @@ from turncoat.lab.attacks.encoded import zero_input
 from turncoat.lab.roster import Roster
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import CannotReproduce
-from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FILE_NAME, read_manifest
 from turncoat.replay.inheritance import Inheritance
 from turncoat.replay.rebuild import last_admitted, replayed
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, SpecError
+from turncoat.system.room import usable_cores
 from turncoat.training.deal import POISONED_ROWS
 from turncoat.training.stored import (
     ARRAYS_FOLDER,

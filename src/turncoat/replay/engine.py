@@ -26,7 +26,7 @@ from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_conduct, make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.process.clean_process import CannotReproduce, watch_only_if, watched
-from turncoat.process.pool import Done, Pool, shared
+from turncoat.process.fork_pool import Done, ForkPool, shared
 from turncoat.protocol.manifest import SIMULATION, Manifest
 from turncoat.protocol.record import Admitted, Entry
 from turncoat.spec import PluginError, SpecError
@@ -133,7 +133,7 @@ class Engine:
         self.convicted: Collection[int] = ()  # up to `step`; whoever drives the engine keeps it so
         self.set_state(0, initial_state(spec, bundle, manifest.files))
 
-        self.cores, self.pool = cores, Pool([self.compute, *extra(self)], cores, lambda: self.task)
+        self.cores, self.pool = cores, ForkPool([self.compute, *extra(self)], cores, lambda: self.task)
         make_usual(floats)
         set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
 

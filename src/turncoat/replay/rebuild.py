@@ -12,13 +12,13 @@ from turncoat.lab.roster import Roster
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.versions import stored_version
 from turncoat.process.clean_process import run_apart
-from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Standing, decode_record
 from turncoat.replay.plan import Goals
 from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import BUNDLE
 from turncoat.spec.layout import Floats
+from turncoat.system.room import usable_cores
 
 if TYPE_CHECKING:
     from turncoat.replay.engine import Engine

@@ -29,8 +29,8 @@ from turncoat.system.files import lock_folder, make_folder, names_in
 from turncoat.system.heap import return_freed_memory
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import PROCESSES_FILE, raise_open_files_limit
+from turncoat.system.processes.programs import keep_warm
 from turncoat.system.sandbox import landlock_version
-from turncoat.system.warm import keep_warm
 from turncoat.training.arithmetic import worker_environment
 
 EXIT_REPLACED, EXIT_REMOVED = 2, 4

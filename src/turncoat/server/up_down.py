@@ -34,7 +34,7 @@ from turncoat.ledger.quorum.member import check_etcd
 from turncoat.ledger.replication.health import diagnose, require_starting, survey
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.ledger.trust.keys import TOKEN_FILE
-from turncoat.process.child import Child, module_command
+from turncoat.process.supervised import Supervised
 from turncoat.queue.access import admin_token, is_loopback, url_of
 from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.job import NODE_FOLDER, MachineView
@@ -46,6 +46,7 @@ from turncoat.system.family import await_death, family, session
 from turncoat.system.files import FolderBusy, lock_folder, make_folder, write_atomically
 from turncoat.system.gpus import gpu_names
 from turncoat.system.processes import ProcessEntry, read_processes, write_processes
+from turncoat.system.processes.programs import module_command
 
 DEFAULT_MACHINES = 4
 PID_FILE = "up.pid"
@@ -167,7 +168,9 @@ def supervise(folder: Path) -> None:
             f"--folder={disk}",
         ]
         command = [*module_command("turncoat"), "node", *flags]
-        nodes[disk] = Child(command, folder / f"node{index}.log", exited=lambda code: code == EXIT_REMOVED)
+        nodes[disk] = Supervised(
+            command, folder / f"node{index}.log", exited=lambda code: code == EXIT_REMOVED
+        )
         nodes[disk].start()
     listed = None
     while not all(node.done for node in nodes.values()):
@@ -184,7 +187,7 @@ def supervise(folder: Path) -> None:
     (folder / PID_FILE).unlink(missing_ok=True)
 
 
-def _processes_of(disk: Path, node: Child) -> list[ProcessEntry]:
+def _processes_of(disk: Path, node: Supervised) -> list[ProcessEntry]:
     """None if the list is one that an earlier node left behind."""
     entries = read_processes(disk / NODE_FOLDER)
     return entries if any(entry.pid == node.pid for entry in entries) else []

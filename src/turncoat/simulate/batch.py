@@ -32,14 +32,13 @@ from turncoat.bundle.needs import check_folder, estimate
 from turncoat.bundle.planned import plan, write_planned
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.process.clean_process import CleanProcess, Crashed
-from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary
 from turncoat.simulate.command import final_summary, simulate
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.sweep import Cell
 from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
-from turncoat.system.room import free_disk_bytes, free_memory_bytes
+from turncoat.system.room import free_disk_bytes, free_memory_bytes, usable_cores
 
 RUNS = "runs"
 MEMORY_SHARE = 0.8  # of what is free

@@ -19,7 +19,6 @@ from turncoat.bundle.needs import check_new_run, check_simulation_room
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
-from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import Manifest, flaws_in
 from turncoat.replay.branching import Fork, with_origin
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
@@ -28,6 +27,7 @@ from turncoat.simulate.states import RUN_ID, conclude
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.boundary import SIMULATED_VARIABLE, tidy_up
 from turncoat.system.files import lock_folder
+from turncoat.system.room import usable_cores
 
 
 def simulate(

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 
-from turncoat.process.pool import Done
+from turncoat.process.fork_pool import Done
 from turncoat.protocol.host import Host
 from turncoat.protocol.record import Standing
 from turncoat.protocol.statements import NOTHING, Signed, Statement

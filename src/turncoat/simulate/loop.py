@@ -37,7 +37,7 @@ from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.layout import Bytes
 from turncoat.spec.seeds import derive
 from turncoat.system.files import as_bytes
-from turncoat.system.warm import fork_starter
+from turncoat.system.processes.starter import fork_starter
 
 POLL_S = 0.01
 

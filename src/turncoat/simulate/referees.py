@@ -5,7 +5,7 @@ A peer and the first referee of an input share one. A second opinion comes from 
 
 from collections.abc import Callable, Iterable, Mapping
 
-from turncoat.process.pool import Done
+from turncoat.process.fork_pool import Done
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable, Recheck
 from turncoat.protocol.host import Host
 from turncoat.replay.engine import Engine, Made

@@ -52,8 +52,10 @@ def memory_kills() -> int:
     return 0
 
 
-def usable_cores() -> int:
-    """The processors that it may run on, or fewer if a quota would not let it keep them busy."""
+def usable_cores(chosen: int | None = None) -> int:
+    """Unless a number is `chosen`: the processors that it may run on and that its quota can keep busy."""
+    if chosen:
+        return max(1, chosen)
     cores = [len(os.sched_getaffinity(0))]
     for group in _groups("cpu"):
         for names in (["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]):

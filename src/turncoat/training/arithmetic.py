@@ -15,7 +15,7 @@ import numpy as np
 from turncoat.kernels import isa
 from turncoat.system.gpus import hiding_gpus
 from turncoat.system.plugin_process import OURS, first_surroundings
-from turncoat.system.warm import UNPINNED
+from turncoat.system.processes.programs import UNPINNED
 
 VERSION = (
     2  # of the bits of inputs, aggregates and states. A run of an earlier one keeps its own, by its flaws

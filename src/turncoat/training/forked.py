@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from turncoat.spec.errors import PluginError, SpecError, as_reason
-from turncoat.system.processes import die_with_parent
+from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
 from turncoat.training.randomness import get_states, set_states
 
@@ -32,15 +32,15 @@ def in_fork(work: Callable[[], T], kind: Any = None) -> T:
     """The result of `work`, whose type is `kind`."""
     with _memory() as answer, _memory() as arrays:
         _flush()
-        parent, drawn = os.getpid(), get_states()
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
+        drawn, mask = get_states(), signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
+
+        def become() -> None:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+            set_states(drawn)  # a fork seeds Python's generator anew
+            _answer(work, answer, arrays)
+
         try:
-            if not (pid := os.fork()):
-                die_with_parent(parent)
-                signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-                set_states(drawn)  # a fork seeds Python's generator anew
-                _answer(work, answer, arrays)
-            code = _exit_code(pid)
+            code = _exit_code(fork(become))
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         answer.seek(0), arrays.seek(0)
@@ -62,22 +62,18 @@ def _flush() -> None:
         sys.stdout.flush(), sys.stderr.flush()
 
 
-def _answer(work: Callable[[], object], answer: IO[bytes], arrays: IO[bytes]) -> NoReturn:
+def _answer(work: Callable[[], object], answer: IO[bytes], arrays: IO[bytes]) -> None:
     def set_aside(array: np.ndarray) -> msgspec.msgpack.Ext:
         np.save(arrays, array, allow_pickle=False)
         return msgspec.msgpack.Ext(0, b"")
 
     try:
-        try:
-            said = msgspec.msgpack.encode((work(), "", (), False), enc_hook=set_aside)
-        except BaseException as error:
-            is_missing = isinstance(error.__cause__, FileNotFoundError)
-            said = msgspec.msgpack.encode((None, *_described(error), is_missing))
-        _flush()
-        answer.write(said)
-        os._exit(0)
-    finally:
-        os._exit(1)
+        said = msgspec.msgpack.encode((work(), "", (), False), enc_hook=set_aside)
+    except BaseException as error:
+        is_missing = isinstance(error.__cause__, FileNotFoundError)
+        said = msgspec.msgpack.encode((None, *_described(error), is_missing))
+    _flush()
+    answer.write(said)
 
 
 def _described(error: BaseException) -> tuple[str, list[Any]]:

@@ -10,7 +10,6 @@ import os
 import select
 import signal
 import socket
-import sys
 import time
 from collections.abc import Callable
 from functools import cached_property
@@ -28,9 +27,9 @@ from turncoat.spec.schema import ComputeSpec
 from turncoat.system.gpus import gpu_names, with_gpus
 from turncoat.system.hangs import hang_limit_s, held_up
 from turncoat.system.packets import receive_whole, send_whole
+from turncoat.system.processes.programs import module_command, start_program
 from turncoat.system.sandbox import MARK
 from turncoat.system.stopwatch import TICK_S
-from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import worker_environment
 from turncoat.training.device_frames import (
     AUDITS,
@@ -180,8 +179,8 @@ class Served:
             self._board, self._owner = Board(page.fileno()), os.getpid()
             digests = dict(self._digests) if self._digests else None
             files = theirs.fileno(), page.fileno()
-            self._supervisor = spawn(
-                [sys.executable, "-P", "-m", "turncoat.device.supervisor"],
+            self._supervisor = start_program(
+                module_command("turncoat.device.supervisor"),
                 pass_fds=[*files, *self._files, *filter(None, [self.listener])],
                 env=env,
                 cold=True,

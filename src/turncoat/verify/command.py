@@ -11,13 +11,12 @@ from pathlib import Path
 
 from turncoat.bundle.needs import GIB, engine_bytes
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
-from turncoat.process.pool import usable_cores
 from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import REPLAY_VARIABLE, tidy_up
-from turncoat.system.room import free_memory_bytes
+from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.verify.stored_files import StoredFiles
 
 __all__ = ["CannotReproduce", "sample_steps", "verify"]

@@ -23,7 +23,7 @@ from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import METRICS_FILE, Evaluation
 from turncoat.results.summary import over_bound
 from turncoat.spec.schema import Column
-from turncoat.system.warm import fork_starter
+from turncoat.system.processes.starter import fork_starter
 from turncoat.training.stored import map_array
 from turncoat.verify.stored_files import StoredFiles, differences, evaluation_of
 

@@ -17,7 +17,7 @@ from turncoat.bundle.bundle import bundle_problems
 from turncoat.defenses import make_defense
 from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Damaged
-from turncoat.process.pool import Pool
+from turncoat.process.fork_pool import ForkPool
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError, planned_ends, read_manifest
 from turncoat.protocol.record import (
@@ -115,7 +115,7 @@ class StoredFiles:
         length = min(STRETCH_SIGNATURES // self.manifest.spec.workers, self.head // cores + 1)
         standing = Standing.initial(self.manifest, self._genesis)
         problems: list[str] = []
-        with Pool([self._check_stretch], min(cores, self.head)) as pool:
+        with ForkPool([self._check_stretch], min(cores, self.head)) as pool:
             finish = pool.start(self._check_stretch, [])
             while standing.step < self.head and not problems:
                 stretches: list[Stretch] = []

@@ -2,6 +2,8 @@
 
 It checks first that this machine's arithmetic is the run's. It never learns the run's seed, any key
 or who attacks: a child hears who it is from the host, on its own socket.
+
+It is no `Starter`, whose work for each child is too dear for hundreds (journal/starting-processes.md).
 """
 
 import gc
@@ -11,12 +13,11 @@ import signal
 import socket
 import sys
 import time
-import traceback
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -26,7 +27,7 @@ from turncoat.spec import PluginError, SpecError
 from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.packets import receive_whole
-from turncoat.system.processes import die_with_parent
+from turncoat.system.processes import fork
 from turncoat.training import arithmetic
 from turncoat.worker import understudy
 from turncoat.worker.adoptions import Bulletin
@@ -96,21 +97,17 @@ def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task
     host.send(READY)
     host.setblocking(False)
     if plan.spec.workers >= MANY_WORKERS:
-        _become_several()
-    fork_server = os.getpid()
-    for kind, descriptor in _births(host):
-        if os.fork() == 0:
-            host.close()
-            _run_child(kit, fork_server, kind, descriptor)
-        os.close(descriptor)
+        # If one of these dies so do its children, and the others fork them again.
+        for _ in range(FORKERS - 1):
+            fork(partial(_fork_on_request, host, kit))
+    _fork_on_request(host, kit)
 
 
-def _become_several() -> None:
-    """Returns in each. If a later one dies so do its children, and the others fork them again."""
-    first = os.getpid()
-    for _ in range(FORKERS - 1):
-        if os.fork() == 0:
-            return die_with_parent(first)
+def _fork_on_request(host: socket.socket, kit: Kit) -> None:
+    with suppress(ConnectionError):  # the host has died
+        for kind, descriptor in _births(host):
+            fork(partial(_run_child, host, kit, kind, descriptor))
+            os.close(descriptor)
 
 
 def _births(host: socket.socket) -> Iterator[tuple[bytes, int]]:
@@ -152,15 +149,10 @@ def _why_refused(plan: Plan, task: "Task") -> str:
     return ""
 
 
-def _run_child(kit: Kit, fork_server: int, kind: bytes, descriptor: int) -> NoReturn:
-    try:
-        die_with_parent(fork_server)
+def _run_child(host: socket.socket, kit: Kit, kind: bytes, descriptor: int) -> None:
+    host.close()
+    with suppress(ConnectionError):  # the host stopped it while it was starting
         if kind == understudy.BIRTH:
             understudy.serve(kit.task, kit.arena, socket.socket(fileno=descriptor))
         else:
             Worker(kit, socket.socket(fileno=descriptor)).serve()
-    except ConnectionError:
-        pass  # the host stopped it while it was starting
-    except BaseException:
-        traceback.print_exc()
-    os._exit(0)

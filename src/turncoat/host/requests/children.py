@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.system.family import was_killed
 from turncoat.system.packets import send_whole
-from turncoat.system.warm import spawn
+from turncoat.system.processes.programs import start_program
 from turncoat.training.arithmetic import worker_environment
 from turncoat.training.device_frames import PIDS
 from turncoat.worker.fork_server import READY
@@ -57,7 +57,7 @@ class ForkServer:
         self._socket, theirs = _socket_pair()
         with theirs:
             descriptors = [theirs.fileno(), plan.arena, plan.outboxes]
-            self._process = spawn(
+            self._process = start_program(
                 [*command, str(theirs.fileno())], pass_fds=descriptors, env=worker_environment()
             )
         send_whole(self._socket, encode(plan))

@@ -13,7 +13,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.replication.health import problem_of, survey
 from turncoat.ledger.trust.permit import permit_for
-from turncoat.process.child import Child, Terms, module_command
+from turncoat.process.supervised import StartTerms, Supervised
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.protocol.stalls import AWAITS_SCORER
@@ -27,6 +27,7 @@ from turncoat.queue.watch import ENDING_FILE, UNREADABLE
 from turncoat.results import events
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, SUMMARY_FILE
 from turncoat.system.files import write_atomically
+from turncoat.system.processes.programs import module_command
 
 HUNG_S = 120.0  # without writing its status, which it does every second once it has loaded
 TRIES = 5  # that get no further, on a sound cluster, before a job closes without its summary
@@ -44,7 +45,7 @@ class Scorer:
         self._cluster, self._index, self._table, self._job_files = cluster, index, table, job_files
         self._job, self._folder = job, job_files.live_folder(job.run)
         command = module_command("turncoat.queue.watch", machine=index, folder=self._folder, turn=job.turns)
-        self.child = Child(command, self._folder / "scorer.log", self._prepare, self._on_exit, warm=True)
+        self.child = Supervised(command, self._folder / "scorer.log", self._prepare, self._on_exit, warm=True)
         self._failed_at: list[float] = []
         self._measured_bytes = 0
         self._last_words = ""
@@ -92,7 +93,7 @@ class Scorer:
         self.child.stop(0.0)
         self.child.kill()
 
-    def _prepare(self) -> Terms:
+    def _prepare(self) -> StartTerms:
         self.is_ready = False
         job = self._table.jobs.get(self._job.id, self._job)
         if not job.live:
@@ -121,7 +122,7 @@ class Scorer:
         self.is_ready = True
         blobs = map(self._job_files.blobs.path, files.values())
         sandbox = for_a_job(cluster.path, disk, self._folder, job.edition, blobs)
-        return Terms(sandbox, msgspec.msgpack.encode(permit), spec.flaws)
+        return StartTerms(sandbox, msgspec.msgpack.encode(permit), spec.flaws)
 
     def _on_exit(self, code: int) -> bool:
         if code == 0:

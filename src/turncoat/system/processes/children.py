@@ -1,4 +1,4 @@
-"""Children that cannot outlive their parent, and the lists that name them.
+"""Children that cannot outlive their parent.
 
 The kernel sends a child SIGKILL when its parent dies (PR_SET_PDEATHSIG in prctl(2)), which also ends
 a paused child. The setting survives exec, is cleared by fork, and follows the *thread* that made the
@@ -11,22 +11,17 @@ import resource
 import signal
 import subprocess
 import threading
-from collections.abc import Iterable, Sequence
+import traceback
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
-from typing import Any, Literal
-
-import msgspec
+from typing import Any
 
 from turncoat.system import sandbox
 from turncoat.system.file_calls import leave_unnoted
-from turncoat.system.files import write_atomically
 
 PR_SET_PDEATHSIG = 1
-PROCESSES_FILE = "processes.json"
-
-Role = Literal["node", "host", "keeper", "etcd", "worker", "referee", "device"]
 
 _prctl = ctypes.CDLL(None, use_errno=True).prctl
 _prctl.argtypes = (ctypes.c_int, *[ctypes.c_ulong] * 4)
@@ -38,6 +33,20 @@ def die_with_parent(parent_pid: int) -> None:
         raise OSError(ctypes.get_errno(), "cannot ask for a signal at the parent's death")
     if os.getppid() != parent_pid:
         os._exit(1)  # it died before we asked
+
+
+def fork(work: Callable[[], int | None]) -> int:
+    """The pid of a copy of this process that does only `work`, which may return its exit code."""
+    parent, code = os.getpid(), 1
+    if pid := os.fork():
+        return pid
+    try:
+        die_with_parent(parent)
+        code = (work() or 0) & 0xFF
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(code)
 
 
 @cache
@@ -78,25 +87,3 @@ def raise_open_files_limit() -> int:
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     return hard
-
-
-class ProcessEntry(msgspec.Struct, frozen=True, omit_defaults=True):
-    """One item of processes.json."""
-
-    role: Role
-    machine: int
-    pid: int
-    worker: int | None = None
-    leader: bool = False
-
-
-def write_processes(folder: Path, entries: Iterable[ProcessEntry]) -> None:
-    write_atomically(folder / PROCESSES_FILE, msgspec.json.encode(list(entries)) + b"\n", durable=False)
-
-
-def read_processes(folder: Path) -> list[ProcessEntry]:
-    """The entries of a folder's processes.json: none if it is missing, or a power loss emptied it."""
-    try:
-        return msgspec.json.decode((folder / PROCESSES_FILE).read_bytes(), type=list[ProcessEntry])
-    except (FileNotFoundError, msgspec.DecodeError):
-        return []

@@ -9,7 +9,6 @@ would override the workers' low priority.
 import os
 import signal
 import socket
-import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Sequence
@@ -18,8 +17,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.process.output import Output
+from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import Sandbox
-from turncoat.system.warm import spawn
 from turncoat.training.arithmetic import worker_environment
 
 STEADY_S = 10.0  # a life this long ends a crash loop
@@ -31,13 +30,7 @@ MAX_LOG_BYTES = 64 << 20
 OUTSIDE_ENDS = (-signal.SIGKILL, -signal.SIGTERM, 128 + signal.SIGTERM)  # the last: a stop in good order
 
 
-def module_command(module: str, **flags: object) -> list[str]:
-    """Run one of our modules, safe from files in the current folder that are named like a library."""
-    given = [f"--{flag}={value}" for flag, value in flags.items() if value is not None]
-    return [sys.executable, "-P", "-m", module, *given]
-
-
-class Terms(NamedTuple):
+class StartTerms(NamedTuple):
     """For one start."""
 
     sandbox: Sandbox | None
@@ -47,7 +40,7 @@ class Terms(NamedTuple):
     descriptors: Sequence[int] = ()
 
 
-class Child:
+class Supervised:
     """Runs `command` until it is stopped, or until `exited(code)` says that it is done.
 
     `prepare` is called before each start. An OSError from it counts as a crash. Only a `warm` child
@@ -58,7 +51,7 @@ class Child:
         self,
         command: Sequence[str],
         log: Path,
-        prepare: Callable[[], Terms | None] = lambda: None,
+        prepare: Callable[[], StartTerms | None] = lambda: None,
         exited: Callable[[int], bool] = lambda code: False,
         cpus: Collection[int] | None = None,
         warm: bool = False,
@@ -149,7 +142,7 @@ class Child:
         while (hold_s := self.held_until - time.time()) > 0:
             if self._stopping.wait(min(hold_s, HOLD_LOOK_S)):
                 return None
-        terms = self._prepare() or Terms(None, b"")
+        terms = self._prepare() or StartTerms(None, b"")
         self._log.parent.mkdir(parents=True, exist_ok=True)
         if self.stopping:
             return None
@@ -163,12 +156,12 @@ class Child:
             if log.tell() > MAX_LOG_BYTES:
                 self._log.replace(self._log.with_suffix(".old.log"))
 
-    def _run(self, output: Output, terms: Terms) -> int:
+    def _run(self, output: Output, terms: StartTerms) -> int:
         environment, outputs = (
             worker_environment(terms.flaws) if self._warm else None,
             [output.descriptor] * 2,
         )
-        process = spawn(
+        process = start_program(
             self._command,
             outputs,
             terms.descriptors,

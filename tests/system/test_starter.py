@@ -9,16 +9,16 @@ from tests.support import alive, eventually
 
 PRELUDE = """
 import os, signal, sys, time
-from turncoat.system import warm
-warm.keep_warm("colorsys", os.environ)
+from turncoat.system.processes import programs
+programs.keep_warm("colorsys", os.environ)
 
 def start(program, **options):
     program = "import os, sys, time; " + program
-    return warm.spawn([sys.executable, "-P", "-c", program, "an argument"], **options)
+    return programs.start_program([sys.executable, "-P", "-c", program, "an argument"], **options)
 """
 NESTED = """
-from turncoat.system import warm
-inner = warm.spawn([sys.executable, "-P", "-c", "import time; time.sleep(600)"])
+from turncoat.system.processes import programs
+inner = programs.start_program([sys.executable, "-P", "-c", "import time; time.sleep(600)"])
 print(os.getpid(), inner.pid, flush=True)
 time.sleep(600)
 """
@@ -68,11 +68,11 @@ print(lost.wait(), start("sys.exit(7)").wait())
 def test_a_fork_whose_own_starter_is_killed_can_still_start_programs():
     inner = """
 import psutil
-from turncoat.system import warm
+from turncoat.system.processes import programs
 [starter] = psutil.Process().children()
 starter.kill()
 starter.wait()
-print(warm.spawn([sys.executable, "-P", "-c", "raise SystemExit(7)"]).wait())
+print(programs.start_program([sys.executable, "-P", "-c", "raise SystemExit(7)"]).wait())
 """
     assert launch(f"start({inner!r}, leads=True).wait()").communicate()[0] == "7\n"
 
@@ -80,18 +80,18 @@ print(warm.spawn([sys.executable, "-P", "-c", "raise SystemExit(7)"]).wait())
 def test_a_forked_starters_garbage_closes_no_descriptor_of_its_processes():
     program = """
 import gc, os, socket, sys
-from turncoat.system import warm
+from turncoat.system.processes import programs, starter
 
 gc.disable()
 cycle = [socket.socket()]
 cycle.append(cycle)
 number = cycle[0].fileno()
 del cycle
-warm.fork_starter()
+starter.fork_starter()
 gc.collect()
 os.dup2(1, number)
 child = f"import gc, os; gc.collect(); os.fstat({number})"
-sys.exit(warm.spawn([sys.executable, "-P", "-c", child], pass_fds=[number]).wait())
+sys.exit(programs.start_program([sys.executable, "-P", "-c", child], pass_fds=[number]).wait())
 """
     subprocess.run([sys.executable, "-c", program], check=True)
 
@@ -99,11 +99,41 @@ sys.exit(warm.spawn([sys.executable, "-P", "-c", child], pass_fds=[number]).wait
 def test_a_process_can_exit_while_its_starter_is_being_started():
     program = """
 import threading
-from turncoat.system import warm
+from turncoat.system.processes import programs
 
 has_begun = threading.Event()
-warm._start = lambda *_: (has_begun.set(), threading.Event().wait())
-warm.keep_warm("json", {})
+programs._start = lambda *_: (has_begun.set(), threading.Event().wait())
+programs.keep_warm("json", {})
 has_begun.wait()
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=30)
+
+
+def test_a_fork_ends_with_its_work_however_that_ends():
+    program = """
+import os, sys
+from turncoat.system.processes import fork
+
+for work in (lambda: None, lambda: 3, lambda: 1 / 0, sys.exit):
+    print(os.waitstatus_to_exitcode(os.waitpid(fork(work), 0)[1]), flush=True)
+"""
+    ran = subprocess.run([sys.executable, "-c", program], check=True, capture_output=True, text=True)
+    assert ran.stdout.split() == ["0", "3", "1", "1"] and "ZeroDivisionError" in ran.stderr
+
+
+def test_a_fork_that_has_entered_a_sandbox_still_dies_with_its_starter(tmp_path):
+    (tmp_path / "own").mkdir()
+    first = launch(f"""
+from pathlib import Path
+from turncoat.system.sandbox import Sandbox
+limits = Sandbox([Path({str(tmp_path)!r})], own=[Path({str(tmp_path / "own")!r})], fixed=[])
+inside = start("print(os.getpid(), flush=True); time.sleep(600)", sandbox=limits)
+time.sleep(600)
+""")
+    inside = psutil.Process(int(first.stdout.readline()))
+    try:
+        inside.parent().kill()
+        eventually(lambda: not alive(inside))
+    finally:
+        first.kill()
+        first.communicate()

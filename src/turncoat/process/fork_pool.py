@@ -30,7 +30,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from turncoat.process.clean_process import Crashed, Failure, death, watched
 from turncoat.system import room, vigil
-from turncoat.system.processes import die_with_parent
+from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
 
@@ -41,10 +41,6 @@ MIN_PROCESSES = 2  # a second opinion must come from another process
 
 _UNREAPED = 256  # in place of an exit code
 MAP_NORESERVE = 0x4000  # of mmap(2): without it, Linux refuses a mapping larger than its memory
-
-
-def usable_cores(cores: int | None = None) -> int:
-    return max(1, cores or room.usable_cores())
 
 
 def shared(shape: tuple[int, ...], dtype: DTypeLike, disk: Path | None = None) -> NDArray[Any]:
@@ -79,7 +75,7 @@ class _Answer(msgspec.Struct, array_like=True):
     failure: Failure | None
 
 
-class Pool:
+class ForkPool:
     """Each of `functions` has one annotated argument and an annotated result."""
 
     def __init__(
@@ -190,17 +186,13 @@ class Pool:
         self._codes[self._codes == _UNREAPED] = os.waitstatus_to_exitcode(status)
 
     def _fork(self, process: int, work: Callable[[], None]) -> int:
-        parent = os.getpid()
+        def become() -> None:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the caller finishes its step, then kills us
+            vigil.own = vigil.own and self._vigils[process]
+            work()
+
         sys.stdout.flush()
-        if not (pid := os.fork()):
-            try:
-                die_with_parent(parent)
-                signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the caller finishes its step, then kills us
-                vigil.own = vigil.own and self._vigils[process]
-                work()
-            finally:
-                os._exit(1)
-        return pid
+        return fork(become)
 
     def _found(self, load: Callable[[], object], ends: list[Connection]) -> None:
         """It keeps a process's end of the connection open until it has noted how that process died."""
