@@ -7,6 +7,7 @@ import pytest
 
 import turncoat
 from tests.spec.test_flaws import prepared_from_package
+from turncoat.queue.submission import earlier_identity, identity, pack
 from turncoat.simulate.command import simulate
 from turncoat.spec import load_spec
 
@@ -30,3 +31,12 @@ def test_its_run_verifies_and_resumes(stored):
 def test_its_waiting_job_has_the_files_as_submitted(stored):
     bundle = prepared_from_package(stored, load_spec(stored / "spec.toml"), edition=EDITION)
     assert "1.5" in [file.read_text() for file in (bundle / "read").iterdir()]
+
+
+def test_its_submission_is_known_again_though_a_helper_now_travels_with_it(tmp_path):
+    (tmp_path / "mine.py").write_text("from helper import defend\n")
+    (tmp_path / "helper.py").write_text("def defend(rows): return rows.mean(0)\n")
+    spec = turncoat.Experiment(tmp_path, workers=4, steps=1, defense={"file": "mine.py"}).spec
+    body = pack([spec], tmp_path)
+    in_its_receipt = "e245ef135e4ab827924a034011aa6f554c11d4d3a612ea6579566088382ec1d0"
+    assert earlier_identity(body) == in_its_receipt != identity(body)

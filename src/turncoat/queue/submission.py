@@ -144,7 +144,7 @@ def unpack(package: Path, base: Path) -> Submission:
     return submission
 
 
-def identity(body: bytes) -> str:
+def identity(body: bytes, with_helpers: bool = True) -> str:
     """Its hash, without what merely lay beside its plug-ins or was found by a check."""
     with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
         submission = msgspec.json.decode(body, type=Submission)
@@ -157,9 +157,14 @@ def identity(body: bytes) -> str:
             next(stored[name] for name in stored if name.endswith(".json")), type=Frozen
         )
         places = set[str]().union(*frozen.named.values(), *frozen.imported.values()) - {*frozen.imported}
-        hashes = "".join(frozen.files.get(place, "") for place in sorted(places))
+        hashes = "".join(frozen.files.get(place, "") for place in sorted(places)) if with_helpers else ""
         return blake3(msgspec.json.encode(submission) + hashes.encode()).hexdigest()
     return blake3(body).hexdigest()
+
+
+def earlier_identity(body: bytes) -> str:
+    """What it had up to 0.5.0, which wrote another default encoding and sent only the plug-ins themselves."""
+    return identity(body.replace(b'"encoding":"auto"', b'"encoding":"int8"'), with_helpers=False)
 
 
 def add_examples(package: Path, hashes: list[str]) -> None:

@@ -54,8 +54,8 @@ def _accept(
     """With a note on the disk that a new sweep needs."""
     name, note = submission.identity(package.read_bytes()), ""
     receipt = context.table.receipt(owner, key)
-    if receipt and receipt.package != name:  # 0.5.0 may have taken it, with its default written out
-        name = submission.identity(package.read_bytes().replace(b'"encoding":"auto"', b'"encoding":"int8"'))
+    if receipt and receipt.package != name:
+        name = submission.earlier_identity(package.read_bytes())
     if receipt is None:
         checked = check(context, asker, package)
         disks = Disks(context.cluster, context.table.healths, context.table.live_jobs())
