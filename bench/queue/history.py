@@ -29,7 +29,7 @@ from turncoat.ledger.etcd import Etcd
 from turncoat.protocol.lead import Status
 from turncoat.queue.files.blobs import Blobs
 from turncoat.queue.job import NODE_FOLDER, Job
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.results.files import METRICS_FILE, STEPS_FILE, read_metrics, read_steps
 from turncoat.server import up_down
 from turncoat.spec.schema import StorageSpec
@@ -58,7 +58,7 @@ def generate(folder: Path, workers: int, runs: int) -> None:
     [real] = client.submit(spec | {"attack": [{"name": "alie", "share": 0.25}]})
     assert client.wait(real).state == "finished"
     run = client.fetch(real, folder / "real")
-    table = Table(Etcd(cluster))
+    table = QueueTable(Etcd(cluster))
     table.refresh()
     model, results = table.jobs[real], dict(table.jobs[real].results)
     for name, lines in ((STEPS_FILE, read_steps(run)), (METRICS_FILE, read_metrics(run))):

@@ -26,7 +26,7 @@ from turncoat.protocol.statements import NOTHING, Signer, hash_of
 from turncoat.spec import spec_from_dict
 from turncoat.worker.adoptions import BULLETIN_BYTES, Bulletin
 from turncoat.worker.arena import Arena, ArenaView
-from turncoat.worker.frames import MAX_ORDER_BYTES, Start, decode_order, encode_answer
+from turncoat.worker.frames import MAX_ORDER_BYTES, FirstFrame, decode_order, encode_answer
 from turncoat.worker.hooks import Lab
 
 WORKER = 0
@@ -79,7 +79,7 @@ class Rig:
             self,
             self.switchboard,
             Bulletin(memoryview(bytearray(BULLETIN_BYTES))),
-            lambda worker: Start(worker, b"", script, ""),
+            lambda worker: FirstFrame(worker, b"", script, ""),
             lambda: None,
             lambda worker: None,
             lambda worker: False,

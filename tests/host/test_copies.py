@@ -12,7 +12,7 @@ from tests.ledger.rig import GENESIS, make_step
 from tests.support import eventually
 from turncoat.host.copies import parent_copies
 from turncoat.host.copies.lone_copy import LoneCopy
-from turncoat.host.copies.parent_copies import AGGREGATE, Copy, CopyFolder, Get, Holders, Put, Reply
+from turncoat.host.copies.parent_copies import AGGREGATE, Copy, CopyFolder, CopyReply, Get, Holders, Put
 from turncoat.host.copies.rolling_copy import COPY_STEPS, RollingCopy
 from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.record import COPY_PERIOD, Standing, decode_record, encode_record, outcome_of
@@ -129,7 +129,7 @@ def test_a_mark_is_stored_a_little_at_a_time_and_whole():
 
 
 def test_a_holder_gets_time_for_a_large_model_and_for_the_bytes_that_it_syncs(monkeypatch):
-    visit = Mock(return_value=Mock(**{"receive.return_value": (msgspec.msgpack.encode(Reply()), b"")}))
+    visit = Mock(return_value=Mock(**{"receive.return_value": (msgspec.msgpack.encode(CopyReply()), b"")}))
     monkeypatch.setattr(parent_copies, "visit", visit)
     holders, copy = Holders(None, lambda: None, scale=7.5), Copy(1, 0, 1, GENESIS)
     assert holders.call(1, Get(copy)) and holders.call(1, Put(copy), np.empty(60_000_000, np.uint8))

@@ -17,7 +17,7 @@ from turncoat.host.catching_up import recovery
 from turncoat.host.catching_up.recovery import FAILURES, Recovery
 from turncoat.host.copies import copy_server, parent_copies
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, Holders, Reply
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Holders
 from turncoat.host.copies.rolling_copy import RollingCopy
 from turncoat.host.health import troubles
 from turncoat.host.real_ports import RealPorts
@@ -69,7 +69,7 @@ class Hosts(Holders):
             receive=lambda: (msgspec.msgpack.encode(call), b""), send=lambda *frame: sent.extend(frame)
         )
         self._servers[machine]._serve_one(channel)
-        return msgspec.msgpack.decode(sent[0], type=Reply), sent[1]
+        return msgspec.msgpack.decode(sent[0], type=CopyReply), sent[1]
 
     def obtain(self, tries, is_past=False):
         found = (self.recovery.obtain(STEP, {2: DIGEST}, is_past) for _ in range(tries))

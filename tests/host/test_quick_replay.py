@@ -14,7 +14,7 @@ from turncoat.exchange.mesh import Directory
 from turncoat.host.catching_up import understudies
 from turncoat.host.catching_up.quick_replay import QuickReplay
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, Holders, Reply
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Holders
 from turncoat.host.copies.recent_models import RecentModels
 from turncoat.host.health.gauges import RecoveryWork
 from turncoat.protocol.model_turns import KEPT_STEPS, is_turn_of, kept_bytes, shifts_for
@@ -93,7 +93,7 @@ class Hosts(Holders):
         self._servers[machine]._serve_one(
             SimpleNamespace(receive=lambda: frame, send=lambda *each: sent.extend(each))
         )
-        reply = msgspec.msgpack.decode(sent[0], type=Reply)
+        reply = msgspec.msgpack.decode(sent[0], type=CopyReply)
         return None if reply.error else (reply, sent[1])
 
     def replayed(self, lost_meanwhile=()):

@@ -12,7 +12,7 @@ from turncoat.host.catching_up import recovery
 from turncoat.host.catching_up.recovery import Recovery
 from turncoat.host.copies import copy_server
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, Reply
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply
 from turncoat.protocol.messages import Attempt, Begin, Member
 from turncoat.protocol.record import Standing
 from turncoat.spec.schema import Spec
@@ -32,7 +32,7 @@ class EndlessHolders:
 
     def call(self, machine, rebuild):
         self.asked.set()
-        return Reply(rebuilding=list(rebuild.parents.values())), b""
+        return CopyReply(rebuilding=list(rebuild.parents.values())), b""
 
     def fetch(self, digest):
         return (self.copies[digest][0][0], digest) if digest in self.copies else None

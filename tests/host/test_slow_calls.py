@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 import turncoat
-from turncoat.host.jobs import Job, Jobs
+from turncoat.host.jobs import Jobs, TicketJob
 from turncoat.system.hangs import HANG_LIMIT_VARIABLE
 
 
@@ -14,9 +14,9 @@ from turncoat.system.hangs import HANG_LIMIT_VARIABLE
 def test_only_a_hang_outlasts_its_job(tmp_path, monkeypatch, is_abandoned, body, words):
     (file := tmp_path / "mine.py").write_text(f"def defend(rows):\n    {body}")
     monkeypatch.setenv(HANG_LIMIT_VARIABLE, "2")
-    monkeypatch.setattr("turncoat.host.jobs.Pool", Mock(return_value=(pool := Mock())))
+    monkeypatch.setattr("turncoat.host.jobs.ThreadPool", Mock(return_value=(pool := Mock())))
     jobs = Jobs(Mock(post=lambda call, *given: call(*given)), 1.0, fail := Mock())
-    (job := Job(jobs, Mock())).start(lambda: turncoat.aggregate([[0.0]], file))
+    (job := TicketJob(jobs, Mock())).start(lambda: turncoat.aggregate([[0.0]], file))
     if is_abandoned:
         job.abandon()
     run, *arguments = pool.submit.call_args.args

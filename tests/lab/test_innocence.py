@@ -3,7 +3,7 @@
 import pytest
 
 from tests.lab.small_runs import simulated
-from turncoat.lab.roster import Plan, Roster
+from turncoat.lab.roster import Roster, StrikePlan
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.lead import Status
@@ -57,7 +57,7 @@ def test_only_a_plugin_that_took_part_is_suspected_and_never_alone(tmp_path, plu
 def test_a_bug_that_convicts_under_built_in_code_is_not_hidden(tmp_path, monkeypatch):
     run, before = simulated(tmp_path, attack=[{"name": "sign_flip", "ids": [4]}])
     assert before.state == "finished" and before.convicted
-    monkeypatch.setattr(Plan, "striking", lambda plan, worker: [])  # as if it had not lied
+    monkeypatch.setattr(StrikePlan, "striking", lambda plan, worker: [])  # as if it had not lied
     scorer = Scorer(run)
     scorer.catch_up(FolderHistory(run))
     summary = scorer.finish("finished")

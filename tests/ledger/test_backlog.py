@@ -21,7 +21,7 @@ from turncoat.ledger.files.store_reader import read_label
 from turncoat.protocol.lead import Status
 from turncoat.protocol.stalls import AWAITS_SCORER
 from turncoat.queue.job import Segment
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 
 
 @pytest.mark.cluster
@@ -36,7 +36,7 @@ def test_a_keeper_thins_only_what_a_job_has_saved_also_after_the_end_and_a_resta
     def oldest_aggregate():
         return min(int(path.name[:8]) for path in rig.disk(0).glob("store/*/steps/*/*.aggregate.*"))
 
-    table = Table(Etcd(rig.cluster))
+    table = QueueTable(Etcd(rig.cluster))
     job = add(SimpleNamespace(other=table), phase="running", outcome=None, bundle=None, steps=40)
     writer = Writer(rig.cluster, job.run, NO_BUDGET)
     change(bundle="bundle")

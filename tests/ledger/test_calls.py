@@ -11,7 +11,7 @@ from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.network import calls, speeds
 from turncoat.ledger.network.calls import Keepers
-from turncoat.ledger.network.messages import GetSnapshots, Reply
+from turncoat.ledger.network.messages import GetSnapshots, KeeperReply
 
 AGGREGATE_BYTES, LARGE_BYTES = 8_000_000, 240_000_000
 SILENT, LACKING = math.inf, 0
@@ -38,7 +38,7 @@ class Timed(Keepers):
             for tick in range(1, ticks + 1):
                 self.now += TICK_S
                 on_progress(self.size * tick // ticks, self.size)
-            return msgspec.msgpack.encode(Reply(found=bool(ticks))), b""
+            return msgspec.msgpack.encode(KeeperReply(found=bool(ticks))), b""
 
         return SimpleNamespace(send=lambda *_, bare: None, receive=receive, close=lambda: None), True
 

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from turncoat.ledger.network.messages import Report
-from turncoat.ledger.quorum.plan import Plan, plan_restart
+from turncoat.ledger.quorum.plan import RestartPlan, plan_restart
 from turncoat.ledger.quorum.wal import Disk
 
 
@@ -20,7 +20,11 @@ def plan(*disks, has_stores=False):
 
 
 def test_a_cluster_that_never_elected_a_leader_begins_anew():
-    assert plan(None, None, None) == plan(disk("a", 3, term=1), None, None) == Plan([0, 1, 2], is_new=True)
+    assert (
+        plan(None, None, None)
+        == plan(disk("a", 3, term=1), None, None)
+        == RestartPlan([0, 1, 2], is_new=True)
+    )
 
 
 def test_no_cluster_begins_over_stored_runs():
@@ -35,7 +39,7 @@ def test_one_disk_of_three_starts_nothing():
 
 def test_the_survivor_of_two_voters_goes_on_unless_another_disk_knows_more():
     survivor = disk("b", 9, commit=8, voters="ab")
-    assert plan(None, survivor, disk("old", 5)) == Plan([1], is_alone=True)
+    assert plan(None, survivor, disk("old", 5)) == RestartPlan([1], is_alone=True)
     assert plan(None, survivor, disk("c", 10, commit=8, voters="ab")).start == []
 
 
@@ -48,8 +52,8 @@ def test_a_disk_that_etcd_fails_on_is_left_out_but_never_taken_for_a_new_one():
             }
         )
 
-    assert started("a") == Plan([1, 2])
-    assert started("abc") == Plan([0, 1])
+    assert started("a") == RestartPlan([1, 2])
+    assert started("abc") == RestartPlan([0, 1])
 
 
 def test_a_higher_term_beats_a_longer_log():
@@ -90,10 +94,10 @@ def test_no_disk_that_has_moved_starts_as_it_is_and_no_two_parts_start_apart():
         }
         return plan_restart(reports, len(absent))
 
-    alone = Plan([0], is_alone=True, moves=True)
+    alone = RestartPlan([0], is_alone=True, moves=True)
     assert started("abc", "abc") == started("abc", "b") == started("abcde", "ab") == alone
-    assert started("abc", "c") == Plan([0, 1])
-    assert started("abcde", "a") == started("abcde", "a", absent="a") == Plan([1, 2, 3], term=1)
+    assert started("abc", "c") == RestartPlan([0, 1])
+    assert started("abcde", "a") == started("abcde", "a", absent="a") == RestartPlan([1, 2, 3], term=1)
     assert "every keeper must answer" in started("abcde", "ab", absent="a").reason
 
 

@@ -8,7 +8,7 @@ from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.ledger.etcd import Member
 from turncoat.ledger.gateway import Refused
 from turncoat.ledger.quorum.member import member_name
-from turncoat.ledger.quorum.rejoin import Membership
+from turncoat.ledger.quorum.rejoin import EtcdMembership
 from turncoat.ledger.replication.identity import DiskOwner
 
 
@@ -23,7 +23,7 @@ def refuse(_):
 )
 def test_only_etcds_answer_to_the_promotion_counts(tmp_path, is_learner, promote, acknowledges):
     cluster = load_cluster(write_local_cluster(tmp_path, 3, keepers=3))
-    membership = Membership(cluster, 1, tmp_path, lambda: False, DiskOwner(cluster, 1, tmp_path))
+    membership = EtcdMembership(cluster, 1, tmp_path, lambda: False, DiskOwner(cluster, 1, tmp_path))
     listed = Member("7", member_name(1), [cluster.machines[1].peer_url], is_learner)
     membership.role, membership._etcd = "learner", SimpleNamespace(members=lambda: [listed], promote=promote)
     membership._seek_promotion()

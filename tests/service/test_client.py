@@ -26,7 +26,7 @@ from turncoat.queue.errors import BadRequest, Forbidden, NotNow, NoToken, WrongS
 from turncoat.queue.files.blobs import Blobs
 from turncoat.queue.machine.places import Asker
 from turncoat.queue.submission import pack, unpack
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.server.http import checking
 from turncoat.system.files import names_in
 
@@ -134,7 +134,7 @@ def test_disk_is_set_aside_for_a_plug_ins_state_once_it_shows(cluster, tmp_path)
 
     (defense := tmp_path / "mine.py").write_text(LARGE_STATE)
     machines = load_cluster(cluster.out / "cluster.toml")
-    table, storage = Table(Etcd(machines)), "storage={snapshot_every=10,keep_every=10}"
+    table, storage = QueueTable(Etcd(machines)), "storage={snapshot_every=10,keep_every=10}"
     settings = [f"defense={{file={json.dumps(str(defense))}}}", "steps=20000", storage]
     [job] = cluster.admin.submit(cluster.spec, settings)
     try:

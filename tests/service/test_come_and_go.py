@@ -18,7 +18,7 @@ from turncoat.ledger.cluster import load_cluster, reserve_ports, write_local_clu
 from turncoat.queue.errors import Forbidden
 from turncoat.queue.job import Pace
 from turncoat.queue.policy.outlook import Outlook
-from turncoat.queue.policy.pool import Room
+from turncoat.queue.policy.pool import Resources
 from turncoat.queue.scheduling.scheduler import Scheduler
 from turncoat.results.files import read_steps
 from turncoat.system.processes import read_processes
@@ -55,7 +55,7 @@ def changes_to(job, cluster, is_up, step=0):
     ],
 )
 def test_a_job_leaves_a_removed_machine_unless_only_that_has_the_memory(without_3, placed, gib, is_up, moves):
-    changes = changes_to(replace(RUNNING, machines=placed, need=Room(1, gib << 30)), without_3, is_up)
+    changes = changes_to(replace(RUNNING, machines=placed, need=Resources(1, gib << 30)), without_3, is_up)
     assert [(change["machines"], change["leaving"]) for change in changes] == moves
 
 

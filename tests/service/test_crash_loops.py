@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.service.test_scheduler import RUNNING, table_of
 from turncoat.launch import machine as machines
-from turncoat.launch.machine import Host, Machine
+from turncoat.launch.machine import Machine, SupervisedHost
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.process.supervised import Supervised
 from turncoat.queue.job import Pace
@@ -41,7 +41,9 @@ def test_a_machine_turns_a_job_away_only_for_crashes_of_its_own_that_last(
     for module in (machines, crash_loops):
         monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr(room, "KERNEL_COUNTS", tmp_path / "vmstat")
-    host = Host(tmp_path, tmp_path, Supervised([], tmp_path / "log"), SimpleNamespace(read_new=list))
+    host = SupervisedHost(
+        tmp_path, tmp_path, Supervised([], tmp_path / "log"), SimpleNamespace(read_new=list)
+    )
     host.child.last_logged = lambda: words
     machine._hosts[RUNNING.run], table, told = host, table_of([RUNNING]), []
     loops = CrashLoops(table, machine, SimpleNamespace(host_problem="", is_full=False))

@@ -21,7 +21,7 @@ from turncoat.queue.policy.demand import (
     starts_with_memory,
     task_of,
 )
-from turncoat.queue.policy.pool import Room, Task
+from turncoat.queue.policy.pool import Resources, ScheduledJob
 from turncoat.spec import spec_from_dict
 
 COST = 2_000_000, 0.0016  # parameters, and the time of a gradient
@@ -82,7 +82,7 @@ def test_jobs_that_are_starting_or_have_just_stalled_hold_up_more_starts_on_thei
 )
 def test_memory_that_a_starting_job_has_yet_to_take_goes_to_no_other(pace, free_bytes, allowed):
     def task(name, machine):
-        return Task(name, "ann", Room(memory_bytes=17), 1, 10.0, 1.0, (machine,))
+        return ScheduledJob(name, "ann", Resources(memory_bytes=17), 1, 10.0, 1.0, (machine,))
 
     healths = dict.fromkeys(range(2), Health(memory_bytes=160, memory_free_bytes=free_bytes))
     starts, running = [task("a", 1), task("b", 0), task("c", 0)], [(task("first", 0), pace)]

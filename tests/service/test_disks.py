@@ -15,7 +15,7 @@ from turncoat.queue.machine.bundle_builder import Checked
 from turncoat.queue.policy.demand import Experience, capacity_of, demand_of, task_of
 from turncoat.queue.policy.disks import Disks
 from turncoat.queue.policy.fair import why_too_large
-from turncoat.queue.policy.pool import Pool, Room
+from turncoat.queue.policy.pool import MachinePool, Resources
 from turncoat.spec.schema import DataSpec, Spec
 from turncoat.training.stored import TRAINING_SET
 
@@ -57,7 +57,7 @@ def test_a_job_that_would_wait_for_ever_is_refused_with_the_figures(free_gb, fig
 
 
 def test_it_waits_instead_while_disks_are_full_or_a_job_under_way_may_give_room_back():
-    running = replace(JOB, started=1.0, need=Room(1, 1, 3 * 10e9))
+    running = replace(JOB, started=1.0, need=Resources(1, 1, 3 * 10e9))
     for tight, live in ((healths(0, 100), []), (healths(15, 100), [running])):
         reason = why_too_large(task(fit(LARGE, tight, live)), capacity_of(POOL, tight, [], []))
         assert "needs more disk" in reason and "GB on each keeper" in reason
@@ -69,7 +69,7 @@ def test_tokens_count_once_on_every_machine_and_no_more_on_keepers_that_have_the
     demand = fit(TOKENS, healths(12, 12))
     capacity = capacity_of(POOL, healths(2, 12) | {k: healths(2, 5)[k] for k in range(3, 8)}, [], [])
     assert "on each keeper" in why_too_large(task(demand), capacity)
-    placed = Pool(capacity).place(task(demand, "prepared"), dict.fromkeys(range(16), 1.0))
+    placed = MachinePool(capacity).place(task(demand, "prepared"), dict.fromkeys(range(16), 1.0))
     assert placed.machines == tuple(range(8, 16))
 
 

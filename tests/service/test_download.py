@@ -20,7 +20,7 @@ from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_files, peers
 from turncoat.queue.files.download import PIECE_BYTES
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
 from turncoat.server.http.server import serving
 from turncoat.spec import Spec
@@ -54,7 +54,7 @@ class Nodes:
             blob_of(self.job_files[index].blobs, data)
         files = self.job_files[index]
         context = SimpleNamespace(
-            cluster=self.cluster, index=index, job_files=files, table=Table(None), folder=files.folder
+            cluster=self.cluster, index=index, job_files=files, table=QueueTable(None), folder=files.folder
         )
         started = self._servers.enter_async_context(serving(context))
         asyncio.run_coroutine_threadsafe(started, self._loop).result()

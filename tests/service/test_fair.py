@@ -6,7 +6,7 @@ import pytest
 
 from turncoat.queue.policy import fair
 from turncoat.queue.policy.forecast import forecast
-from turncoat.queue.policy.pool import PAYBACK, STUCK_S, Capacity, Pool, Room, Task
+from turncoat.queue.policy.pool import PAYBACK, STUCK_S, Capacity, MachinePool, Resources, ScheduledJob
 
 CLUSTER = Capacity([8], {0: 100e9}, 100e9)
 POOL = Capacity([8] * 16, dict.fromkeys(range(16), 100e9), 100e9, keepers=[0, 1, 2])
@@ -15,7 +15,9 @@ TURN_S = PAYBACK * RESTART_S
 
 
 def task(id, owner, cores, remaining_s=100.0, memory=1, disk=0, width=1, **more):
-    return Task(id, owner, Room(cores, memory * 1e9, disk * 1e9), width, remaining_s, RESTART_S, **more)
+    return ScheduledJob(
+        id, owner, Resources(cores, memory * 1e9, disk * 1e9), width, remaining_s, RESTART_S, **more
+    )
 
 
 def running(*arguments, machines=(0,), worked_s=99, **more):
@@ -264,9 +266,9 @@ def without(*machines):
 
 def test_the_least_busy_spare_takes_a_lost_machines_place_and_no_other_changes():
     job, other = running("0", "ann", 13, machines=(3, 4, 5, 6)), running("1", "bob", 13, machines=(7, 8))
-    assert Pool(without(4), [job, other]).mend(replace(job, unfit=(9,)), {4}).machines == (3, 10, 5, 6)
+    assert MachinePool(without(4), [job, other]).mend(replace(job, unfit=(9,)), {4}).machines == (3, 10, 5, 6)
     assert fair.plan([job], [other], [], without(4), {}).start == {"0": (3, 9, 5, 6)}
-    assert Pool(without(*range(3), 4, *range(7, 16)), [job]).mend(job, {4}) == job
+    assert MachinePool(without(*range(3), 4, *range(7, 16)), [job]).mend(job, {4}) == job
 
 
 def test_with_too_few_machines_up_only_a_long_job_keeps_places_for_the_others():
@@ -290,7 +292,7 @@ def test_a_slow_machine_gets_a_new_job_or_is_a_spare_only_if_there_is_no_other()
     pool, job = replace(POOL, ailing=[3, 7]), running("0", "ann", 1, machines=(3, 4, 5, 6))
     assert fair.plan([task("1", "ann", 1, width=4)], [], [], pool, {}).start == {"1": (4, 5, 6, 8)}
     assert 3 in fair.plan([task("1", "ann", 1, width=15)], [], [], pool, {}).start["1"]
-    assert Pool(pool, [job]).mend(job, {3}).machines == (8, 4, 5, 6)
+    assert MachinePool(pool, [job]).mend(job, {3}).machines == (8, 4, 5, 6)
 
 
 @pytest.mark.parametrize("used_before", [0.0, 1e-5])

@@ -20,9 +20,9 @@ from turncoat.queue.errors import NotFound, NotNow
 from turncoat.queue.files.blobs import Blobs, WrongBlob
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import FORMAT, KEEP_DAYS, Health, Job, Segment
-from turncoat.queue.policy.pool import Room
+from turncoat.queue.policy.pool import Resources
 from turncoat.queue.scheduling.retention import DAY_S, delete_older_than
-from turncoat.queue.table import SILENT_S, Table
+from turncoat.queue.table import SILENT_S, QueueTable
 from turncoat.server.http import peers
 from turncoat.server.http.context import CONTEXT
 
@@ -30,7 +30,7 @@ from turncoat.server.http.context import CONTEXT
 def ended_job(number, age_days=0.0):
     then = time.time() - age_days * DAY_S
     names = {"id": str(number), "run": f"{number}-0", "name": "", "owner": "ann", "submission": str(number)}
-    sizes = {"workers": 4, "steps": 1, "need": Room(), "step_s": 1.0, "package": "0" * 64}
+    sizes = {"workers": 4, "steps": 1, "need": Resources(), "step_s": 1.0, "package": "0" * 64}
     return Job(format=FORMAT, **names, **sizes, submitted=then, ended=then, phase="closed", outcome="failed")
 
 
@@ -131,7 +131,7 @@ def test_what_a_power_loss_left_of_a_log_is_cut_to_its_sound_lines(job_files, tm
 def test_a_stale_change_is_refused_and_old_jobs_are_deleted(tmp_path):
     with lasting_cluster(tmp_path, "--machines", 1) as running:
         cluster = load_cluster(running.out / "cluster.toml")
-        table, stale = Table(Etcd(cluster)), Table(Etcd(cluster))
+        table, stale = QueueTable(Etcd(cluster)), QueueTable(Etcd(cluster))
         for key, age_days in (("old", KEEP_DAYS + 1), ("recent", KEEP_DAYS - 1)):
             table.submit("ann", key, lambda first, age_days=age_days: [ended_job(first, age_days)])
         stale.refresh()
@@ -155,7 +155,7 @@ def test_a_node_that_left_healths_out_knows_who_is_up_at_its_first_look(tmp_path
     with contextlib.closing(Rig(tmp_path, keepers=1)) as rig:
         rig.start()
         rig.ready()
-        table = Table(Etcd(rig.cluster))
+        table = QueueTable(Etcd(rig.cluster))
         table.write_health(1, Health())
         table.refresh(healths=False)
         time.sleep(SILENT_S)

@@ -25,7 +25,7 @@ def test_a_host_waits_for_a_worker_that_is_still_at_work(tmp_path, monkeypatch):
     monkeypatch.setattr(daemon, "FAREWELL_S", 0.3)
     (log := tmp_path / ADOPTED_FOLDER / "0.log").parent.mkdir()
     with subprocess.Popen([sys.executable, "-c", BUSY_WORKER, log]) as worker:
-        host, logged = object.__new__(daemon.Daemon), []
+        host, logged = object.__new__(daemon.HostDaemon), []
         host._steps, host._config = 7, SimpleNamespace(folder=tmp_path)
         host._exit = lambda code: logged.append(last_adopted(log))
         host._node = SimpleNamespace(

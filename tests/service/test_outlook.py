@@ -12,7 +12,7 @@ from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.protocol.lead import Slow
 from turncoat.queue.job import Board, Health, Pace
 from turncoat.queue.policy.outlook import Outlook, pace_now, view_jobs, view_machines
-from turncoat.queue.policy.pool import Room
+from turncoat.queue.policy.pool import Resources
 from turncoat.queue.table import Sighting
 from turncoat.server.http import jobs
 from turncoat.server.http.context import CONTEXT
@@ -119,7 +119,7 @@ def test_a_paused_jobs_disk_is_given_to_no_other_job_and_is_there_when_it_resume
 
     def job(id, disk_gb, **more):
         fields = {"phase": "queued", "started": None, "step": 0, "width": 1} | more
-        return replace(JOB, id=id, owner=id, need=Room(1, 1, disk_gb << 30), **fields)
+        return replace(JOB, id=id, owner=id, need=Resources(1, 1, disk_gb << 30), **fields)
 
     paused = job("1", 16, phase="paused", started=1.0, step=JOB.steps // 2, machines=(0,))
     decided = plan(12, job("2", 4), job("3", 3), paused)

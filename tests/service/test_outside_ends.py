@@ -10,7 +10,7 @@ from tests.host.test_crash_loop import verdicts
 from turncoat.host.daemon import STOPPED
 from turncoat.host.health.crash_loop import CRASH_FILE
 from turncoat.launch import launcher
-from turncoat.launch.machine import Host, Machine
+from turncoat.launch.machine import Machine, SupervisedHost
 from turncoat.process.supervised import LOOP_CRASHES, Supervised
 from turncoat.protocol.lead import Status
 
@@ -30,7 +30,7 @@ def test_orderly_stops_are_no_crash_loop(tmp_path):
 def test_only_a_crash_of_a_host_is_noted(tmp_path, code, is_crash):
     with Machine(tmp_path / "cluster.toml", 0, tmp_path / "disk", keeper=False) as machine:
         pass
-    machine._hosts["run"] = Host(
+    machine._hosts["run"] = SupervisedHost(
         tmp_path, tmp_path, Supervised([], tmp_path / "log"), SimpleNamespace(read_new=list)
     )
     machine._on_host_exit("run", code)

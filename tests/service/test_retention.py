@@ -10,7 +10,7 @@ from turncoat.ledger.etcd import Etcd
 from turncoat.queue.job import KEEP_DAYS, Health
 from turncoat.queue.scheduling import retention
 from turncoat.queue.scheduling.retention import Retention
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +27,7 @@ def store(running):
 @pytest.mark.cluster
 def test_a_plain_up_keeps_the_setting_and_a_flag_changes_it_while_up(running, store, monkeypatch):
     monkeypatch.setattr(retention, "DELETE_EVERY_S", 0)
-    table = Table(store)
+    table = QueueTable(store)
     for age_days in (500, 1001):
         table.submit("ann", str(age_days), lambda first, age_days=age_days: [ended_job(first, age_days)])
     running.on("down")

@@ -19,7 +19,7 @@ from turncoat.queue.files import job_logs
 from turncoat.queue.files.job_logs import LOGS
 from turncoat.queue.scheduling import scheduler
 from turncoat.queue.scheduling.job_actions import JobActions
-from turncoat.queue.scheduling.scorer import Scorer
+from turncoat.queue.scheduling.scorer import SupervisedScorer
 from turncoat.results import follow
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import RunStatus, StepLine, read_written_status
@@ -105,7 +105,7 @@ def test_an_event_is_saved_in_the_next_round_and_other_lines_wait(lines, tmp_pat
     job, is_sound = RUNNING, True
     files, table = MagicMock(live_folder=lambda _: tmp_path), SimpleNamespace(name_blobs=name_blobs)
     actions = JobActions(MagicMock(), 0, table, files)
-    actions._scorers[job.run] = Scorer(None, 0, table, files, job)
+    actions._scorers[job.run] = SupervisedScorer(None, 0, table, files, job)
     actions._scorers[job.run].is_ready = True
     office = scheduler.Scheduler(None, table, None, actions)
     office._send = lambda action, job: action(job)

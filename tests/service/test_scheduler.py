@@ -21,7 +21,7 @@ from turncoat.queue.policy import outlook as outlooks
 from turncoat.queue.policy import spares
 from turncoat.queue.policy.demand import START_STEPS, Experience, task_of
 from turncoat.queue.policy.outlook import MAX_SCORED_EACH, Outlook, view_jobs, view_machines
-from turncoat.queue.policy.pool import STUCK_S, Room
+from turncoat.queue.policy.pool import STUCK_S, Resources
 from turncoat.queue.scheduling import job_actions, scheduler, scorer
 from turncoat.queue.scheduling.scheduler import Scheduler
 
@@ -148,7 +148,9 @@ def test_a_job_goes_on_without_a_machine_that_is_down_and_not_in_the_file(tmp_pa
 def test_a_scorer_is_given_up_only_for_failures_of_its_own(cluster, tmp_path, monkeypatch):
     def fails_for_good(last_words, answering):
         monkeypatch.setattr(scorer, "survey", lambda _: dict.fromkeys(range(answering), ready))
-        one = scorer.Scorer(cluster, 0, table_of(), SimpleNamespace(live_folder=lambda _: tmp_path), RUNNING)
+        one = scorer.SupervisedScorer(
+            cluster, 0, table_of(), SimpleNamespace(live_folder=lambda _: tmp_path), RUNNING
+        )
         one.is_told, one.child.last_logged = True, lambda: last_words
         assert not any(one._on_exit(1) for _ in range(scorer.TRIES))
         return one.is_hopeless
@@ -171,7 +173,7 @@ def test_a_running_job_fails_only_if_it_waits_for_a_scorer_that_keeps_crashing(
     table, files = table_of(), SimpleNamespace(live_folder=lambda _: tmp_path, folder=tmp_path)
     table.end, actions = Mock(), job_actions.JobActions(cluster, 0, table, files)
     (tmp_path / "scorer.log").write_text("my own bug")
-    one = actions._scorers[RUNNING.run] = scorer.Scorer(cluster, 0, table, files, RUNNING)
+    one = actions._scorers[RUNNING.run] = scorer.SupervisedScorer(cluster, 0, table, files, RUNNING)
     for _ in range(scorer.TRIES):
         one._on_exit(1)
     actions.notice_end(RUNNING)
@@ -198,7 +200,7 @@ def test_a_researcher_whose_ended_jobs_pile_up_unscored_waits_and_no_other_does(
 def test_a_round_weighs_only_the_front_of_long_lines_and_every_job_still_has_its_reason(cluster, monkeypatch):
     cores = sum(machine.cores for machine in cluster.machines)
     queued = replace(RUNNING, phase="queued", started=None, machines=(), width=4, step_s=1e4)
-    needs = [Room(cores, 1e15)] * 200 + [Room(cores)] * 4000  # the first fit nowhere
+    needs = [Resources(cores, 1e15)] * 200 + [Resources(cores)] * 4000  # the first fit nowhere
     jobs = [replace(queued, id=str(k), owner=f"r{k % 2}", need=need) for k, need in enumerate(needs, 1)]
     table, weighed = table_of(jobs), []
     table.live_jobs = lambda: jobs

@@ -16,7 +16,7 @@ from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.queue.files.readiness import file_problems
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.results.events import read_events
 from turncoat.results.files import read_metrics
 from turncoat.spec.schema import StorageSpec
@@ -56,7 +56,7 @@ def spoil_labels(folder):
 
 
 def table_of(cluster):
-    table = Table(Etcd(load_cluster(cluster.out / "cluster.toml")))
+    table = QueueTable(Etcd(load_cluster(cluster.out / "cluster.toml")))
     table.refresh()
     return table
 

@@ -5,7 +5,7 @@ import pytest
 from tests.service.test_cluster import fetched, kill, with_cores
 from tests.support import eventually
 from turncoat.queue.job import Pace
-from turncoat.queue.policy.pool import Capacity, Pool, Room, Task
+from turncoat.queue.policy.pool import Capacity, MachinePool, Resources, ScheduledJob
 from turncoat.queue.policy.spares import Absences
 
 SPARE = 9
@@ -14,7 +14,10 @@ GONE = (0, 999)
 
 def first_swap(silent, stalled=(0, 0), width=4, remaining_s=9999.0, step_s=0.1, benched=(), ailing=()):
     """When machines are first replaced in a job on 0 to `width` - 1, and which. Spans are in seconds."""
-    task, absences = Task("1", "a", Room(), width, remaining_s, 3.0, tuple(range(width))), Absences()
+    task, absences = (
+        ScheduledJob("1", "a", Resources(), width, remaining_s, 3.0, tuple(range(width))),
+        Absences(),
+    )
     for now in range(300):
         away = [machine for machine, (start, end) in silent.items() if start <= now < end]
         absences.note(now, dict.fromkeys(away, 0.0), [("1", machine) for machine in benched])
@@ -65,18 +68,18 @@ def test_a_job_that_goes_on_is_restarted_only_if_that_pays():
 
 
 def test_the_only_spare_goes_to_a_silent_machine_and_a_slow_one_that_leaves_is_no_spare():
-    task, absences = Task("1", "a", Room(), 4, 9999, 3, (0, 1, 2, 3)), Absences()
+    task, absences = ScheduledJob("1", "a", Resources(), 4, 9999, 3, (0, 1, 2, 3)), Absences()
     for now in (0, 60):
         absences.note(now, {3: 0.0}, [("1", 0), ("2", SPARE)])
     swap = absences.swap(task, Pace(0, "running", "", 10), ())
-    pool = Pool(Capacity([8] * 10, dict.fromkeys([0, 1, 2, 4, SPARE], 1e9), 1), [task])
+    pool = MachinePool(Capacity([8] * 10, dict.fromkeys([0, 1, 2, 4, SPARE], 1e9), 1), [task])
     assert pool.mend(task, *swap).machines == (0, 1, 2, 4)
 
 
 def test_a_paused_job_resumes_although_others_have_since_used_the_disk():
-    pool, need = Pool(Capacity([8], {0: 1e9}, disk_bytes=1)), Room(1, 1, disk_bytes=2)
-    assert pool.place(Task("new", "a", need, 1, 100, 1), {0: 1.0}) == "disk"
-    assert pool.place(Task("paused", "a", need, 1, 100, 1, machines=(0,)), {0: 1.0}).machines == (0,)
+    pool, need = MachinePool(Capacity([8], {0: 1e9}, disk_bytes=1)), Resources(1, 1, disk_bytes=2)
+    assert pool.place(ScheduledJob("new", "a", need, 1, 100, 1), {0: 1.0}) == "disk"
+    assert pool.place(ScheduledJob("paused", "a", need, 1, 100, 1, machines=(0,)), {0: 1.0}).machines == (0,)
 
 
 @pytest.mark.cluster

@@ -18,7 +18,7 @@ from turncoat.queue import kept, table
 from turncoat.queue.access import Grant, Researcher
 from turncoat.queue.errors import NoToken, WrongState
 from turncoat.queue.job import FORMAT, Health
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 
 pytestmark = pytest.mark.cluster
 
@@ -53,7 +53,7 @@ def store(cluster):
 
 
 def fresh(cluster):
-    copy = Table(Watched(cluster))
+    copy = QueueTable(Watched(cluster))
     copy.refresh()
     return copy
 
@@ -77,7 +77,7 @@ def write_grant(copy, name, value, by=None):
 
 
 def test_no_write_has_an_effect_when_it_arrives_again_later(cluster, store):
-    copy = Table(store)
+    copy = QueueTable(store)
     copy.submit("ann", "first", ended(2))
     copy.change(copy.jobs["1"], reason="early")
     copy.remove(copy.jobs["1"])
@@ -98,7 +98,7 @@ def test_no_write_has_an_effect_when_it_arrives_again_later(cluster, store):
 
 
 def test_a_key_is_remembered_until_the_last_of_its_jobs_has_gone(cluster, store):
-    stale, copy = fresh(cluster), Table(store)
+    stale, copy = fresh(cluster), QueueTable(store)
     receipt = copy.submit("ann", "study", ended(3))
     stale.forget_receipts(float("inf"))
     for job_id in ("1", "3", "2"):
@@ -109,7 +109,7 @@ def test_a_key_is_remembered_until_the_last_of_its_jobs_has_gone(cluster, store)
 
 
 def test_a_key_that_a_slow_clock_took_is_kept_from_the_clusters_date(store):
-    copy = Table(store)
+    copy = QueueTable(store)
     receipt = copy.submit("ann", "study", lambda first: [ended_job(first, 8)], date=(now := time.time()))
     copy.remove(copy.jobs["1"])
     copy.forget_receipts(now - 86_400)
@@ -117,7 +117,7 @@ def test_a_key_that_a_slow_clock_took_is_kept_from_the_clusters_date(store):
 
 
 def test_a_token_that_has_ended_writes_nothing_even_through_a_node_that_does_not_know(cluster, store):
-    admin, eve = Table(store), grant("eve")
+    admin, eve = QueueTable(store), grant("eve")
     admin.submit("eve", "first", waiting(1))
     write_grant(admin, "eve", eve)
     one, other, third = (fresh(cluster) for _ in range(3))
@@ -132,7 +132,7 @@ def test_a_token_that_has_ended_writes_nothing_even_through_a_node_that_does_not
 
 
 def test_many_jobs_end_in_one_write_or_not_at_all(cluster, store):
-    copy = Table(store)
+    copy = QueueTable(store)
     copy.submit("ann", "first", waiting(table.KEYS_AT_ONCE))
     stale = fresh(cluster)
     copy.change(copy.jobs["7"], step=3)
@@ -159,10 +159,10 @@ def test_submissions_through_many_nodes_at_once_keep_a_researchers_limit(cluster
 
 
 def test_a_long_queue_is_read_in_pages_and_a_deletion_reads_only_its_own(cluster, store):
-    writer = Table(store)
+    writer = QueueTable(store)
     for sweep in range(3):
         writer.submit("ann", str(sweep), ended(1000))
-    reader = Table(watched := Watched(cluster))
+    reader = QueueTable(watched := Watched(cluster))
     reader.refresh()
     assert reader.jobs == writer.jobs and len(reader.jobs) == 3000
     assert max(watched.sizes) < 500
@@ -177,7 +177,7 @@ def test_a_long_queue_is_read_in_pages_and_a_deletion_reads_only_its_own(cluster
 
 
 def test_a_copy_is_what_etcd_held_at_one_revision_though_reads_fail_and_writes_go_on(cluster, store):
-    writer, draw = Table(store), random.Random(0)
+    writer, draw = QueueTable(store), random.Random(0)
     writer.submit("ann", "first", ended(1000))
     states = {writer.kept.revision: writer.jobs}
 
@@ -195,7 +195,7 @@ def test_a_copy_is_what_etcd_held_at_one_revision_though_reads_fail_and_writes_g
         if draw.random() < 0.2:
             raise Unavailable("no answer")
 
-    reader = Table(watched := Watched(cluster))
+    reader = QueueTable(watched := Watched(cluster))
     watched.before, checked = meddle, set()
     while len(checked) < 10:
         with contextlib.suppress(Unavailable):
@@ -207,9 +207,9 @@ def test_a_copy_is_what_etcd_held_at_one_revision_though_reads_fail_and_writes_g
 
 def test_a_refresh_reads_the_heads_of_jobs_that_another_thread_learns_of_meanwhile(cluster, store):
     running = replace(ended_job(1), phase="running", outcome=None, ended=None, started=1.0, bundle="0" * 64)
-    Table(store).submit("ann", "first", lambda _: [running])
+    QueueTable(store).submit("ann", "first", lambda _: [running])
     store.txn([], [etcd.put(RunKeys(running.run).head, pack(Head(81, bytes(32))))])
-    reader = Table(watched := Watched(cluster))
+    reader = QueueTable(watched := Watched(cluster))
 
     def learn_first():
         watched.before = lambda: None
@@ -221,7 +221,7 @@ def test_a_refresh_reads_the_heads_of_jobs_that_another_thread_learns_of_meanwhi
 
 
 def test_a_node_notices_that_its_last_report_was_undone_however_far_etcd_has_gone_on(cluster, store):
-    node = Table(store)
+    node = QueueTable(store)
     node.write_health(3, Health())
     store.delete(table.HEALTH + "3")  # as in a backup from before it
     fresh(cluster).submit("ann", "first", ended(1))
@@ -231,7 +231,7 @@ def test_a_node_notices_that_its_last_report_was_undone_however_far_etcd_has_gon
 
 
 def test_more_jobs_may_run_than_one_transaction_has_reads(cluster, store):
-    writer = Table(store)
+    writer = QueueTable(store)
     for owner in "abc":
         writer.submit(owner, "", lambda first: [replace(job, phase="running") for job in ended(700)(first)])
     assert len(writer.live_jobs()) == 2100

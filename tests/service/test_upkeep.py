@@ -29,7 +29,7 @@ from turncoat.queue.job import KEEP_DAYS, Health
 from turncoat.queue.scheduling import retention, seen_time
 from turncoat.queue.scheduling.job_actions import JobActions
 from turncoat.queue.scheduling.seen_time import Calendar
-from turncoat.queue.table import CALENDAR, Table
+from turncoat.queue.table import CALENDAR, QueueTable
 
 EMPTY = msgspec.json.decode(MANIFEST, type=Manifest)
 
@@ -53,7 +53,7 @@ def node(rig, tmp_path, monkeypatch):
     }.items():
         monkeypatch.setattr(upkeep, name, value)
     store = Etcd(rig.cluster)
-    node = SimpleNamespace(table=Table(store), other=Table(Etcd(rig.cluster)), store=store)
+    node = SimpleNamespace(table=QueueTable(store), other=QueueTable(Etcd(rig.cluster)), store=store)
 
     def restart():
         node.files, node.stopping = JobFiles(rig.cluster, 0, tmp_path), threading.Event()

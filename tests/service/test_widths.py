@@ -11,7 +11,7 @@ from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.queue.job import Speed
 from turncoat.queue.policy.widths import Widths, kind_of
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.results.files import read_summary
 
 ALLOWED = range(4, 65)
@@ -71,7 +71,7 @@ def test_an_ended_job_keeps_its_speed_and_is_listed_with_its_tasks_own_measure(t
         assert (measure.name, measure.value) == ("rmse", summary.figures["rmse"])
         assert f"rmse {measure.value:.4g}" in lab.on("queue")
         [later] = lab.admin.submit(lab.spec, ["data.task=regression"])
-        table = Table(Etcd(load_cluster(lab.out / "cluster.toml")))
+        table = QueueTable(Etcd(load_cluster(lab.out / "cluster.toml")))
         table.refresh()
         speed = table.jobs[job].speed
         assert (speed.width, speed.step_s) == (1, summary.median_step_s) and speed.inputs_s > 0

@@ -11,7 +11,7 @@ from tests.training.bundles import clouds, make_spec
 from turncoat.protocol.manifest import FILE_NAME, FormatError, read_manifest
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.machine.bundle_builder import BundleBuilder
-from turncoat.queue.policy.pool import Room
+from turncoat.queue.policy.pool import Resources
 from turncoat.queue.submission import pack
 from turncoat.spec import SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, FLAWS, as_of
@@ -29,7 +29,7 @@ def prepared(folder, spec, **queued):
 def prepared_from_package(folder, spec, **queued):
     names = {"id": "1", "run": "1-a", "name": "", "owner": "", "submission": "1", "package": ""}
     sizes = {"workers": spec.workers, "steps": 1, "step_s": 1.0, "submitted": 0.0}
-    job = Job(format=FORMAT, need=Room(), whole_by_default=True, **names, **sizes, **queued)
+    job = Job(format=FORMAT, need=Resources(), whole_by_default=True, **names, **sizes, **queued)
     return BundleBuilder().prepare(job, folder / "package", folder, bytes(32))
 
 

@@ -59,7 +59,7 @@ from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.data.one_copy import note_copy
 from turncoat.training.forked import in_fork
 from turncoat.training.state import initial_state, make_optimizer
-from turncoat.training.stored import TRAINING_SET, Form, Start, read_description
+from turncoat.training.stored import TRAINING_SET, BranchStart, Form, read_description
 
 if TYPE_CHECKING:
     from turncoat.training.prepare import TaskInfo
@@ -213,7 +213,7 @@ def build_bundle(
     secret: bytes,
     whole_by_default: bool = True,
     defaults_of_0_4: bool = True,
-    start: Start | None = None,
+    start: BranchStart | None = None,
     durable: bool = True,
     edition: int = EDITION,
     freezes: bool = True,
@@ -291,7 +291,7 @@ def _copy_plugins(folder: Path, given: Spec, base: Path) -> Spec:
 
 
 def _fill(
-    folder: Path, spec: Spec, base: Path, start: Start | None, before_0_4: bool
+    folder: Path, spec: Spec, base: Path, start: BranchStart | None, before_0_4: bool
 ) -> tuple[Spec, "TaskInfo"]:
     from turncoat.training.prepare import prepare_task  # loads PyTorch
 
@@ -310,7 +310,7 @@ def _fill(
 
 
 def _write_manifest(
-    folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: Start | None
+    folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: BranchStart | None
 ) -> Manifest:
     manifest = Manifest(
         run=run_id,

@@ -25,7 +25,7 @@ from turncoat.spec.errors import suggestion
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Buffer, Memory, Take, pack_state, unpack_state
 from turncoat.spec.seeds import derive
-from turncoat.training.repeating import Call, Function
+from turncoat.training.repeating import Function, PluginCall
 
 ROWS, DISTANCES = "rows", "distances"
 OF_ROOT = frozenset({"root", "root_products", "root_norm"})
@@ -115,7 +115,7 @@ class Hook:
         values = np.random.default_rng(0).normal(size=(workers + 1, TRIAL_COLUMNS)).astype(np.float32)
         offered = {"f": f, "step": 1, "workers": np.arange(workers)}
 
-        def tried(part: Floats, call: Call) -> Array:
+        def tried(part: Floats, call: PluginCall) -> Array:
             return self._call(call, {**offered, ROWS: part[1:], "start": part[0]}, workers)[0]
 
         together, *parts = (
@@ -153,7 +153,7 @@ class Hook:
         return pieces.decide_on_pairs(scope, on_pairs, context.fine_pairs), {}
 
     def _on_slice(
-        self, pieces: LocalPieces, start: Floats, known: dict[str, Any], index: int, call: Call
+        self, pieces: LocalPieces, start: Floats, known: dict[str, Any], index: int, call: PluginCall
     ) -> Array:
         """The function never sees the zeros that pad the vector."""
         width = pieces.layout.width
@@ -171,7 +171,7 @@ class Hook:
         layout, wanted, step = pieces.layout, self.wanted, context.step
         known = known | self._measure(pieces, start, context)
 
-        def decide(values: Callable[[Take], Floats], call: Call) -> Array:
+        def decide(values: Callable[[Take], Floats], call: PluginCall) -> Array:
             given = {**known, ROWS if ROWS in wanted else "sample": values(call.lend)}
             if ROWS in wanted and "sample" in wanted:
                 given["sample"] = given[ROWS][:, self._columns(layout.size, context)]
@@ -232,7 +232,7 @@ class Hook:
         return (inputs, size) if self.is_stage else (size,)
 
     def _call(
-        self, call: Call, offered: dict[str, Any], inputs: int, section: Buffer = b""
+        self, call: PluginCall, offered: dict[str, Any], inputs: int, section: Buffer = b""
     ) -> tuple[Array, bytes]:
         """Its result, and its new section."""
         given = {name: offered[name] for name in self.wanted - {"state"}}

@@ -43,7 +43,7 @@ class _Flight(NamedTuple):
     finish: Callable[[], Told]
 
 
-class Server:
+class DeviceServer:
     def __init__(self, folder: Path, setup: Setup, gpu: int, door: socket.socket, vigil: Vigil) -> None:
         self._description = description = read_description(folder, setup.digests)
         self._door, self._vigil, self._limit_s = door, vigil, hang_limit_s()

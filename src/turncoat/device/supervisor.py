@@ -17,7 +17,7 @@ import traceback
 from dataclasses import dataclass
 from pathlib import Path
 
-from turncoat.device.server import NO_ROOM, Server
+from turncoat.device.server import NO_ROOM, DeviceServer
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.system.family import is_paused
 from turncoat.system.gpus import gpu_names
@@ -87,7 +87,7 @@ class Supervisor:
     def _run_device(self, gpu: int, door: socket.socket, vigil: Vigil) -> int:
         try:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            Server(self._folder, self._setup, gpu, door, vigil).serve()
+            DeviceServer(self._folder, self._setup, gpu, door, vigil).serve()
         except BaseException as error:
             cause = str(error) if isinstance(error, PluginError) else traceback.format_exc()
             cause = error.message if isinstance(error, SpecError) else cause

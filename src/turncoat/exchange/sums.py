@@ -24,7 +24,7 @@ from turncoat.exchange.checked import plain, twice
 from turncoat.exchange.foresight import NEAR, Foresight
 from turncoat.exchange.group import Group
 from turncoat.exchange.summing import Summing, trade
-from turncoat.exchange.table import Table, merged_scales
+from turncoat.exchange.table import SumsTable, merged_scales
 from turncoat.exchange.twins import fetch_twin
 from turncoat.kernels import combine as kernels
 from turncoat.kernels.combine import LAST_RESULT, NO_ARRAY, Addition, Terms
@@ -106,7 +106,7 @@ class SpreadPieces(Pieces):
         is_noted = sums.notebook.point is not None
         totals = sums.totals(slots, sums.start)[0] if is_noted else np.zeros(len(slots))
         table = np.column_stack((workers, np.full(len(slots), group.rank), totals))
-        rows, scales, side = Table(table, self._own_scales(), sums.side).shared(group)
+        rows, scales, side = SumsTable(table, self._own_scales(), sums.side).shared(group)
         self._read_table(rows)
         self._known = _Known({self.workers.tobytes(): Scales(scales, len(self))}, sums.start, side)
 

@@ -9,16 +9,16 @@ from turncoat.exchange.group import Group, Sections
 from turncoat.kernels.sums import Integers
 
 
-class Table(NamedTuple):
+class SumsTable(NamedTuple):
     rows: Doubles  # each input's worker, its host's rank, and its squared distance from the start if noted
     scales: Integers  # as `Rows.summarise_scales` gives them
     side: float  # as in `Foresight`. Hosts that have seen different steps so come to guess alike
 
-    def shared(self, group: Group) -> "Table":
+    def shared(self, group: Group) -> "SumsTable":
         """That of all members."""
         gathered = group.begin_gather("table", [self.rows, self.scales, np.array([self.side])], _merged)()
         rows, scales, [side] = _merged(gathered)
-        return Table(rows.view(float).reshape(-1, 3), scales, side)
+        return SumsTable(rows.view(float).reshape(-1, 3), scales, side)
 
 
 def merged_scales(summaries: Integers) -> Integers:

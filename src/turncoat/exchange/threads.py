@@ -57,7 +57,7 @@ class Inbox:
             call(*args)
 
 
-class Pool:
+class ThreadPool:
     """Threads that take jobs in order. Lighter than an executor, since there is a job for every input."""
 
     def __init__(self, name: str, threads: int) -> None:

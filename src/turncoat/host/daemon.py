@@ -36,7 +36,7 @@ GARBAGE_S = 3.0
 SWITCH_S = 0.0002  # for which a thread that comes back from a kernel waits for the GIL, while the cores idle
 
 
-class Daemon:
+class HostDaemon:
     def __init__(self, config: Config) -> None:
         self._config = config
         self._loop = asyncio.get_running_loop()
@@ -185,7 +185,7 @@ def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
 
 def serve(config: Config) -> None:
     async def main() -> None:
-        Daemon(config)
+        HostDaemon(config)
         gc.freeze()
         gc.disable()
         await asyncio.Event().wait()

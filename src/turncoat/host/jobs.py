@@ -9,7 +9,7 @@ from typing import Any
 from turncoat.exchange.balance import Miscomputed
 from turncoat.exchange.group import Group
 from turncoat.exchange.mailbox import Abandoned
-from turncoat.exchange.threads import Inbox, Pool
+from turncoat.exchange.threads import Inbox, ThreadPool
 from turncoat.host.aggregation.room_ahead import MOST_AHEAD
 from turncoat.plugins.process import never_answered, set_patience
 from turncoat.spec import PluginError
@@ -20,7 +20,7 @@ THREADS = MOST_AHEAD + 4  # for those steps, the next two, a hashing, and a job 
 class Jobs:
     def __init__(self, inbox: Inbox, scale: float, fail: Callable[[str], None]) -> None:
         set_patience(scale)
-        self.inbox, self.fail, self.pool = inbox, fail, Pool("job", THREADS)
+        self.inbox, self.fail, self.pool = inbox, fail, ThreadPool("job", THREADS)
         self._recorded, self._failures = 0, list[tuple[int, Callable[[], None]]]()
 
     def on_recorded(self, step: int) -> None:
@@ -40,7 +40,7 @@ class Jobs:
         return asyncio.get_running_loop().call_later(delay_s, call, *args)
 
 
-class Job:
+class TicketJob:
     def __init__(self, jobs: Jobs, group: Group, step: int = 0) -> None:
         self._jobs, self.group, self._step, self._is_abandoned = jobs, group, step, False
 

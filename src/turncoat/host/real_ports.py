@@ -15,7 +15,7 @@ import numpy as np
 
 from turncoat.exchange.mailbox import Part
 from turncoat.exchange.mesh import Directory, Mesh
-from turncoat.exchange.threads import CRASHED, Inbox, Pool, start_thread
+from turncoat.exchange.threads import CRASHED, Inbox, ThreadPool, start_thread
 from turncoat.exchange.timeline import Timeline
 from turncoat.host.aggregation.combining import Combining
 from turncoat.host.aggregation.room_ahead import with_room_ahead
@@ -88,7 +88,7 @@ from turncoat.system.disk import names_disk_error, require_working
 from turncoat.system.scheduling import confine_threads
 from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, Rejoin, begin_logs, log_rejoin
 from turncoat.worker.arena import Arena, free_outbox
-from turncoat.worker.frames import Plan, Start
+from turncoat.worker.frames import FirstFrame, ForkServerSetup
 from turncoat.worker.hooks import Lab, Phase, PhaseHook, Roles, Sent
 from turncoat.worker.understudy import BIRTH
 
@@ -146,7 +146,7 @@ class RealPorts:
         self._outboxes, self._workers = outboxes.descriptor, set[int]()
         descriptors = self._arena.read_only_descriptor, outboxes.descriptor
         bulletin = self._arena.share(np.zeros(BULLETIN_BYTES, np.uint8))
-        plan = Plan(
+        plan = ForkServerSetup(
             public,
             manifest.size,
             str(config.bundle),
@@ -205,7 +205,7 @@ class RealPorts:
             heeds_convictions=spec.audit.expel or self._lab.reads_convictions,
         )
         combining.lull.is_awaited = setting.most_ahead > 0 and not self._mesh.is_on_one_computer
-        self._preparing = Pool("prepare", 1)
+        self._preparing = ThreadPool("prepare", 1)
         self._preparing.submit(combining.prepare)
         parts = self._mesh, self._intake, self._audit_requests, combining, self._jobs, self.phases
         self._teamwork = Teamwork(services, self._machine, *parts, self._at, self._may_work)
@@ -313,9 +313,9 @@ class RealPorts:
         shunned = self.agent.slow_links() if self._recovery.shuns_slow_links else ()
         return self._mesh.directory([m for m in self._inbox.ask(self.agent.donors, -1) if m not in shunned])
 
-    def _start_of(self, worker: int) -> Start:
+    def _start_of(self, worker: int) -> FirstFrame:
         key = self._config.worker_keys[worker]
-        return Start(
+        return FirstFrame(
             worker, key, self._lab.script(worker), str(self._config.folder / ADOPTED_FOLDER / f"{worker}.log")
         )
 

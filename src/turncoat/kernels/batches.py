@@ -14,7 +14,7 @@ WORD_BYTES = 8
 Array = NDArray[Any]
 
 
-class Room:
+class BatchArrays:
     """Arrays for one batch, with the pointers that filling them takes."""
 
     def __init__(self, x: Array, y: Array) -> None:
@@ -22,7 +22,7 @@ class Room:
         self.x_pointer, self.y_pointer = (ffi.from_buffer("char[]", array, True) for array in (x, y))
 
 
-class Table:
+class ExampleTable:
     """Examples and labels. Bytes are standardised if there is a `scaling`, which is a mean and a gain."""
 
     def __init__(
@@ -45,11 +45,11 @@ class Table:
             np.float32 if each.mean or each.is_float32 else np.int64 for each in (table.x, table.y)
         ]
 
-    def room(self, size: int) -> Room:
+    def room(self, size: int) -> BatchArrays:
         (x_shape, y_shape), (x_dtype, y_dtype) = self._shapes, self._dtypes
-        return Room(np.empty((size, *x_shape), x_dtype), np.empty((size, *y_shape), y_dtype))
+        return BatchArrays(np.empty((size, *x_shape), x_dtype), np.empty((size, *y_shape), y_dtype))
 
-    def draw(self, first: int, count: int, words: bytes, room: Room) -> None:
+    def draw(self, first: int, count: int, words: bytes, room: BatchArrays) -> None:
         """Fill a room of this table's making with one of the `count` rows from `first` on, for each word."""
         size = len(room.x)
         if not 0 <= first < first + count <= self._places or len(words) != WORD_BYTES * size:

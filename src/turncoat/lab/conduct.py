@@ -11,7 +11,7 @@ from turncoat.lab.attacks.encoded import is_declined, rescale, zero_input
 from turncoat.lab.attacks.noise import normal
 from turncoat.lab.plugin import worker_calls
 from turncoat.lab.plugin.guard import Guard
-from turncoat.lab.roster import Coalition, Crafting, Plan, Roster
+from turncoat.lab.roster import Coalition, Crafting, Roster, StrikePlan
 from turncoat.lab.witness import Witness
 from turncoat.protocol.statements import Kind, hash_of
 from turncoat.spec import PluginError
@@ -29,7 +29,7 @@ class Attacker(Conduct):
     def __init__(self, roster: Roster, worker: int) -> None:
         self._roster = roster
         self._worker = worker
-        self._part: tuple[Plan, Part] | None = None  # most attacks have one plan for all steps
+        self._part: tuple[StrikePlan, Part] | None = None  # most attacks have one plan for all steps
 
     def part(self, step: int) -> Part:
         plan, worker = self._roster.plan(step), self._worker

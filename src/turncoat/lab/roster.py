@@ -105,7 +105,7 @@ class Crafting:
         return is_same and all(each.reads_company and not each.coalition.guard for each in both)
 
 
-class Plan:
+class StrikePlan:
     """Who does what in a step in which these members of each coalition strike."""
 
     def __init__(self, coalitions: list[Coalition], *striking: frozenset[int]) -> None:
@@ -164,7 +164,7 @@ class Roster:
         self.attackers = sorted(set(range(spec.workers)) - free)
         self.honest = frozenset(free)
         self.sharers = self.honest if spec.data.among == "honest" else frozenset()  # none means everyone
-        plan_for = lru_cache(maxsize=4)(partial(Plan, self.coalitions))
+        plan_for = lru_cache(maxsize=4)(partial(StrikePlan, self.coalitions))
         self.plan = lru_cache(maxsize=4)(
             lambda step: plan_for(*[each.strikers(step) for each in self.coalitions])
         )

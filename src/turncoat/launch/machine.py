@@ -61,7 +61,7 @@ STRIKE_TICK_S = 0.005
 
 
 @dataclass
-class Host:
+class SupervisedHost:
     folder: Path
     bundle: Path  # the original
     child: Supervised
@@ -94,7 +94,7 @@ class Machine:
         self._cpus = cpus
         self._lock = threading.RLock()
         self._closed = threading.Event()
-        self._hosts: dict[str, Host] = {}
+        self._hosts: dict[str, SupervisedHost] = {}
         self._marker: int | None = None  # kept open, so that its inode is not used again
         self._keeper: Supervised | None = None
         self._are_aside = False
@@ -157,7 +157,7 @@ class Machine:
             prepare = partial(self._prepare_host, run_id, check, is_job, edition, listed)
             exited = partial(self._on_host_exit, run_id)
             child = Supervised(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
-            self._hosts[run_id] = Host(
+            self._hosts[run_id] = SupervisedHost(
                 folder, bundle.resolve(), child, Strikes(folder), standby=standby, pause_s=pause_s
             )
             child.start()
@@ -271,7 +271,7 @@ class Machine:
         self._watcher.join()
         self._drop_marker()
 
-    def _host_trouble(self, host: Host) -> str:
+    def _host_trouble(self, host: SupervisedHost) -> str:
         told = read_trouble(host.folder) if host.child.pid else ""
         return self._trouble("host", host.child) or (told and f"the host of machine {self.index} {told}")
 
@@ -352,7 +352,7 @@ class Machine:
             if os.access(self.folder / SHOWN_FOLDER, os.F_OK):
                 show_cluster_file(self._cluster_file, self.folder)
 
-    def _check_pause(self, host: Host) -> None:
+    def _check_pause(self, host: SupervisedHost) -> None:
         if host.pause_s == math.inf or not ((pid := host.child.pid) and is_paused(pid)):
             host.paused = None
         elif host.paused is None:
@@ -369,7 +369,7 @@ class Machine:
                 for strike in host.strikes.read_new():
                     self._on_strike(host, strike)
 
-    def _on_strike(self, host: Host, strike: Strike) -> None:
+    def _on_strike(self, host: SupervisedHost, strike: Strike) -> None:
         text = strike.describe()
         self._notify(Event(time=strike.time, kind="fault", step=strike.step, machine=self.index, text=text))
         if strike.fault.action in ("pause", "slow"):

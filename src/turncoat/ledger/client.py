@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from turncoat.ledger import etcd
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import NoSuchRun, Unavailable
-from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation, Result
+from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation, TransactionResult
 from turncoat.ledger.files.history import Buffer, History
 from turncoat.ledger.files.items import Commit, Item, StepFiles
 from turncoat.ledger.keyspace import (
@@ -40,11 +40,11 @@ from turncoat.ledger.network.messages import (
     GetDate,
     GetLacking,
     GetSnapshots,
+    KeeperReply,
     PutAggregate,
     PutInputs,
     PutSnapshot,
     PutStep,
-    Reply,
     Request,
 )
 from turncoat.ledger.network.packed_aggregate import pack_aggregate
@@ -328,7 +328,7 @@ class Ledger:
     def _leading(self, epoch: int) -> list[Condition]:
         return [*self._under_way(), etcd.version_is(self._keys.epoch, epoch)]
 
-    def _txn(self, when: list[Condition], then: list[Operation], or_else: Any = ()) -> Result:
+    def _txn(self, when: list[Condition], then: list[Operation], or_else: Any = ()) -> TransactionResult:
         return self._leader_etcd.txn(when, then, or_else, repeatable=True)
 
     def _date_of(self, keeper: int) -> float:
@@ -338,7 +338,9 @@ class Ledger:
         patience_s = FETCH_PATIENCE_S if request.wait else PUT_PATIENCE_S
         return self._keepers.call(keeper, request, patience_s=patience_s)[0].lacking
 
-    def _put(self, keeper: int, request: Request, parts: list[memoryview], stored_bytes: int = 0) -> Reply:
+    def _put(
+        self, keeper: int, request: Request, parts: list[memoryview], stored_bytes: int = 0
+    ) -> KeeperReply:
         stored_bytes = stored_bytes or sum(part.nbytes for part in parts)
         patience_s = PUT_PATIENCE_S + stored_bytes / SLOWEST_DISK_BYTES_PER_S
         return self._keepers.call(keeper, request, *parts, patience_s=patience_s)[0]

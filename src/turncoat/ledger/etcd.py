@@ -46,7 +46,7 @@ class Found(Struct, frozen=True):
     count: int = 0  # of the keys in the range, whatever their revision
 
 
-class Result(NamedTuple):
+class TransactionResult(NamedTuple):
     succeeded: bool
     revision: int
     found: list[Found]  # for each read of the branch that ran
@@ -189,7 +189,7 @@ class Etcd:
         *,
         repeatable: bool = False,
         timeout_s: float = TIMEOUT_S,
-    ) -> Result:
+    ) -> TransactionResult:
         """Run `then` if all conditions hold, else `otherwise`.
 
         A `repeatable` transaction rides out a failing member, but may run more than once, and the
@@ -199,20 +199,20 @@ class Etcd:
         request = {"compare": compare, "success": then, "failure": otherwise}
         reply = self._call("kv/txn", request, _TxnReply, timeout_s, repeatable)
         found = [each.response_range for each in reply.responses if each.response_range is not None]
-        return Result(reply.succeeded, reply.header.revision, found, reply.header.cluster_id)
+        return TransactionResult(reply.succeeded, reply.header.revision, found, reply.header.cluster_id)
 
-    def read(self, *reads: Operation, timeout_s: float = TIMEOUT_S) -> Result:
+    def read(self, *reads: Operation, timeout_s: float = TIMEOUT_S) -> TransactionResult:
         """Several reads at one revision."""
         return self.txn((), reads, repeatable=True, timeout_s=timeout_s)
 
-    def read_surely(self, *reads: Operation) -> Result:
+    def read_surely(self, *reads: Operation) -> TransactionResult:
         """A member that has been paused can answer a plain read with old values (etcd's issue 20418).
 
         A transaction with a write goes through the log, and this one's changes nothing.
         """
         return self.txn((), [*reads, delete(UNUSED_KEY)], repeatable=True)
 
-    def read_locally(self, *reads: Operation, timeout_s: float = TIMEOUT_S) -> Result:
+    def read_locally(self, *reads: Operation, timeout_s: float = TIMEOUT_S) -> TransactionResult:
         """Committed but perhaps old values, from a member that needs no quorum to answer."""
         stale = [{"request_range": {**read["request_range"], "serializable": True}} for read in reads]
         return self.read(*stale, timeout_s=timeout_s)

@@ -31,14 +31,14 @@ from turncoat.ledger.network.messages import (
     MAX_COMMITS,
     MAX_SMALL_ITEMS_BYTES,
     SMALL_BYTES,
-    Reply,
+    KeeperReply,
     Report,
     Request,
 )
 from turncoat.ledger.network.packed_aggregate import unpack_aggregate
-from turncoat.ledger.network.server import Server, split
+from turncoat.ledger.network.server import KeeperServer, split
 from turncoat.ledger.quorum.old_values import add_checksums
-from turncoat.ledger.quorum.rejoin import Membership
+from turncoat.ledger.quorum.rejoin import EtcdMembership
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.ledger.replication.replicas import TROUBLES, Replicas
 from turncoat.spec import SpecError
@@ -63,11 +63,11 @@ class Keeper:
     def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
         self._cluster, self._index, self._folder = cluster, index, folder
         self._owner = DiskOwner(cluster, index, folder)
-        self._server = Server(cluster, index)
+        self._server = KeeperServer(cluster, index)
         self._etcd = Etcd(cluster, index)
         self._peers = Keepers(cluster, index, others_only=True)
         self._replicas = Replicas(cluster, index, folder)
-        self._membership = Membership(cluster, index, folder, self._replicas.has_any, self._owner)
+        self._membership = EtcdMembership(cluster, index, folder, self._replicas.has_any, self._owner)
         self._incarnation = 0
         self._is_incarnate = threading.Event()
         self._stopping = threading.Event()  # no more writes are taken
@@ -121,7 +121,7 @@ class Keeper:
                     self._incarnation = 0
                 self._hindrance = ""
             except TROUBLES as error:
-                if not isinstance(error, Unavailable):  # of which `Membership` tells
+                if not isinstance(error, Unavailable):  # of which `EtcdMembership` tells
                     self._note_hindrance(
                         f"it cannot follow the runs: {getattr(error, 'strerror', None) or error}"
                     )
@@ -173,7 +173,7 @@ class Keeper:
     def _others_go_on(self) -> bool:
         return sum(r.ready for r in self._peers.reports(self._peers.order).values()) >= self._cluster.majority
 
-    def _handle(self, request: Request, payload: memoryview) -> tuple[Reply, bytes]:
+    def _handle(self, request: Request, payload: memoryview) -> tuple[KeeperReply, bytes]:
         data: bytes | None = None
         match request:
             case _ if isinstance(request, messages.Put):
@@ -185,7 +185,7 @@ class Keeper:
             case messages.GetItem(run, item):
                 data = self._replicas.read(run, item)
                 if data is None and self._replicas.is_thinned(run, item):
-                    return Reply(thinned=True), b""
+                    return KeeperReply(thinned=True), b""
                 if data is None:
                     self._replicas.suspect(run, item.step)
             case messages.GetSmallItems():
@@ -196,20 +196,20 @@ class Keeper:
                 self._membership.on_disown(request)
             case messages.Halt():
                 self._membership.on_halt()
-                return Reply(report=self._report()), b""
+                return KeeperReply(report=self._report()), b""
             case messages.GetLogged():
                 self._owner.confirm(self._etcd)  # the word of another cluster's disk stops no run
-                return Reply(logged=self._replicas.logged()), b""
+                return KeeperReply(logged=self._replicas.logged()), b""
             case messages.Scrub(after, for_s):
                 scrubbed = self._replicas.scrub_now(after, for_s, self._stopping)
-                return Reply(report=self._report(), scrubbed=scrubbed), b""
+                return KeeperReply(report=self._report(), scrubbed=scrubbed), b""
             case messages.GetDate():
-                return Reply(date=time.time()), b""
+                return KeeperReply(date=time.time()), b""
             case messages.GetReport():
-                return Reply(report=self._report()), b""
-        return Reply(found=data is not None), data or b""
+                return KeeperReply(report=self._report()), b""
+        return KeeperReply(found=data is not None), data or b""
 
-    def _on_put(self, request: Request, payload: memoryview) -> Reply:
+    def _on_put(self, request: Request, payload: memoryview) -> KeeperReply:
         _wait_until(lambda: self._is_incarnate.is_set() and self._membership.has_voted, INCARNATION_WAIT_S)
         incarnation = self._incarnation
         self._writes.add(threading.get_ident())
@@ -223,7 +223,7 @@ class Keeper:
                     record, lab, *large = split(payload, sizes)
                     replica, files = self._replicas.open(run), StepFiles(bytes(record), bytes(lab), *large)
                     if lacking := replica.put_step(files):
-                        return Reply(lacking=[lacking])
+                        return KeeperReply(lacking=[lacking])
                 case messages.PutAggregate(run, step, packing):
                     self._replicas.open(run).put_ahead(step, "aggregate", unpack_aggregate(packing, payload))
                 case messages.PutSnapshot(run, step):
@@ -232,17 +232,17 @@ class Keeper:
                     inputs = dict(zip(digests, split(payload, sizes), strict=True))
                     self._replicas.open(run).put_inputs(step, inputs)
                 case messages.GetLacking(run, step, digests, wait):
-                    return Reply(lacking=self._replicas.open(run).lacking(step, digests, wait))
+                    return KeeperReply(lacking=self._replicas.open(run).lacking(step, digests, wait))
                 case _:
                     raise ValueError("a step has three or four files")
         finally:
             self._writes.discard(threading.get_ident())
-        return Reply(incarnation=incarnation)
+        return KeeperReply(incarnation=incarnation)
 
-    def _on_get_commits(self, request: messages.GetCommits) -> Reply:
+    def _on_get_commits(self, request: messages.GetCommits) -> KeeperReply:
         store_reader = self._replicas.store_reader(request.run)
         if request.first < 1 or request.run in self._replicas.rolled_back:
-            return Reply()
+            return KeeperReply()
         if request.learn and request.first > store_reader.log_length() and not self._stopping.is_set():
             self._replicas.open(request.run).learn()
         count = min(request.count, MAX_COMMITS, store_reader.log_length() + 1 - request.first)
@@ -252,9 +252,9 @@ class Keeper:
                 self._replicas.suspect(request.run, step)
                 break
             commits.append(commit)
-        return Reply(commits=commits)
+        return KeeperReply(commits=commits)
 
-    def _on_get_small_items(self, request: messages.GetSmallItems) -> tuple[Reply, bytes]:
+    def _on_get_small_items(self, request: messages.GetSmallItems) -> tuple[KeeperReply, bytes]:
         """Unchecked, since the caller checks each file, and asks again by itself for one that is wrong."""
         store_reader, room_bytes = self._replicas.store_reader(request.run), MAX_SMALL_ITEMS_BYTES
         files = [b""] * len(request.items)
@@ -262,10 +262,10 @@ class Keeper:
             with contextlib.suppress(OSError), store_reader.path(item).open("rb", buffering=0) as file:
                 if (size := os.fstat(file.fileno()).st_size) <= min(SMALL_BYTES, room_bytes):
                     files[index], room_bytes = file.read(size), room_bytes - size
-        return Reply(sizes=list(map(len, files))), b"".join(files)
+        return KeeperReply(sizes=list(map(len, files))), b"".join(files)
 
-    def _on_get_snapshots(self, run: str) -> Reply:
-        return Reply(found=True, steps=self._replicas.open(run).snapshots())
+    def _on_get_snapshots(self, run: str) -> KeeperReply:
+        return KeeperReply(found=True, steps=self._replicas.open(run).snapshots())
 
     def _report(self) -> Report:
         report = self._membership.report()

@@ -37,7 +37,7 @@ class Shown(NamedTuple):
     memory: NDArray[np.uint8]
 
 
-class Room:
+class GrowingFile:
     """A file in memory that only grows."""
 
     def __init__(self, descriptor: int | None = None) -> None:
@@ -64,7 +64,9 @@ class Room:
 class Channel:
     """One end, for one thread at a time. It raises `EOFError` once the other has gone."""
 
-    def __init__(self, sock: socket.socket, outgoing: Room, incoming: Room, shown: Shown | None) -> None:
+    def __init__(
+        self, sock: socket.socket, outgoing: GrowingFile, incoming: GrowingFile, shown: Shown | None
+    ) -> None:
         self.socket, self._outgoing, self._incoming, self._shown = sock, outgoing, incoming, shown
         self._kept: dict[object, tuple[int, NDArray[Any]]] = {}
         self._placed: dict[int, tuple[int, int, NDArray[Any]]] = {}  # by identity, for the next message

@@ -22,7 +22,7 @@ import msgspec
 import numpy as np
 
 from turncoat.plugins import server
-from turncoat.plugins.channel import Channel, Offers, Room, Shown
+from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.modules import imported_by
@@ -54,7 +54,7 @@ MAY_NEED_TORCH = re.compile(rb"torch|write_input|poison|trigger")  # only saves 
 
 _plugins: "weakref.WeakValueDictionary[Path, Plugin]" = weakref.WeakValueDictionary()
 _recent: "OrderedDict[Path, Plugin]" = OrderedDict()
-_servers: "weakref.WeakSet[Server]" = weakref.WeakSet()
+_servers: "weakref.WeakSet[PluginServer]" = weakref.WeakSet()
 _starters: dict[str, tuple[socket.socket, int]] = {}
 _lock = threading.Lock()
 _under_way: set[object] = set()
@@ -120,12 +120,12 @@ def is_in_plugin() -> bool:
     return bool(_under_way)
 
 
-class Server(Channel):
+class PluginServer(Channel):
     """The caller's end of one server."""
 
     def __init__(self, loader: "_Loader") -> None:
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        super().__init__(ours, Room(), Room(), _shown)
+        super().__init__(ours, GrowingFile(), GrowingFile(), _shown)
         self._name, self._last_words = loader.name, _nameless_file()
         files = theirs, self._outgoing.file, self._incoming.file, self._last_words
         with theirs:
@@ -204,7 +204,7 @@ class Plugin:
 
     def __init__(self, path: Path, version: object) -> None:
         self.path, self.version = path, version
-        self.idle: list[Server] = []
+        self.idle: list[PluginServer] = []
         self.calls: Counter[str] = Counter()  # by this process, of each function
         self.lock = threading.Lock()
         self._loaders: dict[bool, _Loader] = {}  # by whether it is for calls anew
@@ -235,7 +235,7 @@ class Plugin:
             self.run(lambda _: None, anew, keep=False)
         self._loaders[True] = self._loaders[twice]
 
-    def run(self, work: Callable[[Server], T], anew: bool = False, keep: bool = True) -> T:
+    def run(self, work: Callable[[PluginServer], T], anew: bool = False, keep: bool = True) -> T:
         """`work` has a server to itself, and begins again with another if that dies."""
         for deaths in count(1):
             try:
@@ -261,7 +261,7 @@ class Plugin:
             raise PluginError(f"{self.path.name} {what}: {deaths} {DIED}. Its last process {death}")
 
     @contextmanager
-    def server(self, anew: bool = False, keep: bool = True) -> Iterator[Server]:
+    def server(self, anew: bool = False, keep: bool = True) -> Iterator[PluginServer]:
         """The one used last, if that is free. One that is not to be kept is new, and ends with the block."""
         own, keep = None, keep and not anew
         try:
@@ -276,14 +276,14 @@ class Plugin:
             if own:
                 own.close()
 
-    def _new_server(self, anew: bool) -> Server:
+    def _new_server(self, anew: bool) -> PluginServer:
         """A loader that fails is not kept."""
         with self.lock:
             loader = self._loaders.pop(anew, None) or _Loader(
                 self.path, self._preloaded, self._is_for_workers
             )
             loader.await_ready()
-            own, self._loaders[anew] = Server(loader), loader
+            own, self._loaders[anew] = PluginServer(loader), loader
         return own
 
 

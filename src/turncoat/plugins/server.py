@@ -25,7 +25,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from turncoat.plugins.channel import Channel, Offers, Room, Shown
+from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
@@ -78,7 +78,7 @@ def serve(callers_floats: bytes, shows: bool) -> None:
     sock = _settle(*DESCRIPTORS[: None if shows else -1])
     memory = np.frombuffer(mmap.mmap(SHOWN, 0, prot=mmap.PROT_READ), np.uint8) if shows else None
     shown = None if memory is None else Shown(SHOWN, memory)
-    _caller, _pid = _Server(sock, Room(OUTGOING), Room(INCOMING), shown), os.getpid()
+    _caller, _pid = _Server(sock, GrowingFile(OUTGOING), GrowingFile(INCOMING), shown), os.getpid()
     with suppress(EOFError):
         _caller.serve({"handle": _handle})
 

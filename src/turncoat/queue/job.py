@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct
 
 from turncoat.protocol.lead import Slow
-from turncoat.queue.policy.pool import Room
+from turncoat.queue.policy.pool import Resources
 
 FORMAT = 1
 KEEP_DAYS = 400.0  # how long an ended job is kept, unless the nodes are told otherwise
@@ -61,7 +61,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     edition: int = 0  # of the release that took it, whose flaws it keeps
     workers: int
     steps: int
-    need: Room
+    need: Resources
     width: int = 0  # how many machines it wants. Jobs queued by 0.3.3 or before want all
     exact: bool = False  # whether its owner chose that
     step_s: float  # estimated at first, measured once it has run

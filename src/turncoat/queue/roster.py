@@ -17,7 +17,7 @@ from turncoat.queue.kept import HEALTH, decode, encode
 ROSTER = "queue/roster"
 
 
-class Roster(Struct, frozen=True):
+class MachineRoster(Struct, frozen=True):
     format: int
     machines: list[Machine] = []  # all, as of the last that joined
     removed: frozenset[int] = frozenset()
@@ -27,11 +27,11 @@ class Roster(Struct, frozen=True):
         cluster.removed[:] = sorted(self.removed)
 
 
-def read_roster(store: Etcd) -> tuple[Roster, Condition]:
+def read_roster(store: Etcd) -> tuple[MachineRoster, Condition]:
     """And the condition that it has not changed."""
     entry = store.get(ROSTER)
     unchanged = etcd.revision_is(ROSTER, entry.mod_revision if entry else 0)
-    return decode(entry, Roster) if entry else Roster(FORMAT), unchanged
+    return decode(entry, MachineRoster) if entry else MachineRoster(FORMAT), unchanged
 
 
 def join(cluster: Cluster, store: Etcd, machine: Machine) -> int:

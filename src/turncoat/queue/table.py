@@ -50,7 +50,7 @@ from turncoat.queue.kept import (
     grant_key,
     writes_of,
 )
-from turncoat.queue.roster import ROSTER, Roster, read_roster
+from turncoat.queue.roster import ROSTER, MachineRoster, read_roster
 from turncoat.queue.scheduling.seen_time import Calendar
 from turncoat.spec.errors import as_reason
 
@@ -111,7 +111,7 @@ class Sighting(Struct, frozen=True):
         return Sighting(step, last_read_at, True, step_time)
 
 
-class Table:
+class QueueTable:
     """Any thread may use it. Its dictionaries are replaced and never changed, so reading needs no lock.
 
     A write `by` a token takes effect only while that token stands, and raises `NoToken` once it has ended.
@@ -121,7 +121,7 @@ class Table:
         self,
         store: Etcd,
         place: tuple[int, int] | None = None,
-        on_roster: Callable[[Roster], None] = lambda _: None,
+        on_roster: Callable[[MachineRoster], None] = lambda _: None,
     ) -> None:
         """A node's `place` is its machine's number and `replaced`. One that has lost it learns of no job."""
         self._etcd, self._place, self._on_roster = store, place, on_roster
@@ -160,7 +160,7 @@ class Table:
         for entry in result.found.pop().entries:
             with self._lock:
                 if entry.mod_revision > self._roster_revision:
-                    self._on_roster(decode(entry, Roster))
+                    self._on_roster(decode(entry, MachineRoster))
                     self._roster_revision = entry.mod_revision
         for key, revision in reversed(written.items()):
             if _entry_in(result.found.pop()).mod_revision < revision:  # or the member was paused

@@ -26,7 +26,7 @@ from turncoat.training.stored import (
     ARRAYS_FOLDER,
     FIXED_TENSORS_FILE,
     INITIAL_PARENTS,
-    Start,
+    BranchStart,
     map_array,
     read_description,
 )
@@ -92,7 +92,7 @@ def _inheritance(spec: Spec, base: Path, run: Path) -> Inheritance:
     return Inheritance(spec, base, read_manifest(run / BUNDLE)[0].spec, run / BUNDLE)
 
 
-def _start(spec: Spec, base: Path, source: Path, step: int) -> Start:
+def _start(spec: Spec, base: Path, source: Path, step: int) -> BranchStart:
     wanted = last_admitted(source, step) if spec.has_parents else {}
     inheritance = _inheritance(spec, base, source)
     with replayed(source, step, min(usable_cores(), spec.workers), wanted) as engine:
@@ -103,7 +103,7 @@ def _start(spec: Spec, base: Path, source: Path, step: int) -> Start:
             engine.parent(worker) if worker in wanted else theirs[worker]
             for worker in range(spec.workers if wanted else 0)
         )
-        return Start(
+        return BranchStart(
             bundle=source / BUNDLE,
             spec=engine.spec,
             sharers=Roster(engine.spec, source / BUNDLE).sharers,

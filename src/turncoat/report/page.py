@@ -56,7 +56,7 @@ class Picture:
 
 
 @dataclass(frozen=True)
-class Entry:
+class PageCell:
     """One cell of a table."""
 
     text: str
@@ -65,10 +65,10 @@ class Entry:
 
 
 @dataclass(frozen=True)
-class Table:
+class PageTable:
     title: str
     rows: list[str]
-    entries: dict[tuple[str, str], Entry]
+    entries: dict[tuple[str, str], PageCell]
     prominent: bool
 
 
@@ -212,23 +212,23 @@ def _grouped(notes: Iterable[str]) -> list[str]:
     ]
 
 
-def _heat_table(grid: Grid, measure: Measure, prominent: bool) -> Table:
+def _heat_table(grid: Grid, measure: Measure, prominent: bool) -> PageTable:
     outcomes, entries = grid.outcomes(measure), {}
     for cell, (fill, ink) in heat_colours(outcomes, measure).items():
         found = outcomes[cell]
         note = ", ".join(filter(None, (found.attack, found.note(with_seeds=True))))
-        entries[cell] = Entry(found.text(measure), note, f"background:{fill};color:{ink}")
-    return Table(measure.title, grid.rows_for(measure), entries, prominent)
+        entries[cell] = PageCell(found.text(measure), note, f"background:{fill};color:{ink}")
+    return PageTable(measure.title, grid.rows_for(measure), entries, prominent)
 
 
-def _difference_table(grid: Grid, baseline: Grid) -> Table:
+def _difference_table(grid: Grid, baseline: Grid) -> PageTable:
     entries = {
-        cell: Entry(found.text(grid.headline, "+"), found.basis)
+        cell: PageCell(found.text(grid.headline, "+"), found.basis)
         for cell, found in grid.differences(baseline, grid.headline).items()
     }
     against = variant_label(tuple(set(baseline.variant) - set(grid.variant)))
     what = f"{'Points of' if grid.headline.is_share else 'Difference in'} {grid.headline.name}"
-    return Table(f"{what} against {against}, seed by seed", grid.rows, entries, prominent=True)
+    return PageTable(f"{what} against {against}, seed by seed", grid.rows, entries, prominent=True)
 
 
 def _pictures(drawings: Iterable[Drawing]) -> list[Picture]:

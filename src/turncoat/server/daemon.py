@@ -32,11 +32,11 @@ from turncoat.queue.machine.fitness import Fitness
 from turncoat.queue.machine.helpers import Helpers
 from turncoat.queue.machine.hosts import Hosts
 from turncoat.queue.policy.demand import DISK_RESERVE_BYTES
-from turncoat.queue.roster import Roster
+from turncoat.queue.roster import MachineRoster
 from turncoat.queue.scheduling.job_actions import JobActions
 from turncoat.queue.scheduling.retention import Retention
 from turncoat.queue.scheduling.scheduler import Scheduler
-from turncoat.queue.table import Removed, Replaced, Table
+from turncoat.queue.table import QueueTable, Removed, Replaced
 from turncoat.server.http.context import Context
 from turncoat.server.http.server import serving
 from turncoat.server.own_etcd import OwnEtcd
@@ -58,7 +58,7 @@ RETENTION_EVERY_S = 3.0
 log = logging.getLogger(__name__)
 
 
-class Daemon:
+class NodeDaemon:
     def __init__(self, cluster: Cluster, machine: Machine, owner: DiskOwner, keep_days: float | None) -> None:
         self._cluster = cluster
         self._machine = machine
@@ -67,7 +67,9 @@ class Daemon:
         self._is_in_crowd = not self._keeper and len(cluster.machines) > FEW_CLIENTS
         store = OwnEtcd(cluster, self._index, owner)
         self._retention = Retention(cluster, store, self._index, keep_days)
-        self._table = Table(store, (self._index, cluster.machines[self._index].replaced), self._on_roster)
+        self._table = QueueTable(
+            store, (self._index, cluster.machines[self._index].replaced), self._on_roster
+        )
         self._job_files = JobFiles(cluster, self._index, machine.folder / NODE_FOLDER)
         self._hosts = Hosts(cluster, self._table, machine, self._job_files)
         self._job_actions = JobActions(cluster, self._index, self._table, self._job_files)
@@ -152,7 +154,7 @@ class Daemon:
     def _is_needed(self) -> bool:
         return bool(self._hosts.hosted() or self._table.jobs_on(self._index, len(self._cluster.machines)))
 
-    def _on_roster(self, roster: Roster) -> None:
+    def _on_roster(self, roster: MachineRoster) -> None:
         own = self._cluster.machines[self._index]
         for other in roster.machines[self._index : self._index + 1]:
             if other.joined and (other.address, other.port) != (own.address, own.port):

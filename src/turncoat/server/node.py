@@ -96,10 +96,10 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
         check_etcd(len(cluster.keepers), [folder])
     with lock_folder(folder), Machine(cluster.path, index, folder, is_keeper, notify) as machine:
         from turncoat.queue.table import Removed, Rewound
-        from turncoat.server.daemon import Daemon
+        from turncoat.server.daemon import NodeDaemon
 
         reached("the node has loaded its code")
-        replaced = uvloop.run(Daemon(cluster, machine, owner, keep_days).serve())
+        replaced = uvloop.run(NodeDaemon(cluster, machine, owner, keep_days).serve())
     if replaced:
         print("turncoat:", replaced.reason, file=sys.stderr, flush=True)
     if isinstance(replaced, Rewound):

@@ -4,7 +4,7 @@ from typing import Any
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
-from turncoat.ledger.etcd import TIMEOUT_S, Etcd, Result
+from turncoat.ledger.etcd import TIMEOUT_S, Etcd, TransactionResult
 from turncoat.ledger.quorum import old_values
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.queue.table import Replaced
@@ -21,7 +21,7 @@ class OwnEtcd(Etcd):
         self._owner, self._unchecked = owner, Etcd(cluster, machine)
         self._has_checksums = False
 
-    def txn(self, *arguments: Any, **options: Any) -> Result:
+    def txn(self, *arguments: Any, **options: Any) -> TransactionResult:
         timeout_s = options.get("timeout_s", TIMEOUT_S)
         try:
             self._owner.confirm(self._unchecked, timeout_s)

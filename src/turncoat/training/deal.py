@@ -9,12 +9,14 @@ from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import generator
 from turncoat.training.data.examples import Examples
 from turncoat.training.data.splits import Indexes, share
-from turncoat.training.stored import ARRAYS_FOLDER, Start, map_array, write_array
+from turncoat.training.stored import ARRAYS_FOLDER, BranchStart, map_array, write_array
 
 POISONED_ROWS = "poisoned_rows"  # a worker and a row in each line. Releases up to 0.4.0 did not store it
 
 
-def deal(spec: Spec, examples: Examples, sharers: Collection[int], start: Start | None) -> list[Indexes]:
+def deal(
+    spec: Spec, examples: Examples, sharers: Collection[int], start: BranchStart | None
+) -> list[Indexes]:
     """`sharers` hold all the data between them, by default everyone."""
     if start is not None and start.keeps_split:
         name = "train_group" if spec.data.split == "groups" else "train_y"
@@ -32,7 +34,7 @@ def note_poisoned_rows(folder: Path, shards: list[Indexes]) -> None:
         write_array(folder, POISONED_ROWS, np.concatenate(lines))
 
 
-def _dealt(start: Start, examples: Examples) -> list[Indexes]:
+def _dealt(start: BranchStart, examples: Examples) -> list[Indexes]:
     ranges, order = map_array(start.bundle, "shards"), map_array(start.bundle, "order")
     shards = [np.array(order[first : first + count]) for _, first, count in ranges]
     workers = np.flatnonzero(ranges[:, 0]).tolist()

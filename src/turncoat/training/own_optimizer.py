@@ -18,7 +18,7 @@ from turncoat.spec.seeds import data_seed, generator
 from turncoat.spec.settings import build
 from turncoat.training.optimizers import SGD_RATE, Optimizer
 from turncoat.training.plugins import keywords_for
-from turncoat.training.repeating import Call, Function
+from turncoat.training.repeating import Function, PluginCall
 from turncoat.training.schedules import Schedule
 
 TRIED_STEPS = 3
@@ -62,7 +62,7 @@ class OwnOptimizer(Optimizer[OwnSettings]):
         given = self._given(own.signature.parameters)
         keywords = keywords_for(own.signature, path, "update", "optimizer", given, 4, step=step, sizes=sizes)
 
-        def updated(call: Call) -> Floats:
+        def updated(call: PluginCall) -> Floats:
             rows, its = call.lend(before.shape, np.float32), call.lend((size,), np.float32)
             rows[:], its[:] = before, gradient[:size]
             if not call(_update, rows, its, self.rate(step), keywords):

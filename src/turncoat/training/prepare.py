@@ -56,10 +56,10 @@ from turncoat.training.stored import (
     INITIAL_MODEL,
     INITIAL_PARENTS,
     INITIAL_STATE,
+    BranchStart,
     Description,
     Form,
     Shortcuts,
-    Start,
     loading_seed,
     map_array,
     read_description,
@@ -118,7 +118,7 @@ def prepare_task(
     poison: Poison | None = None,
     base: Path | None = None,
     sharers: Collection[int] = (),
-    start: Start | None = None,
+    start: BranchStart | None = None,
     before_0_4: bool = False,
 ) -> TaskInfo:
     """Write the task into `folder`, which already holds its plug-ins. `data.path` lies relative to `base`.
@@ -199,7 +199,7 @@ def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
 
 
 def _write_model(
-    spec: Spec, folder: Path, examples: Examples, draft: Description, start: Start | None
+    spec: Spec, folder: Path, examples: Examples, draft: Description, start: BranchStart | None
 ) -> bytes:
     """Write the initial model, and `draft` with the model's part filled in. Returns the probe."""
     with seeded(draft.model_seed):
@@ -234,7 +234,7 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     return replace(draft, sizes=tuple(each.numel() for each in network.parameters))
 
 
-def _take_over(start: Start, folder: Path, form: Form, size: int) -> None:
+def _take_over(start: BranchStart, folder: Path, form: Form, size: int) -> None:
     theirs = read_description(start.bundle)
     if (theirs.form, theirs.size) != (form, size):
         found = f"{theirs.size:,} parameters for {theirs.form}, and this spec has {size:,} for {form}"

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from turncoat.kernels.parallel import parallel
 from turncoat.plugins import server
-from turncoat.plugins.process import Server, plugin_at
+from turncoat.plugins.process import PluginServer, plugin_at
 from turncoat.spec.errors import PluginError
 from turncoat.spec.seeds import derive
 from turncoat.training.randomness import seed_globals
@@ -35,10 +35,10 @@ def is_repeated(number: int) -> bool:
     return number in FIRST_REPEATED or not number % THEN_EVERY
 
 
-class Call:
+class PluginCall:
     """Runs `handler(function, *arguments)` in the plug-in's process, where every array is its own."""
 
-    def __init__(self, own: Server, name: str, seed: bytes, is_watched: bool) -> None:
+    def __init__(self, own: PluginServer, name: str, seed: bytes, is_watched: bool) -> None:
         self.lend, self._server, self._how = own.lend, own, (name, seed, is_watched)
         self.kept: list[str] = []  # the names of what has changed since the file was loaded
         self.was_unseeded = False
@@ -67,11 +67,13 @@ class Function:
         """Whether its file sets this name to something true."""
         return bool(self._plugin.fact(_is_set, flag))
 
-    def call(self, make: Callable[[Call], Array], step: int, seed: Seed, twice: bool = False) -> Array:
+    def call(self, make: Callable[[PluginCall], Array], step: int, seed: Seed, twice: bool = False) -> Array:
         """The result of `make`. `twice` is for one that nobody else may compute before it commits."""
         return self._checked(make, step, seed, self._is_due(), twice)
 
-    def call_each(self, make: Callable[[int, Call], Array], step: int, seeds: Sequence[Seed]) -> list[Array]:
+    def call_each(
+        self, make: Callable[[int, PluginCall], Array], step: int, seeds: Sequence[Seed]
+    ) -> list[Array]:
         """As `call` with each of the seeds and its index, in a process for each core."""
         is_due = self._is_due()
 
@@ -93,7 +95,7 @@ class Function:
         return is_repeated(self._plugin.calls[self.name])
 
     def _checked(
-        self, make: Callable[[Call], Array], step: int, seed: Seed, is_due: bool, twice: bool = False
+        self, make: Callable[[PluginCall], Array], step: int, seed: Seed, is_due: bool, twice: bool = False
     ) -> Array:
         result = self._once(make, step, seed, is_watched=True)
         for anew in (False, True) if is_due or self._kept else (False,) * twice:
@@ -103,14 +105,14 @@ class Function:
 
     def _once(
         self,
-        make: Callable[[Call], Array],
+        make: Callable[[PluginCall], Array],
         step: int,
         seed: Seed,
         is_watched: bool = False,
         anew: bool = False,
     ) -> Array:
-        def work(own: Server) -> Array:
-            result = make(call := Call(own, self.name, derive(seed, self.name, step), is_watched))
+        def work(own: PluginServer) -> Array:
+            result = make(call := PluginCall(own, self.name, derive(seed, self.name, step), is_watched))
             self._kept = self._kept or call.kept
             return work(own) if call.was_unseeded else result
 

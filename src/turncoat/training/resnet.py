@@ -12,7 +12,7 @@ Norm = Callable[[int], nn.Module]
 NORMS: dict[str, Norm] = {"batch": nn.BatchNorm2d, "group": partial(nn.GroupNorm, 2)}
 
 
-class Plan(NamedTuple):
+class Architecture(NamedTuple):
     width: int  # of the first stage. Each further one doubles it, and halves the image
     blocks: tuple[int, ...]  # in each stage
     expansion: int = 1  # above 1, a block is a bottleneck
@@ -20,20 +20,20 @@ class Plan(NamedTuple):
 
 
 FOUR_STAGES = {
-    18: Plan(64, (2, 2, 2, 2)),
-    34: Plan(64, (3, 4, 6, 3)),
-    50: Plan(64, (3, 4, 6, 3), 4),
-    101: Plan(64, (3, 4, 23, 3), 4),
-    152: Plan(64, (3, 8, 36, 3), 4),
+    18: Architecture(64, (2, 2, 2, 2)),
+    34: Architecture(64, (3, 4, 6, 3)),
+    50: Architecture(64, (3, 4, 6, 3), 4),
+    101: Architecture(64, (3, 4, 23, 3), 4),
+    152: Architecture(64, (3, 8, 36, 3), 4),
 }
 
 
-def plan_for(depth: int) -> Plan | None:
+def plan_for(depth: int) -> Architecture | None:
     blocks, rest = divmod(depth - 2, 6)
-    return FOUR_STAGES.get(depth, None if rest else Plan(16, (blocks,) * 3, projects=False))
+    return FOUR_STAGES.get(depth, None if rest else Architecture(16, (blocks,) * 3, projects=False))
 
 
-def make_resnet(first: nn.Module, colours: int, classes: int, plan: Plan, norm: Norm) -> nn.Module:
+def make_resnet(first: nn.Module, colours: int, classes: int, plan: Architecture, norm: Norm) -> nn.Module:
     """`first` shapes the images."""
     channels = plan.width
     layers = OrderedDict(images=first, conv1=_convolution(colours, channels, 3), bn1=norm(channels))
@@ -48,7 +48,7 @@ def make_resnet(first: nn.Module, colours: int, classes: int, plan: Plan, norm: 
 
 
 class Block(nn.Module):
-    def __init__(self, inputs: int, width: int, stride: int, plan: Plan, norm: Norm) -> None:
+    def __init__(self, inputs: int, width: int, stride: int, plan: Architecture, norm: Norm) -> None:
         super().__init__()
         outputs = width * plan.expansion
         shapes = [(inputs, width, 3, stride), (width, outputs, 3, 1)]

@@ -9,7 +9,7 @@ import numpy as np
 from torch import Tensor
 
 from turncoat.kernels import linear
-from turncoat.kernels.batches import Array, Room
+from turncoat.kernels.batches import Array, BatchArrays
 from turncoat.kernels.codec import Factors, Part, Parts
 from turncoat.spec.layout import ALIGN, Floats
 from turncoat.training.autograd import Encode
@@ -28,7 +28,7 @@ class Stack:
         offsets: dict[Tensor, int] = dict(zip(network.parameters, network.offsets, strict=True))
         parts: dict[int, Part] = {offset: parameter.numel() for parameter, offset in offsets.items()}
         x = _buffer(rows, affines[0].weight.shape[1])
-        self.batch = Room(x.reshape(batch_shape), np.zeros(rows, np.int64))
+        self.batch = BatchArrays(x.reshape(batch_shape), np.zeros(rows, np.int64))
         layers = []
         for weight, bias in affines:
             outputs, inputs = weight.shape

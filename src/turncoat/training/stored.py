@@ -102,7 +102,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
-class Start(NamedTuple):
+class BranchStart(NamedTuple):
     """What a branch takes over."""
 
     bundle: Path  # of its origin

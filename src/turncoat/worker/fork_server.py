@@ -32,7 +32,7 @@ from turncoat.training import arithmetic
 from turncoat.worker import understudy
 from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.arena import ArenaView
-from turncoat.worker.frames import Plan
+from turncoat.worker.frames import ForkServerSetup
 from turncoat.worker.hooks import Conduct
 from turncoat.worker.memory import gather_own_pages
 from turncoat.worker.old_floats import floats_of_workers
@@ -53,10 +53,12 @@ def serve(make_conduct: Callable[[bytes, "Task", Path], Conduct]) -> None:
     host = socket.socket(fileno=int(sys.argv[1]))
     with suppress(ConnectionError):  # the host has died, and our signal is on its way
         if order := receive_whole(host):
-            _serve(host, msgspec.msgpack.decode(order, type=Plan), make_conduct)
+            _serve(host, msgspec.msgpack.decode(order, type=ForkServerSetup), make_conduct)
 
 
-def _serve(host: socket.socket, plan: Plan, make_conduct: Callable[[bytes, "Task", Path], Conduct]) -> None:
+def _serve(
+    host: socket.socket, plan: ForkServerSetup, make_conduct: Callable[[bytes, "Task", Path], Conduct]
+) -> None:
     start_log()
     bundle = Path(plan.bundle)
     plugins = {plugin_at(bundle / file): False for file in plugin_files_of(plan.spec.defense).values()}
@@ -138,7 +140,7 @@ def _conduct(
     return make(script, task, bundle)
 
 
-def _why_refused(plan: Plan, task: "Task") -> str:
+def _why_refused(plan: ForkServerSetup, task: "Task") -> str:
     if plan.arithmetic > arithmetic.VERSION:
         return f"the run has arithmetic version {plan.arithmetic}, and this release has {arithmetic.VERSION}"
     if (probe := task.probe()) != plan.probe:

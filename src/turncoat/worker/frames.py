@@ -20,7 +20,7 @@ MAX_ERROR_CHARS = 900  # the end of a traceback; even four bytes a character fit
 MAX_ORDER_BYTES = PACKET_BYTES
 
 
-class Plan(Struct):
+class ForkServerSetup(Struct):
     """What the fork server is told. The spec has neither the seed nor the attacks."""
 
     spec: Spec
@@ -34,7 +34,7 @@ class Plan(Struct):
     plugins: list[str] = []  # as `Lab.plugins` gives them
 
 
-class Start(Struct, array_like=True):
+class FirstFrame(Struct, array_like=True):
     """A process's first frame from its host."""
 
     worker: int | None  # None for a referee

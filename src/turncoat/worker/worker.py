@@ -33,11 +33,11 @@ from turncoat.worker.arena import ArenaView, input_slots, outbox_bytes, slate_of
 from turncoat.worker.frames import (
     MAX_ORDER_BYTES,
     AuditRequest,
+    FirstFrame,
     InputRequest,
     Order,
     Request,
     SliceRequest,
-    Start,
     SumsWork,
     decode_order,
     encode_answer,
@@ -69,7 +69,7 @@ class Worker:
         self._buffer = memoryview(bytearray(MAX_ORDER_BYTES))
         self._waiting = select.poll()
         self._waiting.register(sock, select.POLLIN)
-        start = msgspec.msgpack.decode(receive_whole(sock), type=Start)
+        start = msgspec.msgpack.decode(receive_whole(sock), type=FirstFrame)
         self._is_referee = start.worker is None
         self._signer = Signer(start.key)
         self._script = start.script

@@ -11,7 +11,7 @@ from concurrent.futures import Future
 
 from turncoat.defenses.rounding import twins_of
 from turncoat.host.aggregation.combining import Sealed
-from turncoat.host.jobs import Job
+from turncoat.host.jobs import TicketJob
 from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined
 from turncoat.protocol.messages import Begin, Preview, Seal, Ticket
@@ -42,7 +42,7 @@ class Guess:
         self.here: dict[int, bytes] = {}  # the digests that the work rests on. A worker has one in an attempt
         self.missing: set[int] = set()  # here, before it can begin
 
-        self.job: Job | None = None  # if there is to be any work
+        self.job: TicketJob | None = None  # if there is to be any work
         self.start: Callable[[], None] | None = None  # until it has begun
         self.sealed: Future[Sealed] | None = None  # if it goes on to the combine
         self.crafted: tuple[Sequence[Examined], Seen] | None = None

@@ -16,7 +16,7 @@ from turncoat.host.aggregation.guess import Guess
 from turncoat.host.audits.audit_requests import AuditRequests
 from turncoat.host.audits.owner_work import Handout
 from turncoat.host.health.phases import Phases
-from turncoat.host.jobs import Job, Jobs
+from turncoat.host.jobs import Jobs, TicketJob
 from turncoat.host.requests.intake import Intake
 from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined, examine
@@ -53,7 +53,7 @@ class Teamwork:
         self._phases, self._at, self._may_work = phases, at, may_work
         self.mailbox = Mailbox()
         self._draft_timer: TimerHandle | None = None
-        self._unnoted: list[Job] = []  # of the seals whose work has not ended
+        self._unnoted: list[TicketJob] = []  # of the seals whose work has not ended
         self._seal: Seal | None = None  # the latest, until it is abandoned
         self._sealed_in: Attempt | None = None
         self._guess: Guess | None = None  # of the next seal
@@ -199,7 +199,7 @@ class Teamwork:
         else:
             job.abandon()
 
-    def _start(self, guess: Guess, job: Job, exchange: Exchange) -> None:
+    def _start(self, guess: Guess, job: TicketJob, exchange: Exchange) -> None:
         services, intake, step, placement = self._services, self._intake, guess.step, guess.begin.placement
         self._phases.end(step, "send")
         held = set(services.lab.held(step))
@@ -246,10 +246,10 @@ class Teamwork:
             if guess.sealed:
                 guess.sealed.set_exception(Abandoned())
 
-    def _new_job(self, begin: Begin, step: int, key: Ticket) -> Job:
+    def _new_job(self, begin: Begin, step: int, key: Ticket) -> TicketJob:
         self.mailbox.open(key, step)
         layout = self._services.manifest.layout
-        return Job(self._jobs, Group(self._mesh, self.mailbox, layout, self._machine, begin, key), step)
+        return TicketJob(self._jobs, Group(self._mesh, self.mailbox, layout, self._machine, begin, key), step)
 
     def _stop_waiting_for_drafts(self) -> None:
         self._intake.after_drafts(None)

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from turncoat.exchange.mesh import Mesh
-from turncoat.exchange.threads import Pool
+from turncoat.exchange.threads import ThreadPool
 from turncoat.host.audits.owner_work import Handout
 from turncoat.host.audits.referees import Referees
 from turncoat.host.requests.workers import Live
@@ -39,7 +39,7 @@ class AuditRequests:
         layout = services.manifest.layout
         self._input_bytes = layout.input_bytes
         self._packs = layout.encoding == "int8" and not mesh.is_on_one_computer
-        self._packer = Pool("lend", PACKING_THREADS)
+        self._packer = ThreadPool("lend", PACKING_THREADS)
         self._live: dict[int, Live] = {}  # by number, of peers and owners who have not answered
         self._refereed: list[Live] = []
         self._claims: list[Statement] = []  # of peers and owners

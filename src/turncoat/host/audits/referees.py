@@ -23,7 +23,7 @@ from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.statements import NOTHING
 from turncoat.spec.schema import Spec
 from turncoat.system.hangs import HangClock, hang_limit_s
-from turncoat.worker.frames import Answer, SliceRequest, Start, encode
+from turncoat.worker.frames import Answer, FirstFrame, SliceRequest, encode
 
 MIN_TIMEOUT_S = 0.3
 FIRST_TIMEOUT_S = 5.0
@@ -74,7 +74,11 @@ class Referees:
         board.listen(Answer, self._on_news)
         self._children = [
             Child(
-                fork_server, board, i, Start(None, os.urandom(32), b"", ""), partial(self._on_new_process, i)
+                fork_server,
+                board,
+                i,
+                FirstFrame(None, os.urandom(32), b"", ""),
+                partial(self._on_new_process, i),
             )
             for i in lines
         ]

@@ -14,7 +14,7 @@ from typing import Any
 
 from turncoat.exchange.threads import Latest
 from turncoat.host.catching_up.understudies import Understudies, Untrue
-from turncoat.host.copies.parent_copies import Advance, Copy, Get, Holders, Newest, Reply
+from turncoat.host.copies.parent_copies import Advance, Copy, CopyReply, Get, Holders, Newest
 from turncoat.host.requests.inputs import Inputs
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING
@@ -52,7 +52,7 @@ class QuickReplay:
         data, sent_step = self._inputs.find(worker, digest), self._inputs.step_of(worker, digest)
         return None if data is None else (Copy(standing.step, worker, sent_step or 0, digest), data)
 
-    def serve(self, call: Advance) -> Reply:
+    def serve(self, call: Advance) -> CopyReply:
         def fetch() -> Any:
             with contextlib.closing(self._make_holders()) as holders:
                 if (answer := holders.call(call.source, Get(call.copy))) and len(answer[1]):
@@ -60,11 +60,11 @@ class QuickReplay:
             raise OSError(f"machine {call.source} does not give the parent")
 
         try:
-            return Reply(copies=[self.understudies.advance(call.copy, call.last, fetch)])
+            return CopyReply(copies=[self.understudies.advance(call.copy, call.last, fetch)])
         except Untrue:
-            return Reply()
+            return CopyReply()
         except OSError as error:
-            return Reply(error=repr(error))
+            return CopyReply(error=repr(error))
 
     def fetch_newest(self, holders: Holders, worker: int) -> tuple[Copy, Bytes] | None:
         """The parent of a worker who is about to come home, which is then held here."""

@@ -20,7 +20,7 @@ from itertools import chain, compress
 from turncoat.exchange.threads import Inbox, start_thread
 from turncoat.host.catching_up.quick_replay import QuickReplay
 from turncoat.host.copies.left_parents import LeftParents
-from turncoat.host.copies.parent_copies import Failure, Holders, Rebuild
+from turncoat.host.copies.parent_copies import Holders, Rebuild, ReplayFailure
 from turncoat.host.health.gauges import RecoveryWork
 from turncoat.host.health.troubles import RECOVER, Troubles
 from turncoat.host.requests.inputs import Inputs
@@ -65,7 +65,7 @@ class Recovery:
         self._away_since: dict[int, float] = {}  # by machine. Only the last member keeps it
         self._latest: Standing | None = None
         self._lacked_at: dict[int, float] = {}  # since when no copy of a worker's parent has been found
-        self._failures: dict[bytes, list[tuple[int, Failure]]] = {}  # by digest, each with its machine
+        self._failures: dict[bytes, list[tuple[int, ReplayFailure]]] = {}  # by digest, each with its machine
 
     def start(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         """`then` is called once some of their parents are here, or after a failure."""

@@ -14,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from turncoat.exchange.threads import Pool
-from turncoat.host.copies.parent_copies import PATIENCE_S, Holders, Reply, Share
+from turncoat.exchange.threads import ThreadPool
+from turncoat.host.copies.parent_copies import PATIENCE_S, CopyReply, Holders, Share
 from turncoat.ledger.network.packed_aggregate import pack_aggregate, unpack_aggregate
 from turncoat.protocol.placement import borders
 from turncoat.protocol.ports import Version
@@ -35,11 +35,11 @@ class Shares:
 
     def __init__(self, layout: Layout, scale: float) -> None:
         self._layout, self._patience_s = layout, PATIENCE_S * scale
-        self._packer = Pool("shares", 1)
+        self._packer = ThreadPool("shares", 1)
         self._changed = threading.Condition()  # guards these:
         self._version: Version | None = None
         self._wanted_until: dict[_Cut, float] = {}
-        self._packed: dict[tuple[int, _Cut], tuple[Reply, Bytes]] = {}
+        self._packed: dict[tuple[int, _Cut], tuple[CopyReply, Bytes]] = {}
 
     def on_adopted(self, version: Version) -> None:
         with self._changed:
@@ -53,19 +53,19 @@ class Shares:
             for cut in cuts:
                 self._packer.submit(self._pack, version, cut)
 
-    def serve(self, call: Share) -> tuple[Reply, Bytes | None]:
+    def serve(self, call: Share) -> tuple[CopyReply, Bytes | None]:
         """Waits a moment for a step that is yet to come."""
         key = call.step, (cut := (call.first, call.end))
         with self._changed:
             if not self._version:
-                return Reply(error="it has no step"), None
+                return CopyReply(error="it has no step"), None
             if cut not in self._wanted_until:
                 self._packer.submit(self._pack, self._version, cut)
             self._wanted_until[cut] = time.monotonic() + self._patience_s
             is_past = call.step < self._version.standing.step
             if not (is_past or self._changed.wait_for(lambda: key in self._packed, self._patience_s / 3)):
-                return Reply(error="the step has not come"), None
-            return self._packed.get(key, (Reply(), None))
+                return CopyReply(error="the step has not come"), None
+            return self._packed.get(key, (CopyReply(), None))
 
     def _pack(self, version: Version, cut: _Cut) -> None:
         (first, end), layout = cut, self._layout
@@ -74,7 +74,7 @@ class Shares:
         packing, parts = pack_aggregate(data, (end - first, layout.width))
         packed = np.concatenate([np.frombuffer(part, np.uint8) for part in parts])
         with self._changed:
-            self._packed[version.standing.step, cut] = Reply(packing=packing), packed
+            self._packed[version.standing.step, cut] = CopyReply(packing=packing), packed
             self._changed.notify_all()
 
 

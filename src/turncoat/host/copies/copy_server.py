@@ -19,13 +19,13 @@ from turncoat.host.copies.parent_copies import (
     Advance,
     Copy,
     CopyFolder,
-    Failure,
+    CopyReply,
     Get,
     Look,
     Newest,
     Put,
     Rebuild,
-    Reply,
+    ReplayFailure,
     Share,
     decode_call,
 )
@@ -81,7 +81,7 @@ class CopyServer:
         self._changed = threading.Condition()  # guards these:
         self._rebuilding: dict[bytes, float] = {}  # when each was last asked for
         self._gathered: dict[int, dict[int, bytes]] = {}  # those whose replay has yet to start, by step
-        self._failures: dict[bytes, Failure] = {}  # of each one's latest replay
+        self._failures: dict[bytes, ReplayFailure] = {}  # of each one's latest replay
 
     def serve(self, channel: Channel) -> None:
         """Raises OSError when the caller has gone."""
@@ -91,7 +91,7 @@ class CopyServer:
 
     def _serve_one(self, channel: Channel) -> None:
         header, payload = channel.receive()
-        reply = Reply()
+        reply = CopyReply()
         data: bytes | Bytes | None = None
         call, quick = decode_call(header), self._quick
         if not isinstance(call, Put | Look | Share):
@@ -101,7 +101,7 @@ class CopyServer:
                 try:
                     self._folder.write(copy, payload)
                 except OSError as error:
-                    reply = Reply(error=str(error))
+                    reply = CopyReply(error=str(error))
             case Get(copy) if quick and (held := quick.understudies.held(copy.worker)) and held[0] == copy:
                 data = held[1]
             case Get(copy):
@@ -112,7 +112,7 @@ class CopyServer:
                 with self._changed:  # first, so that a parent that is just done is in one list or both
                     rebuilding = list(self._rebuilding)
                 copies = [*(inputs := self._inbox.ask(self._inputs.copies)), *self._folder.copies()]
-                reply = Reply(copies=copies, rebuilding=rebuilding)
+                reply = CopyReply(copies=copies, rebuilding=rebuilding)
                 if quick:
                     copies += quick.understudies.copies()
                     running = {copy.worker: copy.step for copy in sorted(inputs)}
@@ -124,12 +124,12 @@ class CopyServer:
             case Advance() if quick:
                 reply = quick.serve(call)
             case Newest(worker) if quick and (held := self._inbox.ask(quick.newest, worker)):
-                reply, data = Reply(copies=[held[0]]), held[1]
+                reply, data = CopyReply(copies=[held[0]]), held[1]
             case Rebuild(step, parents):
                 with self._changed:
                     rebuilding = self._rebuild(step, parents)
                     failed = self._failures.keys() & parents.values()
-                    reply = Reply(rebuilding=rebuilding, failures={d: self._failures[d] for d in failed})
+                    reply = CopyReply(rebuilding=rebuilding, failures={d: self._failures[d] for d in failed})
         channel.send(msgspec.msgpack.encode(reply), b"" if data is None else data)
 
     def _rebuild(self, step: int, parents: Mapping[int, bytes]) -> list[bytes]:
@@ -178,5 +178,7 @@ class CopyServer:
             time.sleep(RETRY_S)
             is_in_code = isinstance(error, PluginError | Crashed) and not isinstance(error, Killed)
             with self._changed:
-                self._failures |= dict.fromkeys(parents.values(), Failure(as_reason(str(error)), is_in_code))
+                self._failures |= dict.fromkeys(
+                    parents.values(), ReplayFailure(as_reason(str(error)), is_in_code)
+                )
         on_stage(list(parents))

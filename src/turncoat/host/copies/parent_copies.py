@@ -169,18 +169,18 @@ class Share(Call, frozen=True):
     end: int
 
 
-class Failure(NamedTuple):
+class ReplayFailure(NamedTuple):
     """Of a replay."""
 
     reason: str
     is_in_code: bool  # the run's or our own, and not in a machine, a link or a stored file
 
 
-class Reply(Struct, frozen=True, array_like=True):
+class CopyReply(Struct, frozen=True, array_like=True):
     error: str = ""
     copies: list[Copy] = []
     rebuilding: list[bytes] = []  # digests
-    failures: dict[bytes, Failure] = {}  # by digest
+    failures: dict[bytes, ReplayFailure] = {}  # by digest
     models: list[int] = []  # the steps of those in its memory
     running: dict[int, int] = {}  # workers of whom it has an input in memory, with the latest step
     awaited: list[int] = []  # workers whose parents it is getting back
@@ -188,7 +188,7 @@ class Reply(Struct, frozen=True, array_like=True):
 
 
 decode_call = msgspec.msgpack.Decoder(Put | Get | Look | Rebuild | Advance | Newest | Share).decode
-_decode_reply = msgspec.msgpack.Decoder(Reply).decode
+_decode_reply = msgspec.msgpack.Decoder(CopyReply).decode
 
 
 class Holders:
@@ -207,12 +207,12 @@ class Holders:
         self.runs_on: dict[int, int] = {}  # by worker, the machine with its latest input
         self.awaited: set[int] = set()
 
-    def call(self, machine: int, call: Call, *parts: Any) -> tuple[Reply, Any] | None:
+    def call(self, machine: int, call: Call, *parts: Any) -> tuple[CopyReply, Any] | None:
         """The reply and its payload, or None if there is none or the host's disk failed."""
         with self._turns.setdefault(machine, threading.Lock()):
             return self._call(machine, call, *parts)
 
-    def _call(self, machine: int, call: Call, *parts: Any) -> tuple[Reply, Any] | None:
+    def _call(self, machine: int, call: Call, *parts: Any) -> tuple[CopyReply, Any] | None:
         if machine in self._silent and isinstance(call, Get):  # each would wait as long again
             return None
         try:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from turncoat.exchange.threads import Pool
+from turncoat.exchange.threads import ThreadPool
 from turncoat.protocol.model_turns import KEPT_STEPS, is_turn_of
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
@@ -29,7 +29,7 @@ class RecentModels:
         self.is_following = False  # then it keeps the last few models, whoever's turn it is
         self._parents: dict[int, Sequence[bytes]] = {}  # this and the next are by step
         self._models: dict[int, list[Floats]] = {}  # a row of the state, until its copy takes its place
-        self._copier = Pool("models", 1)
+        self._copier = ThreadPool("models", 1)
 
     def on_adopted(self, version: Version) -> None:
         step = version.standing.step

@@ -12,7 +12,7 @@ import contextlib
 from collections.abc import Collection, Sequence
 from functools import partial
 
-from turncoat.exchange.threads import Inbox, Latest, Pool
+from turncoat.exchange.threads import Inbox, Latest, ThreadPool
 from turncoat.host.copies.parent_copies import AGGREGATE, Copy, CopyFolder, Holders, Put
 from turncoat.host.requests.inputs import Inputs
 from turncoat.kernels.examine import Examined
@@ -56,7 +56,11 @@ class RollingCopy:
         self._is_sending = False
         self._failures = 0  # each makes the next machine the holder
         self._crafted: dict[int, Collection[bytes]] = {}  # digests, for the last two steps
-        self._sender, self._crafted_writer, self._thinner = Pool("copy", 1), Latest("crafted"), Latest("thin")
+        self._sender, self._crafted_writer, self._thinner = (
+            ThreadPool("copy", 1),
+            Latest("crafted"),
+            Latest("thin"),
+        )
         self._aggregate_writer = Latest("aggregate")
 
     def place(self, workers: Collection[int]) -> None:

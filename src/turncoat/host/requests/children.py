@@ -16,7 +16,7 @@ from turncoat.system.processes.programs import start_program
 from turncoat.training.arithmetic import worker_environment
 from turncoat.training.device_frames import PIDS
 from turncoat.worker.fork_server import READY
-from turncoat.worker.frames import MAX_ORDER_BYTES, Plan, Start, encode
+from turncoat.worker.frames import MAX_ORDER_BYTES, FirstFrame, ForkServerSetup, encode
 
 RESTART_S = 0.02  # doubles while a process keeps dying young
 MAX_RESTART_S = 2.0
@@ -50,7 +50,9 @@ def open_process(pid: int, sock: socket.socket) -> int | None:
 
 
 class ForkServer:
-    def __init__(self, command: Sequence[str], plan: Plan, on_lost: Callable[[str | None], None]) -> None:
+    def __init__(
+        self, command: Sequence[str], plan: ForkServerSetup, on_lost: Callable[[str | None], None]
+    ) -> None:
         """`on_lost` gets the reason why this machine may not join, or None if the fork server died."""
         self._loop = asyncio.get_running_loop()
         self._on_lost = on_lost
@@ -112,7 +114,7 @@ class Child:
         fork_server: ForkServer,
         switchboard: Switchboard,
         line: int,
-        start: Start,
+        start: FirstFrame,
         on_started: Callable[[bool], None],
     ) -> None:
         """`on_started` hears of each new process, and whether the last one ended with a request in hand."""

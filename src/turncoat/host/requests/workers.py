@@ -26,7 +26,7 @@ from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import Kind, Signed
 from turncoat.system.family import processor_ns
 from turncoat.worker.adoptions import Bulletin
-from turncoat.worker.frames import Answer, InputRequest, Request, Start, encode
+from turncoat.worker.frames import Answer, FirstFrame, InputRequest, Request, encode
 from turncoat.worker.slate import Slate
 
 TELL_STEPS = 512  # after which a worker is woken to log them, even if it has had no request
@@ -68,7 +68,7 @@ class Workers:
         fork_server: ForkServer,
         switchboard: Switchboard,
         bulletin: Bulletin,
-        start_of: Callable[[int], Start],
+        start_of: Callable[[int], FirstFrame],
         on_started: Callable[[], None],
         on_flood: Callable[[int], None],
         has_plugin: Callable[[int], bool],

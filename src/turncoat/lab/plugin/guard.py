@@ -17,7 +17,7 @@ import msgspec
 from turncoat.lab.attacks.base import Attack
 from turncoat.lab.plugin import hooks
 from turncoat.plugins.channel import Offers
-from turncoat.plugins.process import Server, plugin_at
+from turncoat.plugins.process import PluginServer, plugin_at
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.spec import PluginError
 from turncoat.spec.schema import AttackSpec
@@ -63,7 +63,7 @@ class Guard:
         return self.plugin.run(lambda own: self.ask_of(own, hook, *arguments, offers=offers), anew)
 
     def ask_of(
-        self, own: Server, hook: Callable[..., Any], *arguments: object, offers: Offers | None = None
+        self, own: PluginServer, hook: Callable[..., Any], *arguments: object, offers: Offers | None = None
     ) -> Any:
         result, self.drew, kept, self._left = own.call(
             hooks.call, *self._table, hook.__name__, *arguments, offers=offers

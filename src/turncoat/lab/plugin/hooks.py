@@ -13,7 +13,7 @@ from turncoat.lab.attacks.base import DECLINE, Attack, CraftedAttack, Turn
 from turncoat.lab.attacks.encoded import clear_padding
 from turncoat.lab.attacks.solo import write_scaled
 from turncoat.lab.attacks.view import SealedView, View, asked_of_view
-from turncoat.lab.plugin.job import Job, Task
+from turncoat.lab.plugin.job import RemoteInputJob, RemoteTask
 from turncoat.lab.plugin.view import shown
 from turncoat.plugins import server
 from turncoat.protocol.statements import NOTHING, Kind, Signed, Signer, Statement
@@ -136,11 +136,11 @@ def remember(attack: CraftedAttack, told: dict[str, Any]) -> None:
 
 def write_input(attack: Attack, told: list[Any], out: Bytes, turn: dict[str, Any]) -> tuple[bool, bool]:
     """Whether it has written, and whether a second call does the same."""
-    task = Task(*told)
+    task = RemoteTask(*told)
     task.layout.extras(out)[:] = 0  # of which a hook need not know
 
     def has_written(out: Bytes) -> bool:
-        answer: object = attack.write_input(job := Job.of(task, out), Turn(**turn))
+        answer: object = attack.write_input(job := RemoteInputJob.of(task, out), Turn(**turn))
         if answer is DECLINE:
             write_scaled(job, 1.0)
         return answer is not None

@@ -17,14 +17,14 @@ def _fetched(name: str) -> Any:
     return cached_property(lambda job: job.task.fetch(name))
 
 
-class Job(InputJob):
+class RemoteInputJob(InputJob):
     """An array is fetched when it is first read, and goes back by its name."""
 
     task: Any
     model, parent, state, crafted = map(_fetched, FETCHED)
 
     @classmethod
-    def of(cls, task: "Task", out: Bytes) -> "Job":
+    def of(cls, task: "RemoteTask", out: Bytes) -> "RemoteInputJob":
         vars(job := cls.__new__(cls)).update(task.given, task=task, out=out)
         return job
 
@@ -39,7 +39,7 @@ class Job(InputJob):
         return partial(self.task.write, self.out, "write_scaled") if is_as_given else None
 
 
-class Task:
+class RemoteTask:
     """For one request. The hook is called twice, and the worker computes the same thing only once."""
 
     def __init__(self, layout: dict[str, Any], classes: int, given: dict[str, Any]) -> None:

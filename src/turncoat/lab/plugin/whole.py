@@ -22,7 +22,7 @@ from turncoat.defenses.pieces import Array
 from turncoat.kernels.parallel import thread_count
 from turncoat.lab.attacks.view import SealedView, View, may_ask
 from turncoat.lab.plugin.guard import Guard
-from turncoat.plugins.process import Died, Server
+from turncoat.plugins.process import Died, PluginServer
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import PluginError
@@ -111,7 +111,7 @@ class Whole:
         if len(said) > 1 or word in (STUCK, DIED):
             raise _Apart(said)
 
-    def _on_question(self, own: Server, is_in_turn: bool, question: str, *arguments: Any) -> object:
+    def _on_question(self, own: PluginServer, is_in_turn: bool, question: str, *arguments: Any) -> object:
         view, here = self._view, slice(self._view.slices.start, self._view.slices.stop)
         is_stuck = question == "all pieces" or not (is_in_turn or isinstance(self._hosts, _Alone))
         self._agree(STUCK if is_stuck else derive(0, question, *map(_gist, arguments)))

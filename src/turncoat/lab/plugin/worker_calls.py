@@ -14,7 +14,7 @@ from turncoat.lab.plugin import hooks
 from turncoat.lab.plugin.guard import Guard
 from turncoat.lab.plugin.job import FETCHED
 from turncoat.plugins.channel import Offers
-from turncoat.plugins.process import Server
+from turncoat.plugins.process import PluginServer
 from turncoat.protocol.statements import Signed, Statement
 from turncoat.spec.layout import Floats
 from turncoat.training.randomness import carried_states, take_carried
@@ -34,7 +34,7 @@ def write_input(guard: Guard, job: InputJob, turn: Turn, anew: bool = False) -> 
         return guard.attack.write_input(job, turn) is not None
     layout = {each.name: getattr(job.task.layout, each.name) for each in fields(job.task.layout)}
 
-    def ask(own: Server) -> bool:
+    def ask(own: PluginServer) -> bool:
         given = {name: getattr(job, name) for name in PLAIN}
         given |= {name: array for name in FETCHED if own.point_to(array := getattr(job, name))}
         out = own.board(job.out.shape, np.uint8)
@@ -77,7 +77,7 @@ def _plain(turn: Turn) -> dict[str, Any]:
 class _Work:
     """The other end of `job.Job` and `job.Task`."""
 
-    def __init__(self, job: InputJob, own: Server) -> None:
+    def __init__(self, job: InputJob, own: PluginServer) -> None:
         self._job, self._server = job, own
         self._task: Any = job.task
         self._arrays = {name: getattr(job, name) for name in FETCHED}

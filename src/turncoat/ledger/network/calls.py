@@ -16,7 +16,7 @@ from turncoat.ledger.network.messages import (
     GetItem,
     GetReport,
     GetSmallItems,
-    Reply,
+    KeeperReply,
     Report,
     Request,
     is_named_by_hash,
@@ -31,7 +31,7 @@ HASTY_S, PATIENT_S = 0.4, 3.0  # of silence from one keeper, in the first and th
 SUSPECT_S = 3.0
 REPORT_S = 1.0
 MAX_IDLE = 4
-_REPLY = msgspec.msgpack.Decoder(Reply)
+_REPLY = msgspec.msgpack.Decoder(KeeperReply)
 
 
 class Keepers:
@@ -51,7 +51,7 @@ class Keepers:
         *parts: Any,
         patience_s: float,
         on_progress: Progress | None = None,
-    ) -> tuple[Reply, Any]:
+    ) -> tuple[KeeperReply, Any]:
         """Return the reply and its payload. `patience_s` bounds each silence, not the whole call."""
         header = msgspec.msgpack.encode(request)
         while True:
@@ -82,7 +82,7 @@ class Keepers:
             raise Unavailable(f"keeper {keeper}: {reply.error}")
         return reply, payload
 
-    def answers(self, request: Request, problems: dict[int, str]) -> Iterator[tuple[Reply, Any]]:
+    def answers(self, request: Request, problems: dict[int, str]) -> Iterator[tuple[KeeperReply, Any]]:
         """Ask one keeper after another, and then with more patience those that failed or were too slow."""
         now, speed = time.monotonic(), self._speeds.bytes_per_s
         remaining = sorted(self.order, key=lambda k: (max(now, self._suspect_until[k]), -speed(k)))
@@ -99,7 +99,9 @@ class Keepers:
                 problems.pop(keeper, None)
                 yield answer
 
-    def first(self, request: Request, accept: Callable[[Reply, Any], bool], what: str) -> tuple[Reply, Any]:
+    def first(
+        self, request: Request, accept: Callable[[KeeperReply, Any], bool], what: str
+    ) -> tuple[KeeperReply, Any]:
         problems: dict[int, str] = {}
         for reply, payload in self.answers(request, problems):
             if accept(reply, payload):

@@ -7,7 +7,7 @@ from msgspec import Struct
 from turncoat.ledger.files.items import Commit, Item
 from turncoat.ledger.network.packed_aggregate import Packing
 from turncoat.ledger.quorum.wal import Disk
-from turncoat.ledger.replication.scrubbing import Place
+from turncoat.ledger.replication.scrubbing import ScrubPosition
 from turncoat.protocol.statements import Hash
 
 PURPOSE = "keeper 6"  # the number is the version of these messages
@@ -101,7 +101,7 @@ class GetLogged(_Request, frozen=True):
 class Scrub(_Request, frozen=True):
     """Hash and mend the steps after this one at full speed, for about so long, and then report."""
 
-    after: Place
+    after: ScrubPosition
     for_s: float
 
 
@@ -157,7 +157,7 @@ class Report(Struct, frozen=True, kw_only=True):
     reason: str = ""  # what is wrong, if anything
 
 
-class Reply(Struct, frozen=True, kw_only=True, omit_defaults=True):
+class KeeperReply(Struct, frozen=True, kw_only=True, omit_defaults=True):
     error: str = ""
     incarnation: int = 0
     found: bool = False
@@ -168,5 +168,7 @@ class Reply(Struct, frozen=True, kw_only=True, omit_defaults=True):
     lacking: list[Hash] = []
     logged: dict[str, int] = {}
     report: Report | None = None
-    scrubbed: tuple[Place, int] | None = None  # the last step that is sound, and how many come after it
+    scrubbed: tuple[ScrubPosition, int] | None = (
+        None  # the last step that is sound, and how many come after it
+    )
     date: float = 0.0  # in Unix seconds

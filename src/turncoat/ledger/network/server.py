@@ -13,7 +13,7 @@ import msgspec
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
-from turncoat.ledger.network.messages import PURPOSE, GetDate, GetReport, Reply, Request
+from turncoat.ledger.network.messages import PURPOSE, GetDate, GetReport, KeeperReply, Request
 from turncoat.ledger.network.wire import Channel
 from turncoat.ledger.trust.permit import EVERYTHING, SCOPE_BYTES, scope_of, secret_for
 
@@ -23,7 +23,7 @@ MAX_CONNECTIONS = 2048
 IDLE_S = 600.0
 _REQUEST: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
-Handler = Callable[[Request, memoryview], tuple[Reply, bytes]]
+Handler = Callable[[Request, memoryview], tuple[KeeperReply, bytes]]
 
 
 def split(payload: memoryview, sizes: list[int]) -> list[memoryview]:
@@ -32,7 +32,7 @@ def split(payload: memoryview, sizes: list[int]) -> list[memoryview]:
     return [payload[end - size : end] for size, end in zip(sizes, itertools.accumulate(sizes), strict=True)]
 
 
-class Server:
+class KeeperServer:
     def __init__(self, cluster: Cluster, keeper: int) -> None:
         machine = cluster.machines[keeper]
         try:
@@ -67,7 +67,9 @@ class Server:
                 self._room.release()
 
 
-def _within(scope: bytes, handle: Handler, request: Request, payload: memoryview) -> tuple[Reply, bytes]:
+def _within(
+    scope: bytes, handle: Handler, request: Request, payload: memoryview
+) -> tuple[KeeperReply, bytes]:
     if not isinstance(request, GetReport | GetDate) and scope_of(getattr(request, "run", None)) != scope:
         raise ValueError("a run's processes may ask only about that run")
     return handle(request, payload)
@@ -79,10 +81,10 @@ def _serve_one(channel: Channel, handle: Handler) -> None:
     channel.send(msgspec.msgpack.encode(reply), data)
 
 
-def _answer(handle: Handler, header: bytes, payload: Any) -> tuple[Reply, bytes]:
+def _answer(handle: Handler, header: bytes, payload: Any) -> tuple[KeeperReply, bytes]:
     try:
         return handle(_REQUEST.decode(header), memoryview(payload))
     except OSError as error:
-        return Reply(error=error.strerror or str(error)), b""
+        return KeeperReply(error=error.strerror or str(error)), b""
     except (Unavailable, ValueError) as error:
-        return Reply(error=str(error)), b""
+        return KeeperReply(error=str(error)), b""

@@ -22,7 +22,7 @@ from turncoat.ledger.network.messages import Report
 from turncoat.ledger.quorum.wal import Disk
 
 
-class Plan(NamedTuple):
+class RestartPlan(NamedTuple):
     start: list[int]  # keepers; none if it is not safe to start
     is_new: bool = False  # whether they wipe their disks and begin a cluster
     reason: str = ""
@@ -45,39 +45,41 @@ def displaced(reports: Mapping[int, Report]) -> list[int]:
     ]
 
 
-def plan_restart(reports: Mapping[int, Report], missing: int = 0) -> Plan:
+def plan_restart(reports: Mapping[int, Report], missing: int = 0) -> RestartPlan:
     """`reports` has every keeper but the `missing` ones, each with its etcd stopped."""
     if former := displaced(reports):  # its successor may have the only copy of a write
-        return Plan(
+        return RestartPlan(
             [], reason=f"keeper {former[0]} has been replaced; copy the new cluster file to every machine"
         )
     plan, moved = _in_place(reports, missing), [keeper for keeper in reports if reports[keeper].has_moved]
     if plan.is_new or not plan.start or not moved or len(reports) + missing == 1:
         return plan
     if missing:  # which may be moving alone
-        return Plan([], reason=f"keepers {moved} have new addresses, so every keeper must answer")
+        return RestartPlan([], reason=f"keepers {moved} have new addresses, so every keeper must answer")
     if set(moved).isdisjoint(plan.start):
         return plan
     rest = {keeper: report for keeper, report in reports.items() if keeper not in moved}
     if can_spare(len(moved), len(reports)) and (without := _in_place(rest, len(moved))).start:
         return without  # as they would if it fell silent, and then there would be two clusters
-    return Plan(plan.start[:1], is_alone=True, moves=True)
+    return RestartPlan(plan.start[:1], is_alone=True, moves=True)
 
 
-def _in_place(reports: Mapping[int, Report], missing: int) -> Plan:
+def _in_place(reports: Mapping[int, Report], missing: int) -> RestartPlan:
     keepers = len(reports) + missing
     disks = {k: report.disk for k, report in reports.items() if report.disk and report.disk.has_history}
     if not disks:
         if missing or any(report.has_stores for report in reports.values()):
-            return Plan([], reason="the keepers hold runs, but none has a usable etcd folder; restore them")
-        return Plan(sorted(reports), is_new=True)
+            return RestartPlan(
+                [], reason="the keepers hold runs, but none has a usable etcd folder; restore them"
+            )
+        return RestartPlan(sorted(reports), is_new=True)
     if not _are_akin(disks):
         kin = {k: sum(disk.is_akin(other) for other in disks.values()) for k, disk in disks.items()}
         strangers = ", ".join(str(keeper) for keeper in sorted(disks) if kin[keeper] < len(disks))
         disks = {keeper: disk for keeper, disk in disks.items() if kin[keeper] > keepers // 2}
         if missing or len(disks) <= keepers // 2 or not _are_akin(disks):
             reason = f"the disks of keepers {strangers} are of different clusters, or of copies of one"
-            return Plan([], reason=f"{reason}; start each machine on its own folder")
+            return RestartPlan([], reason=f"{reason}; start each machine on its own folder")
     newest = max(disks.values(), key=lambda disk: (disk.commit, disk.rank))
     voters = newest.voters
     disks |= {k: r.disk for k, r in reports.items() if r.disk and not r.disk.has_history}
@@ -87,7 +89,7 @@ def _in_place(reports: Mapping[int, Report], missing: int) -> Plan:
     # A disk that etcd cannot run on still tells how far the others' logs must reach.
     reach = max((disks[keeper].index for keeper in working), default=0) >= newest.commit
     if len(voters) == 2 and len(working) == 1 < len(usable) and reach and not missing:
-        return Plan(working, is_alone=True)
+        return RestartPlan(working, is_alone=True)
     if len(working) >= needed and (reach or not any(reports[keeper].lacks_room for keeper in usable)):
         usable = working  # the others count as bad disks; otherwise they must try again
     if missing:
@@ -95,25 +97,27 @@ def _in_place(reports: Mapping[int, Report], missing: int) -> Plan:
             {keeper: disks[keeper] for keeper in usable}, len(voters), keepers, missing
         )
     if len(voters) == 2 and len(usable) == 1 and disks[usable[0]].rank == max(d.rank for d in disks.values()):
-        return Plan(usable, is_alone=True)
+        return RestartPlan(usable, is_alone=True)
     if len(usable) < needed:
         lost = ", ".join(str(keeper) for keeper in sorted(reports) if keeper not in usable)
-        return Plan([], reason=f"too many keepers ({lost}) have an old or empty disk; restore one of them")
+        return RestartPlan(
+            [], reason=f"too many keepers ({lost}) have an old or empty disk; restore one of them"
+        )
     best = max(usable, key=lambda keeper: (disks[keeper].rank, disks[keeper].commit))
     usable.remove(best)
     # A promotion may be committed without the best disk knowing, and it only asks whom it knows.
     usable.sort(key=lambda k: (disks[k].member in disks[best].voters, disks[k].rank, -k), reverse=True)
-    return Plan([best, *usable[: needed - 1]])
+    return RestartPlan([best, *usable[: needed - 1]])
 
 
-def _without_the_missing(usable: Mapping[int, Disk], voters: int, keepers: int, missing: int) -> Plan:
+def _without_the_missing(usable: Mapping[int, Disk], voters: int, keepers: int, missing: int) -> RestartPlan:
     """The missing member may be running, even as an old leader. So those that start leave its term behind."""
     start = sorted(usable, key=lambda k: (usable[k].rank, -k), reverse=True)[: keepers // 2 + 1]
     is_whole = voters == keepers == len(usable) + missing
     term = max((disk.current_term for disk in usable.values()), default=0)
     if is_whole and can_spare(missing, keepers):
-        return Plan(start, term=term + 1)
-    return Plan([], reason="the disks that answer may lack a committed write")
+        return RestartPlan(start, term=term + 1)
+    return RestartPlan([], reason="the disks that answer may lack a committed write")
 
 
 def _are_akin(disks: Mapping[int, Disk]) -> bool:

@@ -63,7 +63,7 @@ COMPARED_S = 10.0  # for so long a comparison of the others' databases holds
 MAX_FAILED_STARTS = 3
 
 
-class Membership:
+class EtcdMembership:
     def __init__(
         self, cluster: Cluster, keeper: int, folder: Path, has_stores: Callable[[], bool], owner: DiskOwner
     ) -> None:

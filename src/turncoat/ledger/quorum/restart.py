@@ -11,12 +11,12 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import Halt, Start
 from turncoat.ledger.quorum.member import member_name
-from turncoat.ledger.quorum.plan import Plan, plan_restart
+from turncoat.ledger.quorum.plan import RestartPlan, plan_restart
 
 START_S = 10.0
 
 
-def restart_all(cluster: Cluster, keepers: Keepers, present: Sequence[int]) -> Plan | None:
+def restart_all(cluster: Cluster, keepers: Keepers, present: Sequence[int]) -> RestartPlan | None:
     """Return the plan that was carried out, or None if the `present` keepers did not hold still."""
     halted = keepers.reports(present, Halt())
     again = keepers.reports(present)

@@ -13,7 +13,7 @@ from turncoat.ledger.etcd import UNUSED_KEY, Etcd, get
 from turncoat.ledger.local.local_disks import why_down
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import SILENT_MEMBER, Report, Scrub
-from turncoat.ledger.replication.scrubbing import Place
+from turncoat.ledger.replication.scrubbing import ScrubPosition
 
 SCRUB_S = 2.0  # in the first round, after which any problem is shown at once
 LATER_ROUNDS = 5  # times that
@@ -27,7 +27,7 @@ class _Checked(NamedTuple):
     """How far one keeper has come with hashing its steps, and what was last wrong with it."""
 
     problem: str = ""
-    done: Place = Place("", 0)
+    done: ScrubPosition = ScrubPosition("", 0)
     left: int = 0
 
 

@@ -151,7 +151,7 @@ class Replica:
             items = list(self._missing(items))
         return [item.hash for item in items]
 
-    def learn(self, read: Callable[..., etcd.Result] | None = None) -> None:
+    def learn(self, read: Callable[..., etcd.TransactionResult] | None = None) -> None:
         """Bring the log of commits up to etcd's head."""
         self.take_answers((read or self._etcd.read)(*self.questions()).found)
 

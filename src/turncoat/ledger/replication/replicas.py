@@ -29,7 +29,7 @@ from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.link_priority import Deference
 from turncoat.ledger.network.messages import GetCommits
 from turncoat.ledger.replication.replica import OTHER_HISTORY, Replica
-from turncoat.ledger.replication.scrubbing import Passes, Place, steps_after
+from turncoat.ledger.replication.scrubbing import Passes, ScrubPosition, steps_after
 from turncoat.protocol.manifest import FormatError
 from turncoat.system.files import names_in, remove_folder
 
@@ -70,8 +70,8 @@ class Replicas:
         self._deleted: dict[str, float] = {}  # removed again for a while, as a write may be under way
         self._heads: dict[str, int] = {}  # of every run that it should hold, as swept
         self._listed_ns: int | None = None  # when the folder of all stores had last changed, as swept
-        self._suspects: deque[Place] = deque(maxlen=MAX_SUSPECTS)  # steps that a read found bad
-        self._unsound: dict[Place, str] = {}  # steps that the scrub could not put right, and why
+        self._suspects: deque[ScrubPosition] = deque(maxlen=MAX_SUSPECTS)  # steps that a read found bad
+        self._unsound: dict[ScrubPosition, str] = {}  # steps that the scrub could not put right, and why
         self.rolled_back: set[str] = set()  # runs of which it has logged steps that etcd does not know
         self._heard: dict[str, int] = {}  # how far other keepers had logged, until etcd knows it
         self._trouble, self._trouble_at = "", 0.0
@@ -152,7 +152,7 @@ class Replicas:
 
     def suspect(self, run: str, step: int) -> None:
         """Have a step scrubbed next, because a read found a file of it missing or changed."""
-        self._suspects.append(Place(run, step))
+        self._suspects.append(ScrubPosition(run, step))
 
     def sweep(self, locally: bool = False, also: str = etcd.UNUSED_KEY) -> Entry | None:
         """Returns the key `also`, which so costs no read of its own."""
@@ -242,13 +242,15 @@ class Replicas:
                 stop.wait(RETRY_S)
         passes.save()
 
-    def scrub_now(self, done: Place, for_s: float, stop: threading.Event) -> tuple[Place, int]:
+    def scrub_now(
+        self, done: ScrubPosition, for_s: float, stop: threading.Event
+    ) -> tuple[ScrubPosition, int]:
         """Returns how far it came, and how many steps are left. Raises at one that it cannot put right."""
         entries = self._etcd.read_surely(etcd.get_prefix(HEADS)).found[0].entries  # the sweep's may be old
         heads = {entry.key.removeprefix(HEADS): unpack_head(entry) for entry in entries}
         rest = steps_after({run: head.step for run, head in heads.items() if isinstance(head, Head)}, done)
         left, deadline = sum(map(len, rest.values())), time.monotonic() + for_s
-        for done in (Place(run, step) for run, steps in rest.items() for step in steps):
+        for done in (ScrubPosition(run, step) for run, steps in rest.items() for step in steps):
             try:
                 if (replica := self.open(done.run)).store.logged < done.step:
                     replica.learn(self._etcd.read_surely)
@@ -312,7 +314,7 @@ class Replicas:
         self.rolled_back.add(run)
         raise Damaged(None, f"this copy has steps up to {logged} that etcd does not know. {OTHER_HISTORY}")
 
-    def _scrub_step(self, place: Place) -> int | None:
+    def _scrub_step(self, place: ScrubPosition) -> int | None:
         """The bytes that it counts as, or None if etcd does not answer."""
         replica, size = None, 0
         try:

@@ -19,20 +19,20 @@ PASS_EVERY_S = 86400.0
 SAVE_EVERY_S = 10.0
 
 
-class Place(NamedTuple):
+class ScrubPosition(NamedTuple):
     run: str
     step: int
 
 
-def one_pass(heads: Mapping[str, int], start: Place) -> Iterator[Place]:
+def one_pass(heads: Mapping[str, int], start: ScrubPosition) -> Iterator[ScrubPosition]:
     """Runs by name, and each from its head down, once around."""
     middle = min(start.step, last := heads.get(start.run, 0))
     others = sorted(heads.keys() - {start.run}, key=lambda run: (run < start.run, run))
     spans = [(start.run, middle, 0), *((run, heads[run], 0) for run in others), (start.run, last, middle)]
-    return (Place(run, step) for run, high, low in spans for step in range(high, low, -1))
+    return (ScrubPosition(run, step) for run, high, low in spans for step in range(high, low, -1))
 
 
-def steps_after(heads: Mapping[str, int], done: Place) -> dict[str, range]:
+def steps_after(heads: Mapping[str, int], done: ScrubPosition) -> dict[str, range]:
     """What is left of a pass that began before the first run, in the order of `one_pass`."""
     highs = {run: heads[run] for run in sorted(heads) if run >= done.run}
     return {run: range(done.step - 1 if run == done.run else high, 0, -1) for run, high in highs.items()}
@@ -41,14 +41,14 @@ def steps_after(heads: Mapping[str, int], done: Place) -> dict[str, range]:
 class Passes:
     def __init__(self, file: Path, heads: Callable[[], Mapping[str, int]]) -> None:
         self._file, self._heads = file, heads
-        self._place = self._saved = Place("", 0)
+        self._place = self._saved = ScrubPosition("", 0)
         with contextlib.suppress(OSError, ValueError):
-            self._place = self._saved = msgspec.json.decode(file.read_bytes(), type=Place)
-        self._rest: Iterator[Place] = iter(())
+            self._place = self._saved = msgspec.json.decode(file.read_bytes(), type=ScrubPosition)
+        self._rest: Iterator[ScrubPosition] = iter(())
         self._saved_at = time.monotonic()
         self._due_at = self._saved_at + FIRST_PASS_AFTER_S
 
-    def next(self) -> Place | None:
+    def next(self) -> ScrubPosition | None:
         """None between passes."""
         if time.monotonic() - self._saved_at > SAVE_EVERY_S:
             self.save()

@@ -23,7 +23,7 @@ from turncoat.ledger.gateway import Gateway, Refused
 from turncoat.ledger.keyspace import KEEPERS, RunKeys
 from turncoat.ledger.network.wire import Channel
 from turncoat.ledger.trust.permit import SCOPE_BYTES, scope_of, secret_for
-from turncoat.ledger.trust.relayed import PURPOSE, Answer, Call, Caller
+from turncoat.ledger.trust.relayed import PURPOSE, Caller, RelayedAnswer, RelayedCall
 from turncoat.system.processes import raise_open_files_limit
 
 # Any other field might widen the range, since etcd takes several spellings.
@@ -74,7 +74,7 @@ class Relay:
             if scope_of(caller.run) == scope:
                 with self._gateway_of(caller) as gateway:
                     while True:
-                        call = msgspec.msgpack.decode(channel.receive()[0], type=Call)
+                        call = msgspec.msgpack.decode(channel.receive()[0], type=RelayedCall)
                         channel.send(msgspec.msgpack.encode(_answer(gateway, caller.run, call)))
 
     @contextlib.contextmanager
@@ -94,17 +94,17 @@ class Relay:
                     gateway.close()
 
 
-def _answer(gateway: Gateway, run: str, call: Call) -> Answer:
+def _answer(gateway: Gateway, run: str, call: RelayedCall) -> RelayedAnswer:
     if not stays_within(run, call.path, call.request):
-        return Answer(error="a job may use only its own keys in etcd", is_refused=True)
+        return RelayedAnswer(error="a job may use only its own keys in etcd", is_refused=True)
     gateway.shunned = call.shunned
     body, check = msgspec.json.encode(call.request), partial(read_reply, REPLIES_TO_RUNS[call.path])
     try:
-        return Answer(
+        return RelayedAnswer(
             gateway.call(f"/v3/{call.path}", body, call.deadline - monotonic(), call.repeatable, check)
         )
     except Unavailable as error:
-        return Answer(error=str(error), is_refused=isinstance(error, Refused))
+        return RelayedAnswer(error=str(error), is_refused=isinstance(error, Refused))
 
 
 def main() -> None:

@@ -30,7 +30,7 @@ class Caller(Struct, frozen=True):
     crowd: int
 
 
-class Call(Struct):
+class RelayedCall(Struct):
     path: str
     request: Any
     deadline: float  # on time.monotonic(), so that a relay which was paused sends nothing late
@@ -38,7 +38,7 @@ class Call(Struct):
     shunned: list[int]
 
 
-class Answer(Struct):
+class RelayedAnswer(Struct):
     body: bytes = b""
     error: str = ""
     is_refused: bool = False
@@ -56,14 +56,14 @@ class Relayed:
 
     def call(self, path: str, request: object, timeout_s: float, repeatable: bool) -> bytes:
         """Rides out a restart of the relay, unless that may have sent a call which is not `repeatable`."""
-        call = Call(path, request, time.monotonic() + timeout_s, repeatable, list(self.shunned))
+        call = RelayedCall(path, request, time.monotonic() + timeout_s, repeatable, list(self.shunned))
         while True:
             channel, patience_s = None, max(0.0, call.deadline - time.monotonic()) + GRACE_S
             try:
                 channel = self._channel(patience_s)
                 channel.socket.settimeout(patience_s)
                 channel.send(msgspec.msgpack.encode(call))
-                answer = msgspec.msgpack.decode(channel.receive()[0], type=Answer)
+                answer = msgspec.msgpack.decode(channel.receive()[0], type=RelayedAnswer)
                 break
             except OSError as error:
                 if channel:

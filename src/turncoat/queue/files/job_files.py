@@ -70,7 +70,7 @@ class JobFiles:
     def share(self, names: Collection[str]) -> None:
         """Return once a majority of keepers has these blobs. The others go on receiving them.
 
-        That holds only until a keeper next collects, so call it through the `Table` that names them.
+        That holds only until a keeper next collects, so call it through the `QueueTable` that names them.
         """
         if not all(map(self.blobs.keep, names)):
             raise NotNow("a file of the job was lost before it could be stored")

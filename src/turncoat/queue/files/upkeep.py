@@ -15,7 +15,7 @@ from turncoat.queue.failures import Failures
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.rehashing import Rehashing
 from turncoat.queue.job import Job, Segment
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.results.files import STEPS_FILE
 from turncoat.system.files import write_atomically
 
@@ -34,7 +34,7 @@ FENCED_FILE = "fenced"  # which process last raised the fence for this disk
 
 class Upkeep:
     def __init__(
-        self, cluster: Cluster, index: int, table: Table, job_files: JobFiles, stopping: threading.Event
+        self, cluster: Cluster, index: int, table: QueueTable, job_files: JobFiles, stopping: threading.Event
     ) -> None:
         self._index, self._table, self._job_files, self._stopping = index, table, job_files, stopping
         self._keeper = cluster.machines[index].keeper

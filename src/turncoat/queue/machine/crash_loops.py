@@ -9,14 +9,14 @@ import time
 from turncoat.launch.crashes import loop_in
 from turncoat.launch.machine import Machine
 from turncoat.queue.machine.fitness import Fitness
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 
 PATIENCE_S = 60.0  # from the first crash to the last
 MAX_REASON_LENGTH = 1000
 
 
 class CrashLoops:
-    def __init__(self, table: Table, machine: Machine, fitness: Fitness) -> None:
+    def __init__(self, table: QueueTable, machine: Machine, fitness: Fitness) -> None:
         self._table, self._machine, self._fitness = table, machine, fitness
         self._well_since = 0.0
 

@@ -24,7 +24,7 @@ from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.own_folders import is_of_a_job
 from turncoat.queue.job import Job
 from turncoat.queue.policy.demand import SHORTEST_STEP_S
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
 from turncoat.system.files import sync
 from turncoat.worker.adoptions import ADOPTED_FOLDER
@@ -41,7 +41,7 @@ MAX_PROBLEM_LENGTH = 1000
 
 
 class Hosts:
-    def __init__(self, cluster: Cluster, table: Table, machine: Machine, job_files: JobFiles) -> None:
+    def __init__(self, cluster: Cluster, table: QueueTable, machine: Machine, job_files: JobFiles) -> None:
         self._cluster = cluster
         self._table = table
         self._machine = machine

@@ -18,7 +18,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.protocol.record import quorum
 from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
 from turncoat.queue.job import Health, Job, Pace
-from turncoat.queue.policy.pool import Capacity, Room, Task, memory_of
+from turncoat.queue.policy.pool import Capacity, Resources, ScheduledJob, memory_of
 from turncoat.spec import Spec
 from turncoat.spec.layout import stripes_for
 
@@ -42,7 +42,7 @@ DISK_RESERVE_BYTES = 512 << 20
 
 
 class Demand(NamedTuple):
-    need: Room
+    need: Resources
     width: int  # how many machines
     step_s: float
 
@@ -63,7 +63,7 @@ def demand_of(
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
-    return Demand(Room(work_s / step_s, memory_bytes, gpus=gpus), width, step_s)
+    return Demand(Resources(work_s / step_s, memory_bytes, gpus=gpus), width, step_s)
 
 
 def widths_for(spec: Spec, cluster: Cluster) -> range:
@@ -159,7 +159,7 @@ def restart_s(job: Job) -> float:
     return START_S + START_STEPS * job.step_s + job.need.memory_bytes / RESTART_BYTES_PER_S
 
 
-def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) -> Task:
+def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) -> ScheduledJob:
     """In a cluster of so many `machines`. A job needs disk only for the steps that remain."""
     pace = pace or Pace()
     left = job.steps - max(job.step, pace.step)
@@ -174,7 +174,7 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
     waits_briefly = any(wait in pace.reason for wait in (CATCHING_UP, RECOVERING, AWAITS_SCORER))
     is_resuming = pace.state == "starting" or waits_briefly
     disk_bytes = job.need.disk_bytes - bool(job.bundle) * job.need.bundle_bytes
-    return Task(
+    return ScheduledJob(
         job.id,
         job.owner,
         replace(job.need, disk_bytes=disk_bytes * left / job.steps),
@@ -216,8 +216,8 @@ def starts_allowed(
 def starts_with_memory(
     cluster: Cluster,
     healths: Mapping[int, Health],
-    starts: Iterable[Task],
-    running: Iterable[tuple[Task, Pace]],
+    starts: Iterable[ScheduledJob],
+    running: Iterable[tuple[ScheduledJob, Pace]],
 ) -> list[str]:
     """The first of these jobs, each on its machines, that fit beside the jobs that are starting.
 

@@ -20,7 +20,7 @@ from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from turncoat.bundle.disk import in_gb
-from turncoat.queue.policy.pool import LONG_S, Capacity, Pool, Task
+from turncoat.queue.policy.pool import LONG_S, Capacity, MachinePool, ScheduledJob
 
 BEHIND = "waits behind its owner's job"
 DISK = "disk"  # a lack of it gives no claim, because a job that pauses or ends keeps its steps
@@ -36,14 +36,14 @@ LIGHT_LIMIT = 1.5  # the same for a light user's
 
 
 @dataclass
-class Plan:
+class Decisions:
     start: dict[str, tuple[int, ...]] = field(default_factory=dict)  # id: its machines
     pause: dict[str, str] = field(default_factory=dict)  # id: the waiting job that it gives way to
     waits: dict[str, str] = field(default_factory=dict)  # id: why it does not start
 
 
 def charge(
-    usage: Mapping[str, float], running: Iterable[Task], capacity: Capacity, elapsed_s: float
+    usage: Mapping[str, float], running: Iterable[ScheduledJob], capacity: Capacity, elapsed_s: float
 ) -> dict[str, float]:
     """Each researcher's usage after the running jobs have run for `elapsed_s` more."""
     kept = math.exp(-elapsed_s / USAGE_MEMORY_S)
@@ -54,26 +54,26 @@ def charge(
 
 
 def plan(
-    waiting: Sequence[Task],
-    running: Sequence[Task],
-    leaving: Sequence[Task],
+    waiting: Sequence[ScheduledJob],
+    running: Sequence[ScheduledJob],
+    leaving: Sequence[ScheduledJob],
     capacity: Capacity,
     usage: Mapping[str, float],
-) -> Plan:
+) -> Decisions:
     """Decide one round. `waiting` is oldest first; `leaving` jobs were told to stop and still hold room."""
-    decided, round_ = Plan(), _Round(running, leaving, capacity, usage)
+    decided, round_ = Decisions(), _Round(running, leaving, capacity, usage)
     rank = charge(usage, running, capacity, LOOKAHEAD_S)
     lines = lines_of(waiting, capacity, decided.waits)
     place = {task.id: index for index, task in enumerate(waiting)}
     heads = [line[0] for line in lines.values()]
     costs: dict[str, float] = {}
 
-    def cost(task: Task) -> float:
+    def cost(task: ScheduledJob) -> float:
         if task.id not in costs:
             costs[task.id] = capacity.share(task.need) * min(task.remaining_s, LOOKAHEAD_S) / USAGE_MEMORY_S
         return costs[task.id]
 
-    def after(task: Task) -> float:
+    def after(task: ScheduledJob) -> float:
         """The usage of those whom it comes after."""
         used = rank.get(task.owner, 0.0)
         own = 0.0 if used < NEWCOMER_USAGE and not task.machines else used + cost(task)
@@ -83,7 +83,7 @@ def plan(
         earlier = [head for head in heads if place[head.id] < place[task.id] and not head.setbacks]
         return max([own, *(math.nextafter(after(head), math.inf) for head in earlier)])
 
-    def order(task: Task) -> tuple[float, float, int]:
+    def order(task: ScheduledJob) -> tuple[float, float, int]:
         return after(task), rank.get(task.owner, 0.0) + cost(task), place[task.id]
 
     turns = sorted((order(line[0]), owner) for owner, line in lines.items())
@@ -91,7 +91,7 @@ def plan(
         owner = heapq.heappop(turns)[1]
         line = lines[owner]
         task = line.popleft()
-        if isinstance(placed := round_.start(task), Task):
+        if isinstance(placed := round_.start(task), ScheduledJob):
             decided.start[task.id] = placed.machines
             rank[owner] = rank.get(owner, 0.0) + cost(task)
         elif placed != DISK and (victims := round_.claim(task, after(task))) is not None:
@@ -107,9 +107,11 @@ def plan(
     return decided
 
 
-def lines_of(waiting: Sequence[Task], capacity: Capacity, waits: dict[str, str]) -> dict[str, deque[Task]]:
+def lines_of(
+    waiting: Sequence[ScheduledJob], capacity: Capacity, waits: dict[str, str]
+) -> dict[str, deque[ScheduledJob]]:
     """Each researcher's waiting jobs. One that an idle cluster could not hold blocks no other."""
-    lines: dict[str, deque[Task]] = {}
+    lines: dict[str, deque[ScheduledJob]] = {}
     excesses: dict[Hashable, str] = {}
     for task in waiting:
         if (shape := _shape(task)) not in excesses:
@@ -121,8 +123,8 @@ def lines_of(waiting: Sequence[Task], capacity: Capacity, waits: dict[str, str])
     return lines
 
 
-def why_too_large(task: Task, capacity: Capacity) -> str:
-    lacking = Pool(capacity).place(task, dict.fromkeys(capacity.memory_bytes, 1.0))
+def why_too_large(task: ScheduledJob, capacity: Capacity) -> str:
+    lacking = MachinePool(capacity).place(task, dict.fromkeys(capacity.memory_bytes, 1.0))
     if not isinstance(lacking, str):
         return ""
     reason, keepers = (
@@ -135,7 +137,7 @@ def why_too_large(task: Task, capacity: Capacity) -> str:
     return f"{reason}: {in_gb(task.need.host_disk_bytes)} on each" if lacking == DISK else reason
 
 
-def _shape(task: Task) -> Hashable:
+def _shape(task: ScheduledJob) -> Hashable:
     """All that decides where a task fits."""
     return task.need, task.width, task.machines, task.exact, task.unfit, task.remaining_s >= LONG_S
 
@@ -144,23 +146,27 @@ class _Round:
     """The room that is left as one waiting job after another takes or claims some."""
 
     def __init__(
-        self, running: Sequence[Task], leaving: Sequence[Task], capacity: Capacity, usage: Mapping[str, float]
+        self,
+        running: Sequence[ScheduledJob],
+        leaving: Sequence[ScheduledJob],
+        capacity: Capacity,
+        usage: Mapping[str, float],
     ) -> None:
         self._capacity, self._usage = capacity, usage
-        self._now = Pool(capacity, [*running, *leaving])  # with the claims as well
-        self._later = Pool(capacity, running)  # once the jobs that are leaving or claimed have gone
+        self._now = MachinePool(capacity, [*running, *leaving])  # with the claims as well
+        self._later = MachinePool(capacity, running)  # once the jobs that are leaving or claimed have gone
         self._rivals = list(running)
         self._heaviest = max((usage.get(task.owner, 0.0) for task in running), default=0.0)
         self._claimed: set[int] = set()  # machines, which later jobs may not overbook
         self._hopeless: set[Hashable] = set()  # claims that have failed
 
-    def start(self, task: Task) -> Task | str:
-        if isinstance(placed := self._now.place(task, self._limits(task)), Task):
+    def start(self, task: ScheduledJob) -> ScheduledJob | str:
+        if isinstance(placed := self._now.place(task, self._limits(task)), ScheduledJob):
             self._now.add(placed)
             self._later.add(placed)
         return placed
 
-    def claim(self, task: Task, rank: float) -> list[Task] | None:
+    def claim(self, task: ScheduledJob, rank: float) -> list[ScheduledJob] | None:
         """The running jobs that must make way for a task, or None if it has no claim.
 
         Only one that would come after it in the line gives way, or it would take its room back at once.
@@ -172,7 +178,7 @@ class _Round:
         rivals.sort(
             key=lambda rival: (not rival.ends_soon, not rival.stuck, not rival.may_pause, -self._used(rival))
         )
-        victims: list[Task] = []
+        victims: list[ScheduledJob] = []
         while isinstance(placed := pool.place(task, limits), str) and rivals:
             victims.append(rivals.pop(0))
             pool.add(victims[-1], -1)
@@ -183,7 +189,7 @@ class _Round:
             return None
         for victim in victims[::-1]:  # those on other machines are needless, and so may small ones be
             pool.add(victim)
-            if isinstance(pool.place(placed, limits), Task):
+            if isinstance(pool.place(placed, limits), ScheduledJob):
                 victims.remove(victim)
             else:
                 pool.add(victim, -1)
@@ -193,7 +199,7 @@ class _Round:
         pool.add(placed)
         return victims
 
-    def _limits(self, task: Task) -> dict[int, float]:
+    def _limits(self, task: ScheduledJob) -> dict[int, float]:
         cores, brief = self._capacity.cores, task.remaining_s <= BRIEF_S
         small = task.need.cores <= SMALL_LOAD * task.width * sum(cores) / len(cores)
         light = self._heaviest > self._threshold(task)
@@ -202,8 +208,8 @@ class _Round:
             machine: 1.0 if machine in self._claimed else limit for machine in self._capacity.memory_bytes
         }
 
-    def _used(self, task: Task) -> float:
+    def _used(self, task: ScheduledJob) -> float:
         return self._usage.get(task.owner, 0.0)
 
-    def _threshold(self, task: Task) -> float:
+    def _threshold(self, task: ScheduledJob) -> float:
         return CLAIM_RATIO * self._used(task)

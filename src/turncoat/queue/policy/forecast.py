@@ -12,7 +12,7 @@ from itertools import islice
 import numpy as np
 
 from turncoat.queue.policy import fair
-from turncoat.queue.policy.pool import Capacity, Task
+from turncoat.queue.policy.pool import Capacity, ScheduledJob
 
 MAX_TASKS = 160
 MAX_ROUNDS = 120
@@ -21,7 +21,10 @@ STRIDE_SHARE = 0.2  # or by this share of what has passed
 
 
 def forecast(
-    waiting: Sequence[Task], running: Sequence[Task], capacity: Capacity, usage: Mapping[str, float]
+    waiting: Sequence[ScheduledJob],
+    running: Sequence[ScheduledJob],
+    capacity: Capacity,
+    usage: Mapping[str, float],
 ) -> dict[str, float]:
     lines = fair.lines_of(waiting, capacity, {})
     firsts = {task.id for line in lines.values() for task in islice(line, max(1, MAX_TASKS // len(lines)))}
@@ -47,7 +50,7 @@ def forecast(
 
 
 def _run_ahead(
-    waiting: list[Task], running: list[Task], capacity: Capacity, usage: Mapping[str, float]
+    waiting: list[ScheduledJob], running: list[ScheduledJob], capacity: Capacity, usage: Mapping[str, float]
 ) -> dict[str, float]:
     now_s, starts_s, unstarted = 0.0, {}, {task.id for task in waiting}
     for _ in range(MAX_ROUNDS):

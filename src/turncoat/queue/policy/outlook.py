@@ -20,9 +20,9 @@ from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Meas
 from turncoat.queue.policy import fair
 from turncoat.queue.policy.demand import Experience, capacity_of, starts_with_memory, task_of
 from turncoat.queue.policy.forecast import forecast
-from turncoat.queue.policy.pool import Pool, Task
+from turncoat.queue.policy.pool import MachinePool, ScheduledJob
 from turncoat.queue.policy.spares import Swap
-from turncoat.queue.table import Sighting, Table
+from turncoat.queue.table import QueueTable, Sighting
 from turncoat.results.causes import cause_of
 
 FORECAST_SHARE = 0.03  # of a core
@@ -35,7 +35,9 @@ MAX_SCORED_EACH = 32  # of a researcher's ended jobs, whose scorers take memory 
 class Outlook:
     """Of a long line only the front is put to the scheduler, since no other job can start in this round."""
 
-    def __init__(self, cluster: Cluster, table: Table, jobs: list[Job], paces: Mapping[str, Pace]) -> None:
+    def __init__(
+        self, cluster: Cluster, table: QueueTable, jobs: list[Job], paces: Mapping[str, Pace]
+    ) -> None:
         """`jobs` are the live ones, in their owners' order."""
         healths = table.up()
         hosted = {job_id for health in healths.values() for job_id in health.jobs}
@@ -66,14 +68,14 @@ class Outlook:
                 self.front.append(job)
                 places[job.owner] += 1
 
-    def plan(self) -> fair.Plan:
+    def plan(self) -> fair.Decisions:
         """For the jobs of the front."""
         waiting = self._tasks(self.front)
         if not self.capacity.memory_bytes:
-            return fair.Plan(waits={task.id: NO_MACHINE for task in waiting})
+            return fair.Decisions(waits={task.id: NO_MACHINE for task in waiting})
         return fair.plan(waiting, [*self.running.values()], self._leaving, self.capacity, self._usage)
 
-    def starts_now(self, decided: fair.Plan) -> dict[str, tuple[int, ...]]:
+    def starts_now(self, decided: fair.Decisions) -> dict[str, tuple[int, ...]]:
         """The planned starts that need not wait to see what memory earlier ones leave."""
         tasks = {job.id: self._task(job, None) for job in self.front if job.id in decided.start}
         starts = [dataclasses.replace(tasks[key], machines=places) for key, places in decided.start.items()]
@@ -81,7 +83,7 @@ class Outlook:
         allowed = starts_with_memory(self._cluster, self._healths, starts, running)
         return {key: decided.start[key] for key in allowed}
 
-    def waits(self, decided: fair.Plan, jobs: Iterable[Job]) -> dict[str, str]:
+    def waits(self, decided: fair.Decisions, jobs: Iterable[Job]) -> dict[str, str]:
         """Why each of these does not run."""
         waits = decided.waits | dict.fromkeys(decided.start, "next to start")
         lasts = {job.owner: job.id for job in self.front if job.phase == "queued"}
@@ -94,7 +96,7 @@ class Outlook:
 
     def mend(self, swaps: Mapping[str, Swap]) -> dict[str, tuple[int, ...]]:
         """The new machines of each running job that has lost some, if there is a spare for any."""
-        pool = Pool(self.capacity, [*self.running.values(), *self._leaving])
+        pool = MachinePool(self.capacity, [*self.running.values(), *self._leaving])
         mended = [pool.mend(self.running[job_id], *swap) for job_id, swap in swaps.items() if swap.lost]
         return {task.id: task.machines for task in mended if task != self.running[task.id]}
 
@@ -105,7 +107,7 @@ class Outlook:
         waiting = self._tasks(job for job in self._jobs if job.phase != "queued" or not self._bar(job))
         return forecast(waiting, [*self.running.values()], self.capacity, self._usage)
 
-    def _tasks(self, jobs: Iterable[Job]) -> list[Task]:
+    def _tasks(self, jobs: Iterable[Job]) -> list[ScheduledJob]:
         return [self._task(job, None) for job in jobs if job.waiting and job.id not in self._hosted]
 
     def _bar(self, job: Job) -> str:
@@ -145,7 +147,7 @@ class Forecasts:
 
 
 def view_jobs(
-    cluster: Cluster, table: Table, jobs: Iterable[Job], forecasts: Forecasts | None = None
+    cluster: Cluster, table: QueueTable, jobs: Iterable[Job], forecasts: Forecasts | None = None
 ) -> list[JobView]:
     jobs = list(jobs)
     waits, waits_s = {}, {}
@@ -158,7 +160,7 @@ def view_jobs(
     return [_view(job, cluster, table, waits.get(job.id, ""), waits_s.get(job.id)) for job in jobs]
 
 
-def view_machines(cluster: Cluster, table: Table) -> list[MachineView]:
+def view_machines(cluster: Cluster, table: QueueTable) -> list[MachineView]:
     up, listed = table.up(), cluster.reread()
     slow = [each for pace in table.board.paces.values() for each in pace.slow]
     return [
@@ -202,7 +204,7 @@ def pace_now(job: Job, told: Pace, head: Sighting, now: float) -> Pace:
     return pace if told.state == "running" else replace(pace, state="running", reason="")
 
 
-def _view(job: Job, cluster: Cluster, table: Table, wait: str, wait_s: float | None) -> JobView:
+def _view(job: Job, cluster: Cluster, table: QueueTable, wait: str, wait_s: float | None) -> JobView:
     pace = table.board.paces.get(job.id, Pace()) if job.phase in ("running", "closing") else Pace()
     if job.phase == "running" and (head := table.heads.get(job.id)):
         pace = pace_now(job, pace, head, time.monotonic())

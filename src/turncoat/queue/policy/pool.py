@@ -18,7 +18,7 @@ STUCK_S = 300.0  # a job that commits nothing for this long gives way to any oth
 PAYBACK = 5.0  # a job is paused only with this many times its restart's cost behind it, and ahead of it
 
 
-class Room(Struct, frozen=True, array_like=True):
+class Resources(Struct, frozen=True, array_like=True):
     """What a job needs, or what a cluster has, over all machines."""
 
     cores: float = 0.0
@@ -30,12 +30,12 @@ class Room(Struct, frozen=True, array_like=True):
 
 
 @dataclass(frozen=True)
-class Task:
+class ScheduledJob:
     """A job as the scheduler sees it."""
 
     id: str
     owner: str
-    need: Room
+    need: Resources
     width: int  # how many machines it wants
     remaining_s: float  # of running time, estimated
     restart_s: float  # what a pause costs it
@@ -74,14 +74,14 @@ class Capacity:
     with_gpus: Collection[int] = ()
     removed: Mapping[int, bool] = field(default_factory=dict, kw_only=True)  # with whether each still works
 
-    def share(self, need: Room) -> float:
+    def share(self, need: Resources) -> float:
         """The share of the cluster that a need takes, by the scarcest of cores, memory and GPUs."""
         cores, memory_bytes = sum(self.cores[m] for m in self.memory_bytes), sum(self.memory_bytes.values())
         shares = need.gpus / max(1, len(self.with_gpus)), need.memory_bytes / max(memory_bytes, 1)
         return min(1.0, max(need.cores / cores, *shares)) if cores else 0.0
 
 
-def memory_of(need: Room, machines: Sequence[int], cores: Sequence[float]) -> dict[int, float]:
+def memory_of(need: Resources, machines: Sequence[int], cores: Sequence[float]) -> dict[int, float]:
     """What a job takes on each of its machines."""
     total = sum(cores[machine] for machine in machines)
     return {machine: need.memory_bytes * cores[machine] / total for machine in machines}
@@ -92,8 +92,8 @@ def most_without_disk(width: int) -> int:
     return min(width - 1, 1 + width // 8)
 
 
-class Pool:
-    def __init__(self, capacity: Capacity, tasks: Iterable[Task] = ()) -> None:
+class MachinePool:
+    def __init__(self, capacity: Capacity, tasks: Iterable[ScheduledJob] = ()) -> None:
         self._capacity = capacity
         self._loads: dict[int, float] = defaultdict(float)
         self._memory_bytes: dict[int, float] = defaultdict(float)
@@ -103,7 +103,7 @@ class Pool:
         for task in tasks:
             self.add(task)
 
-    def add(self, task: Task, sign: int = 1) -> None:
+    def add(self, task: ScheduledJob, sign: int = 1) -> None:
         """Book a task on its machines, or with a `sign` of -1 take it off."""
         load = self.load_of(task.need, task.machines)
         for machine, memory_bytes in memory_of(task.need, task.machines, self._capacity.cores).items():
@@ -113,10 +113,10 @@ class Pool:
             self._gpu_jobs[machine] += sign * task.need.gpus
         self._disk_bytes += sign * task.need.disk_bytes
 
-    def load_of(self, need: Room, machines: Sequence[int]) -> float:
+    def load_of(self, need: Resources, machines: Sequence[int]) -> float:
         return min(1.0, need.cores / sum(self._capacity.cores[machine] for machine in machines))
 
-    def place(self, task: Task, limits: Mapping[int, float]) -> Task | str:
+    def place(self, task: ScheduledJob, limits: Mapping[int, float]) -> ScheduledJob | str:
         """The task on machines whose loads stay within `limits`, or the resource that it lacks.
 
         One that has run before keeps those of its machines that are up, each in its place. Its disk was
@@ -141,7 +141,7 @@ class Pool:
             if len(others) < wanted or not lacks.keys().isdisjoint(kept):
                 return max(lacks.values())
 
-    def mend(self, task: Task, lost: Collection[int], barred: Collection[int] = ()) -> Task:
+    def mend(self, task: ScheduledJob, lost: Collection[int], barred: Collection[int] = ()) -> ScheduledJob:
         """Put spares, however busy, in the places of a running task's lost machines, and book the change.
 
         A removed machine goes without one if the others have the memory, or run its workers already.
@@ -162,7 +162,7 @@ class Pool:
         self.add(task)
         return task
 
-    def _spares(self, task: Task) -> list[int]:
+    def _spares(self, task: ScheduledJob) -> list[int]:
         """The machines that are up and that it could add, the best first."""
         capacity = self._capacity
 
@@ -174,13 +174,13 @@ class Pool:
             self._suited(task, capacity.memory_bytes.keys() - {*task.machines, *task.unfit}), key=rank
         )
 
-    def _suited(self, task: Task, machines: Iterable[int]) -> list[int]:
+    def _suited(self, task: ScheduledJob, machines: Iterable[int]) -> list[int]:
         return [machine for machine in machines if not task.need.gpus or machine in self._capacity.with_gpus]
 
-    def _is_short(self, task: Task, machine: int) -> bool:
+    def _is_short(self, task: ScheduledJob, machine: int) -> bool:
         return task.need.host_disk_bytes > self._capacity.free_disks.get(machine, float("inf"))
 
-    def _width(self, task: Task) -> int:
+    def _width(self, task: ScheduledJob) -> int:
         """More than it wants, if fewer machines could not hold it in memory."""
         memory_bytes = self._capacity.memory_bytes
         sizes = sorted((memory_bytes[machine] for machine in self._suited(task, memory_bytes)), reverse=True)
@@ -189,7 +189,7 @@ class Pool:
             (k for k in widths if k > len(sizes) or k * sizes[k - 1] >= task.need.memory_bytes), task.width
         )
 
-    def _seat(self, task: Task, kept: Collection[int], added: Sequence[int]) -> tuple[int, ...]:
+    def _seat(self, task: ScheduledJob, kept: Collection[int], added: Sequence[int]) -> tuple[int, ...]:
         if task.machines:
             spares = iter(added)
             seats = (machine if machine in kept else next(spares, machine) for machine in task.machines)
@@ -199,7 +199,7 @@ class Pool:
         lacking = max(0, task.width - len(added)) if task.exact or task.remaining_s >= LONG_S else 0
         return tuple(sorted([*added, *down[:lacking]]))
 
-    def _lacks(self, need: Room, machines: Sequence[int], limits: Mapping[int, float]) -> dict[int, str]:
+    def _lacks(self, need: Resources, machines: Sequence[int], limits: Mapping[int, float]) -> dict[int, str]:
         lacks, load, sizes = {}, self.load_of(need, machines), self._capacity.memory_bytes
         for machine, memory_bytes in memory_of(need, machines, self._capacity.cores).items():
             if machine not in sizes:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from turncoat.protocol.timing import Timing
 from turncoat.queue.job import Pace
 from turncoat.queue.policy.demand import START_S
-from turncoat.queue.policy.pool import PAYBACK, Task
+from turncoat.queue.policy.pool import PAYBACK, ScheduledJob
 
 STEADY_S = 8.0  # since a machine came back, by when any that were away with it have reported too
 AWAY_S = Timing.away_s  # for a job that has lost one of two, and must now replay half of its parents anyway
@@ -50,7 +50,7 @@ class Absences:
         self._benched_since = {each: self._benched_since.get(each, now) for each in benched}
         self._benched_at.update((machine, now) for _, machine in self._benched_since)
 
-    def swap(self, task: Task, pace: Pace, ailing: Collection[int]) -> Swap:
+    def swap(self, task: ScheduledJob, pace: Pace, ailing: Collection[int]) -> Swap:
         """The machines to replace now. All that have been away for a while go together, in one restart."""
         unsteady = {m for m, at in self._returned_at.items() if self._now - at < STEADY_S}
         away_s = {machine: s for machine in task.machines if (s := self._away_s(task, machine)) >= 0}
@@ -66,13 +66,13 @@ class Absences:
             return Swap(lost, {*unsteady, *ailing, *slow})
         return Swap()
 
-    def _away_s(self, task: Task, machine: int) -> float:
+    def _away_s(self, task: ScheduledJob, machine: int) -> float:
         """Negative for a machine that works."""
         silent, benched = self._silent_since, self._benched_since
         return self._now - min(silent.get(machine, math.inf), benched.get((task.id, machine), math.inf))
 
 
-def _restart_pays(task: Task, pace: Pace, lost: int) -> bool:
+def _restart_pays(task: ScheduledJob, pace: Pace, lost: int) -> bool:
     restart_s = (
         max(task.restart_s, START_S + RESTART_STEPS / pace.steps_per_s) if pace.steps_per_s else math.inf
     )

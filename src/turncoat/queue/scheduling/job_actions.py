@@ -33,8 +33,8 @@ from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.disks import disk_of_job
 from turncoat.queue.policy.widths import TIMED_STEPS
 from turncoat.queue.scheduling.retention import latest_time
-from turncoat.queue.scheduling.scorer import Scorer, write_ending
-from turncoat.queue.table import Table
+from turncoat.queue.scheduling.scorer import SupervisedScorer, write_ending
+from turncoat.queue.table import QueueTable
 from turncoat.results.events import read_events
 from turncoat.results.files import (
     STATUS_FILE,
@@ -54,14 +54,14 @@ OUTCOMES: dict[str, Outcome] = {"finished": "finished", "diverged": "diverged", 
 
 
 class JobActions:
-    def __init__(self, cluster: Cluster, index: int, table: Table, job_files: JobFiles) -> None:
+    def __init__(self, cluster: Cluster, index: int, table: QueueTable, job_files: JobFiles) -> None:
         self._cluster = cluster
         self._index = index
         self._table = table
         self._job_files = job_files
         self._bundle_builder = BundleBuilder(partial(for_a_job, cluster.path, job_files.folder.parent))
         self._crashes: Counter[str] = Counter()
-        self._scorers: dict[str, Scorer] = {}  # by run
+        self._scorers: dict[str, SupervisedScorer] = {}  # by run
         self._at_rest: dict[str, int] = {}  # by run: the turn after which its logs were saved whole
         self._weighed: dict[str, int] = {}  # by run that is scored: the last step that was
         self._lock = threading.Lock()
@@ -97,11 +97,13 @@ class JobActions:
         while current := self._unprepared(job):
             self._table.name_blobs(current, partial(self._job_files.share, names), bundle=genesis.hex())
 
-    def score(self, job: Job) -> Scorer:
+    def score(self, job: Job) -> SupervisedScorer:
         with self._job_files.lock_of(job.run), self._lock:
             if job.run not in self._scorers:
                 self._job_files.scoring.add(job.run)
-                self._scorers[job.run] = Scorer(self._cluster, self._index, self._table, self._job_files, job)
+                self._scorers[job.run] = SupervisedScorer(
+                    self._cluster, self._index, self._table, self._job_files, job
+                )
                 self._scorers[job.run].child.start()
             return self._scorers[job.run]
 
@@ -253,7 +255,7 @@ class JobActions:
                 ledger.end(lead.epoch, Status("failed", job.reason))
         return lead.step
 
-    def _store_results(self, job: Job, scorer: Scorer, step: int) -> None:
+    def _store_results(self, job: Job, scorer: SupervisedScorer, step: int) -> None:
         files, folder, summary = self._job_files, self._job_files.live_folder(job.run), None
         if scorer.is_hopeless:
             scorer.stop()

@@ -16,14 +16,14 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.queue.job import FORMAT, KEEP_DAYS, Health
 from turncoat.queue.scheduling.seen_time import Calendar
-from turncoat.queue.table import CALENDAR, Table
+from turncoat.queue.table import CALENDAR, QueueTable
 
 KEY = "queue/retention"
 DAY_S = 86_400
 DELETE_EVERY_S = 60.0
 
 
-class Setting(Struct, frozen=True):
+class RetentionSetting(Struct, frozen=True):
     format: int
     told: dict[int, float]  # days, by machine. A keeper that is missing has KEEP_DAYS
 
@@ -34,7 +34,7 @@ class Setting(Struct, frozen=True):
 
 def keep_for(cluster: Cluster, store: Etcd, days: float) -> None:
     """Replace whatever any machine was told."""
-    setting = Setting(FORMAT, dict.fromkeys(cluster.keepers, days))
+    setting = RetentionSetting(FORMAT, dict.fromkeys(cluster.keepers, days))
     while (entry := store.get(KEY)) is None or _decode(entry) != setting:
         _replace(store, entry, setting)
 
@@ -59,13 +59,13 @@ class Retention:
         while True:
             entry = self._etcd.get(KEY)
             stored = _decode(entry) if entry else None
-            wanted = Setting(FORMAT, (stored.told if stored else reported) | self._told)
+            wanted = RetentionSetting(FORMAT, (stored.told if stored else reported) | self._told)
             if wanted == stored:
                 self.days = wanted.days(self._cluster)
                 return
             _replace(self._etcd, entry, wanted)
 
-    def tick(self, table: Table) -> None:
+    def tick(self, table: QueueTable) -> None:
         """The scheduler's node deletes, a minute after it took office: by then `up` has stored its flag."""
         if (entry := self._etcd.get(KEY)) is None:
             return
@@ -78,14 +78,14 @@ class Retention:
             delete_older_than(self.days, self._cluster, table)
 
 
-def latest_time(cluster: Cluster, table: Table) -> float:
+def latest_time(cluster: Cluster, table: QueueTable) -> float:
     """From when a job that closes now is kept, so that a clock that is behind takes nothing off that."""
     times = [health.time for k, health in table.healths.items() if k in cluster.keepers]
     calendar, _ = table.calendar()
     return max(time.time(), calendar.date if calendar else 0.0, *times)
 
 
-def delete_older_than(days: float, cluster: Cluster, table: Table) -> None:
+def delete_older_than(days: float, cluster: Cluster, table: QueueTable) -> None:
     """The time is the keepers' median, and counts only as far as it was seen to pass."""
     times = [health.time for machine, health in table.up().items() if machine in cluster.keepers]
     if len(times) < cluster.majority:
@@ -108,10 +108,10 @@ def _note_first_date(store: Etcd, date: float) -> None:
     store.txn([etcd.version_is(CALENDAR, 0)], [write], repeatable=True)
 
 
-def _replace(store: Etcd, entry: etcd.Entry | None, setting: Setting) -> None:
+def _replace(store: Etcd, entry: etcd.Entry | None, setting: RetentionSetting) -> None:
     unchanged = etcd.revision_is(KEY, entry.mod_revision if entry else 0)
     store.txn([unchanged], [etcd.put(KEY, msgspec.msgpack.encode(setting))], repeatable=True)
 
 
-def _decode(entry: etcd.Entry) -> Setting:
-    return msgspec.msgpack.decode(entry.value, type=Setting)
+def _decode(entry: etcd.Entry) -> RetentionSetting:
+    return msgspec.msgpack.decode(entry.value, type=RetentionSetting)

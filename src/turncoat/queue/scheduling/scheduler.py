@@ -26,7 +26,7 @@ from turncoat.queue.policy.demand import is_full, starts_allowed
 from turncoat.queue.policy.outlook import Outlook
 from turncoat.queue.policy.spares import STALLED_S, Absences, Swap
 from turncoat.queue.scheduling.job_actions import JobActions
-from turncoat.queue.table import SILENT_S, Table
+from turncoat.queue.table import SILENT_S, QueueTable
 
 BOARD_EVERY_S = 0.5
 TAKE_OVER_S = 2.5
@@ -82,7 +82,9 @@ class Turn:
 
 
 class Scheduler:
-    def __init__(self, cluster: Cluster, table: Table, machine: Machine, job_actions: JobActions) -> None:
+    def __init__(
+        self, cluster: Cluster, table: QueueTable, machine: Machine, job_actions: JobActions
+    ) -> None:
         self._cluster = cluster
         self._table = table
         self._machine = machine

@@ -22,7 +22,7 @@ from turncoat.queue.files.blobs import has_name, unless_damaged
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import Job
 from turncoat.queue.policy.demand import is_full
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 from turncoat.queue.watch import ENDING_FILE, UNREADABLE
 from turncoat.results import events
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, SUMMARY_FILE
@@ -40,8 +40,10 @@ def write_ending(job: Job, folder: Path) -> None:
     write_atomically(folder / ENDING_FILE, msgspec.json.encode(status), durable=False)
 
 
-class Scorer:
-    def __init__(self, cluster: Cluster, index: int, table: Table, job_files: JobFiles, job: Job) -> None:
+class SupervisedScorer:
+    def __init__(
+        self, cluster: Cluster, index: int, table: QueueTable, job_files: JobFiles, job: Job
+    ) -> None:
         self._cluster, self._index, self._table, self._job_files = cluster, index, table, job_files
         self._job, self._folder = job, job_files.live_folder(job.run)
         command = module_command("turncoat.queue.watch", machine=index, folder=self._folder, turn=job.turns)

@@ -21,7 +21,7 @@ from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import Job, JobView
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.outlook import Forecasts, view_jobs
-from turncoat.queue.table import Table
+from turncoat.queue.table import QueueTable
 
 FRESH_S = 1.0
 OPEN_HISTORIES = 32
@@ -29,7 +29,13 @@ OPEN_HISTORIES = 32
 
 class Context:
     def __init__(
-        self, cluster: Cluster, index: int, table: Table, job_files: JobFiles, upkeep: Upkeep, folder: Path
+        self,
+        cluster: Cluster,
+        index: int,
+        table: QueueTable,
+        job_files: JobFiles,
+        upkeep: Upkeep,
+        folder: Path,
     ) -> None:
         self.cluster = cluster
         self.index = index

@@ -30,7 +30,7 @@ from turncoat.spec.frozen.index import (
 )
 from turncoat.spec.frozen.pinned import Pinned
 from turncoat.spec.frozen.redirection import redirect_reads
-from turncoat.spec.frozen.view import View
+from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.system import sandbox
 from turncoat.system.installation import installation, secrets_folders
 from turncoat.system.plugin_process import OURS, give_to_plugins
@@ -52,7 +52,7 @@ class Source(NamedTuple):
 
 
 _sources: dict[Path, Source] = {}
-_view: View | None = None
+_view: FrozenCopy | None = None
 
 
 def _is_ours() -> bool:
@@ -88,7 +88,7 @@ def bind(path: Path, role: Role = "model") -> None:
         frozen.plugins = {str(bundle / name): place for name, place in frozen.plugins.items()}
         if role == "other":
             frozen.keep_for(frozen.plugins[str(path)])
-        _bind_to(View(frozen, _root_beside(bundle, path), bundle / FOLDER), path, bundle, role)
+        _bind_to(FrozenCopy(frozen, _root_beside(bundle, path), bundle / FOLDER), path, bundle, role)
     elif bundle and _is_ours() and role != "data":
         _bind_to_pins(path, bundle, role)
 
@@ -100,10 +100,10 @@ def _watch_of(path: Path) -> Watch | None:
     return None
 
 
-def _view_in_check(watch: Watch, path: Path) -> View:
+def _view_in_check(watch: Watch, path: Path) -> FrozenCopy:
     lock(folder := Path(os.environ[WATCH_VARIABLE]))
     root = new_scratch(Path(watch.scratch))[0] if watch.scratch else Path(tempfile.mkdtemp(dir=folder))
-    view = View(watch.frozen, root, Path(watch.store) if watch.store else None, watch.offered)
+    view = FrozenCopy(watch.frozen, root, Path(watch.store) if watch.store else None, watch.offered)
     view.notes = folder / f"{root.name}.notes"
     view.notes.write_bytes(msgspec.json.Encoder().encode_lines([view.root, watch.frozen.plugins[str(path)]]))
     return view
@@ -118,7 +118,7 @@ def _root_beside(bundle: Path, path: Path) -> Path:
     return new_scratch(temporary_root())[0]
 
 
-def _bind_to(view: View, path: Path, bundle: Path | None, role: Role, also: Iterable[str] = ()) -> None:
+def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also: Iterable[str] = ()) -> None:
     global _view
     if _view:
         raise RuntimeError(f"{path} cannot be loaded in a process that is bound to another plug-in")

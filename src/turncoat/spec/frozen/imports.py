@@ -16,7 +16,7 @@ from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.index import HUBS, Frozen
 from turncoat.spec.frozen.modules import ENDS
 from turncoat.spec.frozen.redirection import real_stat
-from turncoat.spec.frozen.view import View
+from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
 from turncoat.system.installation import own_folders
@@ -98,7 +98,7 @@ def leave_own_folders() -> list[str]:
     return own
 
 
-def import_from(view: View, unfrozen: list[str]) -> None:
+def import_from(view: FrozenCopy, unfrozen: list[str]) -> None:
     """For good. A module that only an `unfrozen` folder has is refused, so that it does not look absent."""
     sys.path_hooks.insert(0, partial(_finder_of, view, {*sys.path}))
     view.frozen.searched += unfrozen
@@ -106,7 +106,7 @@ def import_from(view: View, unfrozen: list[str]) -> None:
     sys.path_importer_cache.clear()
 
 
-def _finder_of(view: View, installed: set[str], entry: str) -> "_Finder | zipimporter":
+def _finder_of(view: FrozenCopy, installed: set[str], entry: str) -> "_Finder | zipimporter":
     place = (path := os.path.abspath(entry)).removeprefix(view.root) or "/"
     is_readable = place == path and f"{os.path.realpath(path)}/".startswith(view.readable)
     is_librarys = is_readable and not any(each.startswith(f"{place}/") for each in view.frozen.files)
@@ -120,7 +120,7 @@ def _finder_of(view: View, installed: set[str], entry: str) -> "_Finder | zipimp
 class _Finder(FileFinder):
     """Of one of the researcher's folders."""
 
-    def __init__(self, view: View, place: str, entry: str) -> None:
+    def __init__(self, view: FrozenCopy, place: str, entry: str) -> None:
         super().__init__(view.root + place, *LOADERS)
         self._view, self._place, self._entry = view, place, entry
 
@@ -141,7 +141,7 @@ class _Finder(FileFinder):
         return spec
 
 
-def _is_there(view: View, file: str) -> bool:
+def _is_there(view: FrozenCopy, file: str) -> bool:
     """Whether the copy has that file. Raises if only the researcher has, and names its package."""
     frozen = view.frozen
     with suppress(FileNotFoundError, NotADirectoryError):

@@ -37,7 +37,7 @@ PROGRAM = "Run it by a relative path."
 ASKED = 'A log needs no entry: open it with "a", and it is new if `tell()` is 0.'
 
 
-class View:
+class FrozenCopy:
     def __init__(self, frozen: Frozen, root: Path, store: Path | None, offered: Collection[str] = ()) -> None:
         """Without a `store`, the files are linked to where they are. Raises OSError if one has rotted."""
         self.frozen, self.root, self._store = frozen, str(root.resolve()), store

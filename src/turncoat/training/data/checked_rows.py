@@ -21,7 +21,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from turncoat.kernels.batches import Room, Table
+from turncoat.kernels.batches import BatchArrays, ExampleTable
 from turncoat.spec.layout import Floats
 from turncoat.system.room import free_memory_bytes
 from turncoat.training.stored import (
@@ -117,24 +117,24 @@ def lasting_rows(folder: Path, name: str, digests: Digests | None) -> Rows:
 
 
 class GatheringTable:
-    """Draws the same batches as a `Table`, from a copy of just their rows."""
+    """Draws the same batches as a `ExampleTable`, from a copy of just their rows."""
 
     def __init__(self, x: Rows, y: Rows, order: Rows | None, scaling: tuple[Floats, Floats] | None) -> None:
         self._x, self._y, self._order, self._scaling = x, y, order, scaling
         self.room = self._of_rows(np.empty(0, np.int64)).room
 
-    def draw(self, first: int, count: int, words: bytes, room: Room) -> None:
+    def draw(self, first: int, count: int, words: bytes, room: BatchArrays) -> None:
         places = first + np.frombuffer(words, "<i8") % count
         table = self._of_rows(places if self._order is None else self._order[places])
         table.draw(0, len(places), np.arange(len(places), dtype="<i8").tobytes(), room)
 
-    def _of_rows(self, rows: NDArray[np.int64]) -> Table:
-        return Table(self._x[rows], self._y[rows], None, self._scaling)
+    def _of_rows(self, rows: NDArray[np.int64]) -> ExampleTable:
+        return ExampleTable(self._x[rows], self._y[rows], None, self._scaling)
 
 
 def make_table(
     x: Rows, y: Rows, order: Rows | None, scaling: tuple[Floats, Floats] | None
-) -> Table | GatheringTable:
+) -> ExampleTable | GatheringTable:
     if isinstance(x, np.ndarray) and isinstance(y, np.ndarray) and isinstance(order, np.ndarray | None):
-        return Table(x, y, order, scaling)
+        return ExampleTable(x, y, order, scaling)
     return GatheringTable(x, y, order, scaling)

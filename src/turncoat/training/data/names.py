@@ -25,14 +25,14 @@ EARLIER_TEST_PARTS = ("test", "val", "valid")  # all that 0.4.0 knew
 NAMES_A_TEST = re.compile(r"(?<![a-z])(test|val)(?!ue)(?!.*(mean|std|mask|(?<![a-z])m(in|ax)(?![a-z])))")
 
 
-class Found(NamedTuple):
+class FoundArrays(NamedTuple):
     train: Pair
     test: Pair | None
     unused: list[str]
     has_later_name: bool
 
 
-def find_arrays(named: Mapping[str, Any], where: str) -> Found:
+def find_arrays(named: Mapping[str, Any], where: str) -> FoundArrays:
     names = ", ".join(map(str, named)) or "none"
     missing = SpecError(
         where, f"needs the arrays train_x, train_y, test_x and test_y, or x and y. It has: {names}."
@@ -78,7 +78,7 @@ def find_arrays(named: Mapping[str, Any], where: str) -> Found:
             f"has examples in {', '.join(more)}, which would not be used. Name them test_x and test_y, "
             "join them to the training set, or remove them.",
         )
-    return Found(train, test, list(map(str, shapes)), test_part not in (None, *EARLIER_TEST_PARTS))
+    return FoundArrays(train, test, list(map(str, shapes)), test_part not in (None, *EARLIER_TEST_PARTS))
 
 
 def take_groups(named: dict[str, Any], where: str) -> Array:

@@ -15,7 +15,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor
 
-from turncoat.kernels.batches import WORD_BYTES, Room, Table
+from turncoat.kernels.batches import WORD_BYTES, BatchArrays, ExampleTable
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.training.data.augment import augment
 from turncoat.training.data.checked_rows import (
@@ -122,7 +122,7 @@ class Shards:
         )
 
     @cached_property
-    def _tables(self) -> tuple[Table | GatheringTable, ...]:
+    def _tables(self) -> tuple[ExampleTable | GatheringTable, ...]:
         clean = make_table(*self._train, self._rows("order"), self._moments)
         return clean, make_table(self._rows("poisoned_x"), self._rows("poisoned_y"), None, None)
 
@@ -134,10 +134,10 @@ class Shards:
     def test_count(self) -> int:
         return len(self._test[0])
 
-    def room(self, size: int) -> Room:
+    def room(self, size: int) -> BatchArrays:
         return self._tables[0].room(size)
 
-    def draw(self, worker: int, seed: bytes, room: Room) -> None:
+    def draw(self, worker: int, seed: bytes, room: BatchArrays) -> None:
         """Fill `room` with a batch from a worker's shard, drawn with replacement."""
         is_poisoned, first, count = self._ranges[worker]
         self._tables[is_poisoned].draw(first, count, blake3(seed).digest(WORD_BYTES * len(room.x)), room)
