@@ -11,6 +11,9 @@ import secrets
 import ssl
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import urlsplit
@@ -37,6 +40,7 @@ from turncoat.queue.job import MachineView
 T = TypeVar("T")
 
 CLUSTER_VARIABLE = "TURNCOAT_CLUSTER"
+MACHINES_PATH = "/api/machines"
 PATIENCE_S = 30.0
 ANSWER_S = 3.0  # for the first try of each node; every round allows as much more
 RETRY_S = 0.2
@@ -45,6 +49,7 @@ MAX_AUTHORITY_BYTES = 1 << 16
 
 class _Machines(msgspec.Struct):
     machines: list[MachineView]
+    quorum: bool
 
 
 class _Problem(msgspec.Struct):
@@ -53,6 +58,10 @@ class _Problem(msgspec.Struct):
 
 class _OtherKeys(ConnectionError):
     """A node has another authority than the token names."""
+
+
+def _decode(kind: type[T], answer: http.client.HTTPResponse) -> T:
+    return msgspec.json.decode(answer.read(), type=kind)
 
 
 def _urls_of(cluster: Cluster) -> list[str]:
@@ -79,15 +88,37 @@ class Connection:
             raise NoToken(f"give your token, with --token or {TOKEN_VARIABLE}")
 
     def machines(self) -> list[MachineView]:
-        machines = self.ask("GET", "/api/machines", _Machines, known=True).machines
-        self._urls += [machine.url for machine in machines if machine.url not in self._urls]
+        """A node that is cut off tells of the past, so its word stands only if no keeper has a quorum."""
+        seen = self.seen_by_one()
+        if not seen.quorum:
+            urls = [machine.url for machine in seen.machines if machine.keeper]
+            with ThreadPoolExecutor() as pool:
+                for url, current in zip(urls, pool.map(self._current_at, urls), strict=True):
+                    if current:
+                        self._prefer(url)
+                        return current
+        return seen.machines
+
+    def seen_by_one(self) -> _Machines:
+        """By the first node that answers."""
+        seen = self.ask("GET", MACHINES_PATH, _Machines, known=True)
+        self._urls += [machine.url for machine in seen.machines if machine.url not in self._urls]
         self._knows_all = True
-        return machines
+        return seen
+
+    def _current_at(self, url: str) -> list[MachineView]:
+        with suppress(OSError, http.client.HTTPException, RequestError):
+            seen = self._try(url, "GET", MACHINES_PATH, partial(_decode, _Machines), None, ANSWER_S)
+            return seen.machines if seen.quorum else []
+        return []
 
     def prefer_any_keeper(self) -> None:
         """Go on with a keeper's node that is drawn at random, so that heavy requests spread out."""
         if urls := [machine.url for machine in self.machines() if machine.keeper and machine.up]:
-            self._urls.insert(0, self._urls.pop(self._urls.index(secrets.choice(urls))))
+            self._prefer(secrets.choice(urls))
+
+    def _prefer(self, url: str) -> None:
+        self._urls.insert(0, self._urls.pop(self._urls.index(url)))
 
     def ask(
         self,
@@ -99,10 +130,8 @@ class Connection:
         known: bool = False,
     ) -> T:
         if not (self._knows_all or known):
-            self.machines()
-        return self.send(
-            method, path, lambda answer: msgspec.json.decode(answer.read(), type=kind), body, work_s
-        )
+            self.seen_by_one()
+        return self.send(method, path, partial(_decode, kind), body, work_s)
 
     def send(
         self,

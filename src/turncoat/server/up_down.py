@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from turncoat.client.client import Client
+from turncoat.client.connection import Connection
 from turncoat.ledger.cluster import (
     FILE_NAME,
     Cluster,
@@ -221,8 +221,8 @@ def _await_ready(folder: Path, keep_days: float | None) -> None:
 
     def seen_by(index: int) -> list[MachineView]:
         """Of those that `up` starts."""
-        machines = Client(url_of(cluster, index), admin_token(cluster), patience_s=0).machines()
-        return [each for each in machines if each.machine < len(cluster.machines)]
+        seen = Connection(url_of(cluster, index), admin_token(cluster), patience_s=0).seen_by_one()
+        return [each for each in seen.machines if each.machine < len(cluster.machines)]
 
     deadline = time.monotonic() + READY_S
     while True:
