@@ -5,6 +5,7 @@ A machine's number is its place in the file. Its keys lie in `keys/`, beside the
 
 import contextlib
 import socket
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
@@ -32,7 +33,8 @@ LOCAL_KEEPERS = 3
 MAX_MACHINES = 256
 FIXED_PORTS = 4
 PORTS_PER_MACHINE = 36
-LOCAL_PORTS = range(10_000, 32_000, 8)  # below the ports that Linux gives to outgoing connections
+LOCAL_PORTS = range(10_000, 32_700, PORTS_PER_MACHINE)  # below those that Linux gives to outgoing connections
+TIME_WAIT_S = 60
 
 
 class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -264,30 +266,33 @@ def port_claim(port: int) -> str:
 
 
 def reserve_ports(count: int) -> list[int]:
+    """Each machine's first. It waits for those of clusters that have just ended, if others are too few."""
     chosen: list[int] = []
-    for port in SystemRandom().sample(LOCAL_PORTS, len(LOCAL_PORTS)):
-        if all(abs(port - other) >= PORTS_PER_MACHINE for other in chosen) and _reserve(port):
-            chosen.append(port)
-            if len(chosen) == count:
-                return chosen
-    raise ClusterError(f"there are not enough free ports on {LOOPBACK} for {count} machines")
+    deadline = time.monotonic() + TIME_WAIT_S
+    while True:
+        is_last = time.monotonic() >= deadline
+        for port in SystemRandom().sample(LOCAL_PORTS, len(LOCAL_PORTS)):
+            if port not in chosen and _reserve(port):
+                chosen.append(port)
+                if len(chosen) == count:
+                    return chosen
+        if is_last:
+            raise ClusterError(f"there are not enough free ports on {LOOPBACK} for {count} machines")
+        time.sleep(1)
 
 
 def _reserve(port: int) -> bool:
-    """Claim a block of free ports for a minute, by leaving the first in TIME_WAIT.
+    """Claim all of a machine's ports for a minute, by leaving the first in TIME_WAIT.
 
     That stops the plain bind of another cluster's search, but not a server, which sets SO_REUSEADDR.
     """
-    ports = range(port, port + LOCAL_PORTS.step)
-    with contextlib.closing(Claims()) as claims:
-        if not claims.take(map(port_claim, ports)):  # by a cluster that is starting again
-            return False
-    try:
-        for each in ports:
-            with socket.socket() as probe:
-                probe.bind((LOOPBACK, each))
-        with socket.create_server((LOOPBACK, port)) as server, socket.create_connection((LOOPBACK, port)):
-            server.accept()[0].close()
-    except OSError:
-        return False
-    return True
+    ports = range(port, port + PORTS_PER_MACHINE)
+    with contextlib.closing(Claims()) as claims, contextlib.suppress(OSError):
+        if claims.take(map(port_claim, ports)):  # unless another search has them, or a cluster that restarts
+            for each in ports:
+                with socket.socket() as probe:
+                    probe.bind((LOOPBACK, each))
+            with socket.create_server((LOOPBACK, port)) as server, socket.create_connection((LOOPBACK, port)):
+                server.accept()[0].close()
+            return True
+    return False
