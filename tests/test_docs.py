@@ -15,7 +15,8 @@ from turncoat.spec.sweep import expand, load_sweep
 
 ROOT = Path(__file__).parents[1]
 MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-PAGES = [*MANUAL, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/*.md")), *ROOT.glob("checks/*/*.md")]
+GUIDES = sorted(ROOT.glob("docs/guides/*.md"))  # test_guides.py runs their commands and specs
+PAGES = [*MANUAL, *GUIDES, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md"), *ROOT.glob("checks/*/*.md")]
 COMMANDS = get_command(make_app())
 
 
@@ -36,7 +37,7 @@ def commands_in(page):
             yield words[words.index("turncoat") + 1 :]
 
 
-@pytest.mark.parametrize("page", MANUAL, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", MANUAL, ids=lambda page: str(page.relative_to(ROOT)))
 def test_a_page_s_commands_have_these_flags_and_their_specs_take_these_keys(page):
     for words in commands_in(page):
         command = COMMANDS
@@ -49,7 +50,7 @@ def test_a_page_s_commands_have_these_flags_and_their_specs_take_these_keys(page
             check_settings(load_sweep(ROOT / words[0], sets)[0].spec, ROOT / "examples")
 
 
-@pytest.mark.parametrize("page", MANUAL, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", MANUAL, ids=lambda page: str(page.relative_to(ROOT)))
 def test_a_page_s_specs_are_accepted(page, tmp_path):
     base = shutil.copytree(ROOT / "examples", tmp_path / "examples")
     for block in blocks(page, "toml"):
@@ -79,6 +80,6 @@ def test_every_link_leads_somewhere():
 
 
 def test_the_indexes_name_every_page():
-    for index, folder in ((ROOT / "README.md", "docs"), (ROOT / "journal/README.md", "journal")):
-        pages = {page.name for page in ROOT.glob(f"{folder}/*.md")} - {"README.md"}
-        assert pages <= set(re.findall(r"([\w-]+\.md)[)#]", index.read_text()))
+    for folder, pages in (("", GUIDES), ("docs", MANUAL + GUIDES), ("journal", ROOT.glob("journal/*.md"))):
+        named = re.findall(r"([\w-]+\.md)[)#]", (ROOT / folder / "README.md").read_text())
+        assert {page.name for page in pages} - {"README.md"} <= set(named)
