@@ -38,3 +38,18 @@ So the fork server keeps its loop of twenty lines.
 made inside a clean process.
 
 **`in_fork`** (`training/forked.py`) is no pool of one. Its fork draws the caller's random numbers, and its death is the caller's.
+
+## Start-up time
+
+Three steps of examples/first.toml, before and after b5d36f4e in turns, on two cores of a busy machine. The model's hash is the same.
+
+| Mean wall time | Before | After |
+| --- | --- | --- |
+| `simulate`, 3 times each | 4.3 s | 4.2 s |
+| `run`, 3 times each | 9.2 s | 9.8 s |
+| `run`, 8 times each | 8.0 s | 8.7 s |
+| `run`, 4 times each, with every process watched | 9.0 s | 9.2 s |
+
+`run` looked slower, and no cause was found. The old code alone took from 6.5 to 10.9 s. Both start the same processes and take as many page
+faults (424,000 to 426,000). In the last series etcd, which did not change, took 4% more processor time, and the clean processes and starters 5% more.
+So the gap is probably the machine's. It was not measured on an idle one.
