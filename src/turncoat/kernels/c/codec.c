@@ -40,8 +40,33 @@ static uint64_t scramble(uint64_t z) {
 
 static uint64_t random_word(uint64_t key, uint64_t index) { return scramble(key + index * 0x9e3779b97f4a7c15u); }
 
+/* A part's factors as the loops read them best. In the caller's arrays a vector may straddle two cache lines,
+ * and rows that lie a multiple of 4 KiB apart evict each other. */
+typedef struct {
+    float *right;
+    size_t stride;
+    uint64_t *live; /* for each line, the rows whose left factor is not zero. Behind a ReLU most are */
+} Factors;
+
+static size_t stride_of(const Part *part) { return (part->columns + 255) / 256 * 256 + 128; }
+
+static size_t bytes_of_factors(const Part *part) {
+    if (!part->left) return 0;
+    return part->rows * stride_of(part) * sizeof(float) + (part->size / part->columns / 8 + 1) * LINE_BYTES;
+}
+
+INLINE void arrange_factors(Factors *factors, const Part *part) {
+    size_t lines = part->size / part->columns, stride = factors->stride = stride_of(part);
+    uint64_t *restrict live = factors->live = memset(factors->right + part->rows * stride, 0, lines * sizeof *live);
+    for (size_t row = 0; row < part->rows; row++) {
+        const float *left = part->left + row * lines;
+        memcpy(factors->right + row * stride, part->right + row * part->columns, part->columns * sizeof(float));
+        for (size_t line = 0; line < lines; line++) live[line] |= (uint64_t)(left[line] != 0) << row;
+    }
+}
+
 /* Finds the terms of `part` from `offset` on, and returns for how many values they hold. */
-INLINE size_t gather_terms(Terms *terms, const Part *part, size_t offset, float share) {
+INLINE size_t gather_terms(Terms *terms, const Part *part, Factors *factors, size_t offset, float share) {
     terms->count = 0;
     if (part->values) {
         terms->factors[0] = share;
@@ -50,14 +75,12 @@ INLINE size_t gather_terms(Terms *terms, const Part *part, size_t offset, float 
     }
     if (!part->left) return part->size - offset;
 
-    size_t line = offset / part->columns, column = offset % part->columns, lines = part->size / part->columns;
-    uint64_t live = 0; /* behind a ReLU most factors are zero */
-    for (size_t row = 0; row < part->rows; row++) live |= (uint64_t)(part->left[row * lines + line] != 0) << row;
-    size_t count = 0;
-    for (; live; live &= live - 1, count++) {
+    if (offset == 0) arrange_factors(factors, part);
+    size_t line = offset / part->columns, column = offset % part->columns, lines = part->size / part->columns, count = 0;
+    for (uint64_t live = factors->live[line]; live; live &= live - 1, count++) {
         size_t row = __builtin_ctzll(live);
         terms->factors[count] = share * part->left[row * lines + line];
-        terms->sources[count] = part->right + row * part->columns + column;
+        terms->sources[count] = factors->right + row * factors->stride + column;
     }
     terms->count = count;
     return part->columns - column;
@@ -103,10 +126,13 @@ int encode(const Encoding *job, const Part *parts, size_t count) {
         window.head = MIN(chunks_in(window.offset) * CHUNK_BYTES, window.hashing.bytes);
         window_bytes = HASHED_AT_ONCE + piece_bytes, chunks = chunks_in(window.hashing.bytes);
     }
-    uint8_t *room = aligned_alloc(LINE_BYTES, tile_bytes + window_bytes + (chunks + chunks % 2) * sizeof(Value));
+    size_t factor_bytes = 0;
+    for (const Part *part = parts; part < parts + count; part++)
+        if (bytes_of_factors(part) > factor_bytes) factor_bytes = bytes_of_factors(part);
+    uint8_t *room = aligned_alloc(LINE_BYTES, tile_bytes + factor_bytes + window_bytes + (chunks + chunks % 2) * sizeof(Value));
     if (!room) return -1;
-    window.bytes = room + tile_bytes, window.values = (Value *)(window.bytes + window_bytes);
-    DISPATCH(encode)(job, parts, count, (float *)room, job->digest ? &window : NULL);
+    window.bytes = room + tile_bytes + factor_bytes, window.values = (Value *)(window.bytes + window_bytes);
+    DISPATCH(encode)(job, parts, count, (float *)room, &(Factors){(float *)(room + tile_bytes)}, job->digest ? &window : NULL);
     if (job->digest) {
         hash_chunks(&window.hashing, input, 0, window.head, input, window.values);
         merge_values(&window.hashing, window.values, chunks, 1);

@@ -120,7 +120,7 @@ INLINE int64_t PER_ISA(squares_of)(const int8_t *values, size_t width) {
 }
 
 INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Part *parts, size_t count, float *tile,
-                                 Window *window) {
+                                 Factors *factors, Window *window) {
     const Part padding = {.size = SIZE_MAX}, *end = parts + count;
     size_t offset = 0, width = job->width, piece_bytes = width * (job->is_float32 ? sizeof(float) : 1);
     Terms terms;
@@ -135,7 +135,7 @@ INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Par
         Vector peaks = v_all(0);
         for (size_t at = 0; at < width;) {
             for (; parts < end && offset == parts->size; offset = 0) parts++;
-            size_t length = gather_terms(&terms, parts < end ? parts : &padding, offset, job->share);
+            size_t length = gather_terms(&terms, parts < end ? parts : &padding, factors, offset, job->share);
             length = MIN(length, width - at);
             peaks = PER_ISA(form_run)(&piece, kind, &terms, at, length, peaks);
             at += length;
@@ -164,11 +164,12 @@ INLINE void PER_ISA(encode_with)(const Encoding *job, ParentKind kind, const Par
     v_end_streams();
 }
 
-static void PER_ISA(encode)(const Encoding *job, const Part *parts, size_t count, float *tile, Window *window) {
+static void PER_ISA(encode)(const Encoding *job, const Part *parts, size_t count, float *tile, Factors *factors,
+                            Window *window) {
     if (!job->parent.pieces)
-        PER_ISA(encode_with)(job, NO_PARENT, parts, count, tile, window);
+        PER_ISA(encode_with)(job, NO_PARENT, parts, count, tile, factors, window);
     else if (job->is_float32)
-        PER_ISA(encode_with)(job, FLOAT32_PARENT, parts, count, tile, window);
+        PER_ISA(encode_with)(job, FLOAT32_PARENT, parts, count, tile, factors, window);
     else
-        PER_ISA(encode_with)(job, INT8_PARENT, parts, count, tile, window);
+        PER_ISA(encode_with)(job, INT8_PARENT, parts, count, tile, factors, window);
 }

@@ -21,50 +21,79 @@ static inline size_t grouped(size_t row, size_t column, size_t columns) {
 #define TILE_LINES (ISA == ISA_AVX512 ? MAX_TILE_LINES : 1)
 #define TILE_ROWS (ISA == ISA_AVX512 ? GROUP : GROUP / 2)
 
-INLINE void PER_ISA(forward_column)(Vector sums[TILE_LINES][TILE_ROWS], const float *lines[TILE_LINES],
-                                    const float *x, size_t column, size_t lanes, size_t ahead) {
-    Vector weights[TILE_LINES];
-    UNROLL for (size_t line = 0; line < TILE_LINES; line++) {
-        __builtin_prefetch(lines[line] + column + ahead, 0, 2);
-        weights[line] = v_load(lines[line] + column, lanes);
+/* A vector's lanes meet only at the end, so the forward pass takes one register of each at a time. */
+#undef REGISTERS
+#define REGISTERS (ISA == ISA_AVX2 ? 2 : 1) /* in a vector */
+#define Register PER_ISA(Register)
+#if ISA == ISA_AVX2
+typedef __m256 Register;
+INLINE Register PER_ISA(r_fma)(Register a, Register b, Register c) { return _mm256_fmadd_ps(a, b, c); }
+INLINE Register PER_ISA(r_load)(const float *from, ptrdiff_t count) {
+    return count == LANES ? _mm256_loadu_ps(from) : _mm256_maskload_ps(from, lanes_below(count));
+}
+#else
+typedef Vector Register;
+INLINE Register PER_ISA(r_fma)(Register a, Register b, Register c) { return v_fma(a, b, c); }
+INLINE Register PER_ISA(r_load)(const float *from, ptrdiff_t count) { return v_load(from, count); }
+#endif
+
+INLINE void PER_ISA(forward_column)(Register sums[MAX_TILE_LINES][TILE_ROWS], const float *lines[MAX_TILE_LINES],
+                                    const Register *x, size_t column, ptrdiff_t lanes, size_t ahead) {
+    Register weights[MAX_TILE_LINES];
+    UNROLL for (size_t line = 0; line < MAX_TILE_LINES; line++) {
+        if (REGISTERS == 1 || line == 0) __builtin_prefetch(lines[line] + column + ahead, 0, 2);
+        weights[line] = PER_ISA(r_load)(lines[line] + column, lanes);
     }
     UNROLL for (size_t row = 0; row < TILE_ROWS; row++) {
-        Vector values = v_load(x + column * GROUP + row * LANES, LANES);
-#if ISA == ISA_AVX512
+        Register values = x[row];
+#if ISA != ISA_PLAIN
         __asm__("" : "+v"(values)); /* or the compiler loads it again for each line */
 #endif
-        UNROLL for (size_t line = 0; line < TILE_LINES; line++)
-            sums[line][row] = v_fma(weights[line], values, sums[line][row]);
+        UNROLL for (size_t line = 0; line < MAX_TILE_LINES; line++)
+            sums[line][row] = PER_ISA(r_fma)(weights[line], values, sums[line][row]);
     }
 }
 
 static void PER_ISA(forward)(const float *x, const float *weight, const float *bias, float *y, size_t rows,
                              size_t inputs, size_t outputs, int relu, float *groups) {
+    typedef union {
+        Vector vector;
+        Register registers[REGISTERS];
+    } Split;
+    Register(*passes)[(inputs + LANES - 1) / LANES][TILE_ROWS] = (void *)groups;
     for (size_t row = 0; row < rows; row++)
-        for (size_t column = 0; column < inputs; column += LANES)
-            v_store(groups + grouped(row, column, inputs), v_load(x + row * inputs + column, MIN(LANES, inputs - column)), LANES);
+        for (size_t column = 0; column < inputs; column += LANES) {
+            Split values = {v_load(x + row * inputs + column, MIN(LANES, inputs - column))};
+            UNROLL for (size_t k = 0; k < REGISTERS; k++)
+                passes[row / TILE_ROWS * REGISTERS + k][column / LANES][row % TILE_ROWS] = values.registers[k];
+        }
 
-    for (size_t first_line = 0; first_line < outputs; first_line += TILE_LINES) {
-        const float *lines[TILE_LINES];
-        for (size_t line = 0; line < TILE_LINES; line++) lines[line] = weight + MIN(first_line + line, outputs - 1) * inputs;
-
+    for (size_t first_line = 0; first_line < outputs; first_line += MAX_TILE_LINES)
         for (size_t first_row = 0; first_row < rows; first_row += TILE_ROWS) {
-            const float *tile_x = groups + grouped(first_row, 0, inputs);
-            Vector sums[TILE_LINES][TILE_ROWS];
-            UNROLL for (size_t line = 0; line < TILE_LINES; line++)
-                UNROLL for (size_t row = 0; row < TILE_ROWS; row++) sums[line][row] = v_all(0);
-            size_t column = 0, ahead = PREFETCHED_LINES * inputs;
-            for (; column + LANES <= inputs; column += LANES) PER_ISA(forward_column)(sums, lines, tile_x, column, LANES, ahead);
-            if (column < inputs) PER_ISA(forward_column)(sums, lines, tile_x, column, inputs - column, ahead);
+            Split whole[MAX_TILE_LINES][TILE_ROWS];
+            for (size_t k = 0; k < REGISTERS; k++) {
+                size_t pass = first_row / TILE_ROWS * REGISTERS + k, lane = k * LANES / REGISTERS, column = 0;
+                size_t ahead = inputs * (REGISTERS == 1 ? PREFETCHED_LINES : MAX_TILE_LINES + MIN(pass, MAX_TILE_LINES - 1));
+                const float *lines[MAX_TILE_LINES];
+                for (size_t line = 0; line < MAX_TILE_LINES; line++)
+                    lines[line] = weight + MIN(first_line + line, outputs - 1) * inputs + lane;
+                Register sums[MAX_TILE_LINES][TILE_ROWS], *at = passes[pass][0];
+                UNROLL for (size_t line = 0; line < MAX_TILE_LINES; line++)
+                    UNROLL for (size_t row = 0; row < TILE_ROWS; row++) sums[line][row] = (Register){0};
+                for (; column + LANES <= inputs; column += LANES, at += TILE_ROWS)
+                    PER_ISA(forward_column)(sums, lines, at, column, LANES, ahead);
+                if (column < inputs) PER_ISA(forward_column)(sums, lines, at, column, inputs - column - lane, ahead);
+                UNROLL for (size_t line = 0; line < MAX_TILE_LINES; line++)
+                    UNROLL for (size_t row = 0; row < TILE_ROWS; row++) whole[line][row].registers[k] = sums[line][row];
+            }
 
-            float totals[TILE_ROWS][TILE_LINES];
-            UNROLL for (size_t line = 0; line < TILE_LINES; line++)
-                UNROLL for (size_t row = 0; row < TILE_ROWS; row++) totals[row][line] = v_sum(sums[line][row]);
+            float totals[TILE_ROWS][MAX_TILE_LINES];
+            UNROLL for (size_t line = 0; line < MAX_TILE_LINES; line++)
+                UNROLL for (size_t row = 0; row < TILE_ROWS; row++) totals[row][line] = v_sum(whole[line][row].vector);
             for (size_t row = 0; row < MIN(TILE_ROWS, rows - first_row); row++)
-                for (size_t line = 0; line < MIN(TILE_LINES, outputs - first_line); line++)
+                for (size_t line = 0; line < MIN(MAX_TILE_LINES, outputs - first_line); line++)
                     y[(first_row + row) * outputs + first_line + line] = totals[row][line];
         }
-    }
 
     for (size_t row = 0; bias && row < rows; row++)
         for (size_t line = 0; line < outputs; line++) y[row * outputs + line] += bias[line];
