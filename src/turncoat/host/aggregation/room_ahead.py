@@ -8,11 +8,13 @@ from turncoat.protocol.ports import Setting
 
 MOST_AHEAD = 4
 ROOM_BYTES = 400 << 20  # for those steps, on each machine. Only a slow commit makes a host take any of it
+FIRST_ROOM_BYTES = 1200 << 20  # if that is too little for one. It keeps a sync's time out of the step's
 STATE_INPUTS = 16  # a state is about as large as so many inputs
 
 
 def with_room_ahead(setting: Setting, input_bytes: int) -> Setting:
     """None with scripted faults, which would else undo steps well before the one that they name."""
     workers = max(Counter(place_workers(setting)).values())
-    steps = ROOM_BYTES // ((workers + STATE_INPUTS) * input_bytes)
+    step_bytes = (workers + STATE_INPUTS) * input_bytes
+    steps = max(ROOM_BYTES // step_bytes, int(step_bytes <= FIRST_ROOM_BYTES))
     return replace(setting, most_ahead=0 if setting.spec.fault else min(MOST_AHEAD, steps))
