@@ -74,7 +74,7 @@ One run of each on c21f8fc, on 16 Zen 3 machines, read from the hosts' lines abo
   3 s later, and then needed 2.4 s for its first inputs, against 0.7. That step took 9.2 s. Admitting it after the parents was not tried.
 - No worker missed a step from 18 to 45, and every host went on computing inputs and sending its share. That run's events were not kept, so it is not known whether one was named slow for a moment.
 
-On 64 machines some nodes took 10 or 20 s for a job's files, where others took 0.1. Those are multiples of `UPSTREAM_S`, the wait for the machine above in the tree. Why it ran out was not found.
+On 64 machines some nodes took 10 or 20 s for a job's files, where others took 0.1. Those are multiples of `UPSTREAM_S`, the wait for the machine above in the tree. [The cause](bugs/nodes-wait-for-a-package.md) is fixed.
 Their joining cost steps of 0.5 to 1.0 s. The first runs ended before or just after all had joined, so a second cluster had to say what a step takes with all 64, and whether they end with the hash of 16.
 
 ## A step that was already proposed

@@ -20,6 +20,7 @@ from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_files, peers
 from turncoat.queue.files.download import PIECE_BYTES
 from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
 from turncoat.server.http.server import serving
@@ -142,3 +143,13 @@ def test_a_large_jobs_files_spread_down_a_tree_and_around_a_machine_that_is_down
         for folder in folders:
             assert {path: (folder.result() / BUNDLE / path).read_bytes() for path in FILES} == FILES
     assert served_by_keepers <= {*first, 12, 13, 14}
+
+
+@pytest.mark.parametrize("nodes", [16], indirect=True)
+def test_no_machine_waits_for_a_package_that_the_one_above_will_never_get(nodes, monkeypatch):
+    """That one first hears of the job once it is prepared. Only keepers need the package."""
+    asked, job = [], replace(JOB, machines=list(range(16)), bundle=None, package=hash_of(b"").hex())
+    monkeypatch.setattr(JobFiles, "_get_from_above", lambda *call: asked.append(call))
+    table = SimpleNamespace(live_jobs=lambda: [job])
+    Upkeep(nodes.cluster, 15, table, nodes.job_files[15], threading.Event()).restore_live()
+    assert not asked

@@ -44,10 +44,12 @@ class Upkeep:
         self._life = secrets.token_hex(8).encode()
 
     def restore_live(self) -> None:
+        """Only keepers get a package. Others would await it from a machine that never saw it needed."""
         here = self._job_files.blobs.names()
         jobs = [job for job in self._table.live_jobs() if job.bundle or job.package not in here]
         self._logs = {job.run: self._logs.get(job.run, ()) for job in jobs}
-        for job in self._until_stop(job for job in jobs if self._keeper or self._index in job.machines):
+        wanted = (job for job in jobs if self._keeper or (job.bundle and self._index in job.machines))
+        for job in self._until_stop(wanted):
             with self._restoring(job):
                 self._job_files.restore(job)
                 has_logs = (self._job_files.folder_of(job) / STEPS_FILE).exists()
