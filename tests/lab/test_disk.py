@@ -2,7 +2,7 @@
 
 import pytest
 
-from turncoat.bundle.disk import disk_of, with_storage_that_fits
+from turncoat.bundle.disk import disk_of, mark_bytes, with_storage_that_fits
 from turncoat.ledger.backlog import first_needed, last_allowed
 from turncoat.spec.schema import Spec, StorageSpec
 
@@ -50,3 +50,9 @@ def test_with_60m_parameters_it_fits_16_disks_of_23_gb_however_far_its_scorer_la
     for scored in range(200):
         last = last_allowed(spec.storage, 240_000_000, scored)
         assert scored + 25 < last <= first_needed(spec.storage, scored) + 52
+
+
+@pytest.mark.parametrize(("steps", "rounds"), [(1, 1), (50, 1), (51, 2), (100, 2), (1000, 3)])
+def test_a_host_needs_room_for_a_stop_and_for_the_rounds_of_copies_that_its_run_has(steps, rounds):
+    spec, size = main_job(steps), 60_000_000
+    assert disk_of(spec, size, hosts=1, holders=1).host == (1 + rounds) * mark_bytes(spec, size)

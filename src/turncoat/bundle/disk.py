@@ -97,7 +97,7 @@ def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_byte
         return Disk(kept, lasting + within(storage.aggregates_mb, held), 0, 0)
 
     saved = inputs_bytes // hosts  # by a host that is stopped
-    copies = min(COPIES_OF_A_PARENT, 1 + steps // COPY_PERIOD) * inputs_bytes
+    copies = min(COPIES_OF_A_PARENT, -(-steps // COPY_PERIOD)) * inputs_bytes
     copies += bool(spec.attack) * 2 * min(steps, USUAL_WINDOW_STEPS) * inputs_bytes // spec.workers
     if hosts_hold_window(spec, 4 * layout_of(spec, size).padded, holders):
         share = (copies + COPIES * newest(WINDOW_STEPS)) // holders
