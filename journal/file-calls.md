@@ -29,6 +29,13 @@ has found none, and `verify` says "absent" without asking the disk. What the che
 Two things are left to the disk, because writers ask first. Pillow asks for the file that it saves, so a look is forgiven if that process writes the file by the call's end.
 pandas and `torch.save` ask for the folder, and `os.makedirs` for those above it, so folders are not hidden. Hiding them in `verify` would fail every
 plug-in that logs. A result that depends on a bare folder, which only a step asks for, can therefore still change.
+Refusing it unless the same call writes there would end a plug-in that asks in every step and saves in every hundredth.
+
+A folder that the check finds is stored like a file. If it has since gone, or is not on a node, the first write below it makes it again.
+Hiding from native code one that the check did not find was tried: `torch.save` then failed after a resumption, in a folder that step 1 had made.
+
+A job's step cannot ask its author's disk, so there a vain look fails too, unless the call goes on to write that path. Libraries probe unasked, so hidden
+files, shared libraries, `/opt` and folders such as `lib` and `bin` are let pass. Matplotlib, pandas, transformers and PyTorch's compiler, first imported in a step, needed no more.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 import subprocess
 import sys
 
@@ -9,7 +10,7 @@ import pytest
 
 import turncoat
 from tests.plugins.files import write
-from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, MODEL, finished, make, outcome
+from tests.plugins.test_frozen_folder import AT_THE_TOP, HERE, IN_A_STEP, MODEL, finished, make, outcome
 from tests.service.lasting import lasting_cluster
 from turncoat.queue.errors import BadRequest
 from turncoat.results.files import read_summary
@@ -33,6 +34,16 @@ def by_program(*command):
 LOOKS = ["os.path.exists(FAR)", "(not libc.access(FAR.encode(), 4))", "by_program('stat', FAR)"]
 READS = ["natively(FAR)", "natively('../far/k')", "by_program('cat', FAR)"]
 LISTINGS = ["len(glob.glob(FAR[:-1] + '*'))", "by_program('sh', '-c', f'test {FAR[:-1]}? = {FAR}')"]
+LOGGING = """
+OUT = Path(FAR).resolve()
+def defend(rows, step):
+    from matplotlib.figure import Figure
+    import pandas
+    os.makedirs(out := OUT / str(step), exist_ok=True)
+    pandas.Series([step]).to_csv(out / "log", mode="a", header=not (out / "log").exists())
+    Figure((1, 1)).savefig(out / "plot.png"), torch.save(step, f"{out}/step.pt")
+    return rows.mean(0)
+"""
 NESTED = """
 import ctypes, os, sys
 from turncoat.system.file_calls import FileCalls, leave_unnoted
@@ -93,6 +104,23 @@ def test_a_run_keeps_the_answers_that_its_check_got(project, is_there):
     finished(project, source, table="model")
     file.unlink() if is_there else file.touch()
     finished(project, source, table="model", steps=2)
+
+
+def test_a_folder_that_the_check_found_is_still_found_once_it_has_gone(project):
+    (folder := project.parent / "far/k").mkdir()
+    finished(project, asking(project, AT_THE_TOP.format("1 / ({} == 4)"), *LOOKS))
+    folder.rmdir()
+    assert turncoat.Run(project / "run").verify([1])
+
+
+@pytest.mark.parametrize("is_there", [True, False])
+def test_a_folder_that_the_check_asked_for_can_be_written_in_whatever_becomes_of_it(project, is_there):
+    folder = project.parent / "far/k"
+    folder.mkdir() if is_there else None
+    finished(project, source := HELPERS.format(str(folder)) + LOGGING)
+    shutil.rmtree(folder) if is_there else None
+    finished(project, source, steps=2)
+    assert (folder / "2/log").exists() and turncoat.Run(project / "run").verify([1, 2])
 
 
 @pytest.mark.parametrize("name", [".cache/mine/k", ".config/k", ".k", ".cache/huggingface/hub/k"])
@@ -165,14 +193,32 @@ def test_where_no_calls_can_be_seen_a_stand_in_is_still_not_read(project):
 @pytest.mark.cluster
 def test_a_job_gets_its_authors_answers_or_is_refused(project):
     [file] = make(project, {"../far/k": "1"})
+    (folder := file.with_name("k3")).mkdir()
+    more = "natively(FAR + '2')", "2 * os.path.isdir(FAR + '3')"
     with lasting_cluster(project, "--machines", 1) as cluster:
         sets = ["model={file='m.py'}", "steps=1", "workers=4"]
         write(cluster.spec.parent, "m", asking(project, MODEL, "natively(FAR)"))
         with pytest.raises(BadRequest, match="far/k\" to the spec's `files`"):
             cluster.admin.submit(cluster.spec, sets)
-        write(cluster.spec.parent, "m", asking(project, MODEL, *LOOKS[:2], "natively(FAR + '2')"))
+        write(cluster.spec.parent, "m", asking(project, MODEL, *LOOKS[:2], *more))
         expected = cluster.simulated_hash(*(f"--set={each}" for each in sets))
         [job] = cluster.admin.submit(cluster.spec, sets)
-        file.rename(file.with_name("k2"))
+        file.rename(file.with_name("k2")), folder.rmdir()
         assert cluster.admin.wait(job).state == "finished"
         assert read_summary(cluster.admin.fetch(job, project / "run")).model_hash == expected
+
+
+@pytest.mark.cluster
+def test_a_jobs_step_is_not_told_what_its_node_lacks_but_may_log_there(project):
+    with lasting_cluster(project, "--machines", 1) as cluster:
+
+        def ended(source):
+            write(cluster.spec.parent, "d", source, HERE)
+            [job] = cluster.admin.submit(cluster.spec, ["defense={file='d.py'}", "steps=1", "workers=4"])
+            return cluster.admin.wait(job)
+
+        for way in (LOOKS[0], READS[0]):
+            job = ended(asking(project, IN_A_STEP, way))
+            assert job.state == "failed" and "far/k\" to the spec's `files`" in job.reason
+        job = ended(HELPERS.format(str(out := project.parent / "far/k")) + LOGGING)
+        assert job.state == "finished" and (out / "1/step.pt").exists(), job.reason

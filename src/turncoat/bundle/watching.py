@@ -111,12 +111,14 @@ class Watcher:
             self._keep_answers(read)
 
     def _keep_answers(self, read: list[str]) -> None:
-        """To whether a file exists, unless it is one that a plug-in writes."""
+        """To whether a file or a folder exists, unless it is one that a plug-in writes."""
         frozen = self.frozen
         asked, written = ({each[1:] for each in read if each.startswith(use)} for use in (LOOK, WRITE))
         frozen.written = sorted((asked & written).union(frozen.written))
         asked -= {*frozen.written}
         frozen.others |= {each: os.path.getsize(each) for each in asked if os.path.isfile(each)}
+        for folder in filter(os.path.isdir, asked):
+            frozen.folders.setdefault(folder, "unlisted")
         asked |= {*filter(frozen.is_beside, read)}
         absent = {each for each in asked.union(frozen.absent) if not os.path.lexists(each)}
         frozen.absent = sorted(absent.union(frozen.absent if frozen.is_checked else ()))

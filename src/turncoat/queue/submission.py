@@ -98,6 +98,7 @@ def _frozen(
     if seen:
         frozen.seen, frozen.absent, frozen.written = seen.seen, seen.absent, seen.written
         frozen.others, frozen.is_checked = seen.others | frozen.others, seen.is_checked
+        frozen.folders = seen.folders | frozen.folders
     for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
         hold_mentioned(frozen, spec)
     places = set[str]().union(*frozen.named.values(), *map(frozen.used_by, frozen.plugins.values()))

@@ -23,7 +23,7 @@ import msgspec
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, rotten
 from turncoat.spec.frozen.redirection import UNSEEN, real_path, real_stat, source_name
 from turncoat.system import sandbox
-from turncoat.system.file_calls import LIST, LOOK, WRITE, FileCall, FileCalls
+from turncoat.system.file_calls import FOUND_FOLDER, LIST, LOOK, WRITE, FileCall, FileCalls
 from turncoat.system.installation import SYSTEM
 from turncoat.system.scratch import UNTOUCHED
 
@@ -31,9 +31,12 @@ STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
 UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
 # Libraries and tools seek these unasked, and do without them.
 OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w*|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
+# They also seek their settings, caches and optional parts in vain, which is no reason to end a job.
+PROBED = re.compile(r"/\.|\.so(\.|$)|^/opt/|/(lib(32|64)?|s?bin|share|etc)(/|$)")
 OUR_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[2]))}/.*\n(    .*\n)*')
 WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
 PROGRAM = "Run it by a relative path."
+ON_A_NODE = "A job's steps cannot ask your disk. If it need not exist, ask for it at the top of the file."
 ASKED = 'A log needs no entry: open it with "a", and it is new if `tell()` is 0.'
 
 
@@ -121,8 +124,9 @@ class FrozenCopy:
                 raise error
 
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "os.mkdir":
-            self._absent.discard(os.path.abspath(os.fsdecode(arguments[0])))
+        if event == "os.mkdir" and (made := os.path.abspath(os.fsdecode(arguments[0]))) in self._absent:
+            self._absent.discard(made)
+            self._written.add(made)
         if event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
             return
         name = os.fsdecode(arguments[0] or ".")
@@ -238,19 +242,27 @@ class FrozenCopy:
         place = path.removeprefix(self.root) or "/"
         if use == WRITE or OPTIONAL.search(place) or place in self.frozen.secrets or self._is_searched(place):
             return
+        if use == FOUND_FOLDER and (self.notes is None or self._is_sure(path)):
+            return
         if place != path:
             if _is_stand_in(path):
                 self.refuse(place)
-            elif use == LIST or not (is_there or _found(path)):
+            elif use == LIST or not (is_there or _found(path) or (use == LOOK and place in self._written)):
                 self._miss(place, name)
         elif self._is_readable(path) or (use == LOOK and path in self._written):
             return
-        elif self.notes is not None and (use == LOOK or not is_there):
+        elif self.notes is not None and (use in (LOOK, FOUND_FOLDER) or not is_there):
             if self._store and not self.frozen.is_checked:
                 self.refuse(path)  # so that the client asks its own disk
             self._note(LOOK + path, always=True)  # and the run keeps this answer
         elif is_there or path in self.frozen.programs:
             self.refuse(path, PROGRAM if path in self.frozen.programs else ASKED * (use == LOOK))
+        elif self._is_job and self.is_unknown(path) and not (PROBED.search(path) or _is_folder(path)):
+            self.refuse(path, ON_A_NODE)
+
+    def _is_sure(self, folder: str) -> bool:
+        """To be found wherever this plug-in runs."""
+        return _is_folder(self.root + folder) or any(each.startswith(f"{folder}/") for each in self.readable)
 
     def _is_searched(self, place: str) -> bool:
         """For modules, which imports.py answers for."""

@@ -20,7 +20,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-enum { READ = 'r', LOOK = 'l', LIST = 'd', WRITE = 'w', OPEN, STAT, STATX, ACCESS };
+enum { READ = 'r', LOOK = 'l', LIST = 'd', FOLDER = 'f', WRITE = 'w', OPEN, STAT, STATX, ACCESS };
 enum { NONE = -1, GO_ON = 1, ANSWERED = 2 }; /* any other answer is the call's result: 0, or minus an errno */
 enum { WRITING = O_WRONLY | O_TRUNC | O_EXCL | O_APPEND };
 
@@ -32,13 +32,14 @@ static const Call CALLS[] = {
     {SYS_newfstatat, STAT, 0, 1}, /* first, since `start` lets it pass where it stands for fstat */
     {SYS_statx, STATX, 0, 1},       {SYS_openat, OPEN, 0, 1},     {SYS_faccessat, ACCESS, 0, 1},
     {SYS_faccessat2, ACCESS, 0, 1}, {SYS_execve, READ, NONE, 0},  {SYS_getdents64, LIST, 0, NONE},
-    {SYS_unlinkat, WRITE, 0, 1},    {SYS_renameat2, WRITE, 2, 3},
+    {SYS_unlinkat, WRITE, 0, 1},    {SYS_renameat2, WRITE, 2, 3}, {SYS_mkdirat, WRITE, 0, 1},
 #ifdef SYS_renameat
     {SYS_renameat, WRITE, 2, 3},
 #endif
 #ifdef SYS_open
     {SYS_open, OPEN, NONE, 0},      {SYS_stat, STAT, NONE, 0},    {SYS_lstat, STAT, NONE, 0},
     {SYS_access, ACCESS, NONE, 0},  {SYS_unlink, WRITE, NONE, 0}, {SYS_rename, WRITE, NONE, 1},
+    {SYS_mkdir, WRITE, NONE, 0},
 #endif
 };
 enum { CALL_COUNT = sizeof CALLS / sizeof *CALLS };
@@ -145,12 +146,22 @@ static int noted(int notes, char use, bool is_there, char *path, int answer) {
     return writev(notes, parts, 2) < 0 ? -errno : answer;
 }
 
-/* Of a path that the copy lacks. */
+/* A plug-in has been told that the copy's folders exist, so it must be able to write in them. */
+static void make_folders_above(char *copy, size_t root_length) {
+    struct stat found;
+    for (char *end = copy + root_length; (end = strchr(end + 1, '/')); *end = '/') {
+        *end = 0;
+        if (!stat(copy, &found) && S_ISDIR(found.st_mode)) mkdir(copy + root_length, 0777);
+    }
+}
+
+/* Of a path that the copy lacks. A folder is asked for before it is written in, so a replay hides none. */
 static int judge_outside(const Call *call, int use, int flags, char *path, int notes) {
     struct stat found;
     bool is_there = !stat(path, &found);
-    if (is_there && !S_ISREG(found.st_mode)) return GO_ON; /* a folder is asked for before it is written in */
     if (is_there && is_among(resolved(path), unwatched)) return GO_ON;
+    if (is_there && S_ISDIR(found.st_mode) && use == LOOK) return noted(notes, FOLDER, true, path, GO_ON);
+    if (is_there && !S_ISREG(found.st_mode)) return GO_ON;
     if (!is_written(path, use == WRITE) && (is_replay || is_among(path, absent))) return -ENOENT;
     if (!is_replay) return noted(notes, use, is_there, path, GO_ON);
     bool writes_over = is_there && use == WRITE && call->kind == OPEN && !(flags & O_EXCL);
@@ -175,6 +186,8 @@ static int judge(const Call *call, char *path, const char *root, int notes) {
     bool lists = call->kind == OPEN && flags == (O_DIRECTORY | O_NONBLOCK | O_CLOEXEC); /* as opendir does */
     if (S_ISREG(mode) ? use != WRITE && call->kind != READ : is_listed && (use == LOOK || lists))
         return serve(call, copy, flags, &found);
+    if (S_ISDIR(mode) && use == LOOK && access(path, F_OK)) return serve(call, copy, flags, &found);
+    if (use == WRITE) make_folders_above(copy, strlen(root));
     return judge_outside(call, use, flags, path, notes);
 }
 
