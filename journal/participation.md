@@ -30,13 +30,21 @@ Among four drawn it is common. Both now send zeros.
 ## Cost
 
 There is one slice for each of all n workers, since the layout of every input and buffer rests on that. At first each drawn worker owned one, to save signatures, and nobody
-combined the rest again. A fault planted in a host's adding then committed. Now the drawn on a machine share all its slices, and where none is drawn its referees
-stand in. Undrawn owners would have to be woken, all n of them, and `verify` accepts only the admitted. A stand-in's check convicts nobody, so it owes no repeats.
+combined the rest again. A fault planted in a host's adding then committed. Now referees combine the rest, up to 16 slices in a job, and compare them with their host's hashes.
+That check convicts nobody, so it owes no repeats. Undrawn owners would have to be woken, all n of them, and `verify` accepts only the admitted.
+One signature for all of an owner's slices would change the stored format, since a proof names one slice.
 
-That has a price where the model is small. With 10 of 1,000 and 200,000 parameters on two cores, timed once, a step of `run` went from 56 to 166 ms, and one of
-`simulate` from 44 to 78. One signature for all of an owner's slices would save most of it, but a proof names one slice, so the stored format would change.
+These are median steps of `run` in ms, for 10 of 1,000 and 200,000 parameters, on three cores of a very busy machine. The first two rows were timed in turns.
 
-With one slice for each drawn worker, these were median steps in ms, twice each, for 2M parameters under centered clipping, on 4 cores of a shared machine.
+| | `centered_clip` | `trimmed_mean` |
+| --- | --- | --- |
+| The drawn sign all 1,000 slices (945b29f) | 139, 167 | 213, 212 |
+| **Referees check runs of 16** | 117, 60 | 111, 107 |
+| Runs of 64, which could outlast a referee's time limit | 108 | 92 |
+| Nobody checks the rest | 93 | 73 |
+| 10 of 10 | 72 | 42 |
+
+While nobody checked the rest, these were median steps in ms, twice each, for 2M parameters under centered clipping, on 4 cores of a shared machine.
 
 | | 10 of 10 | 10 of 1,000 |
 | --- | --- | --- |

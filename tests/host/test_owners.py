@@ -4,6 +4,7 @@ from itertools import count
 
 import pytest
 
+from tests.cli.test_promises import plug_in
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import read_manifest
@@ -83,3 +84,12 @@ def test_one_that_the_hosts_miss_is_caught_as_soon_as_its_slice_is_drawn(experim
         assert redone_slices(manifest.spec, standing.basis) != [SLICE]
         standing = standing.after_record(decode_record(history.record(step)))
     assert redone_slices(manifest.spec, standing.basis) == [SLICE]
+
+
+@pytest.mark.parametrize("name", ["trimmed_mean", "multi_krum", "plug-in"])
+def test_referees_agree_with_sound_hosts_about_runs_of_slices_without_an_owner(experiment, name):
+    source = "PER_COORDINATE = True\ndef defend(rows): return rows.max(0)"
+    defense = plug_in(experiment, "defense", source) if name == "plug-in" else f"--set=defense.name={name}"
+    sets = "workers=48", "worker.participation=0.125", "steps=2", "exchange.late=wait", "model.hidden=[256]"
+    experiment.run(defense, *(f"--set={each}" for each in sets), "--machines=2")
+    assert [each["slices_by_owners"] for each in experiment.lines("metrics")] == [6, 6]

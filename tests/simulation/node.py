@@ -270,11 +270,16 @@ class Node:
             then = partial(self._on_host_seal, ticket, HostSeal.on_owner, claim.signer, claim.subject)
             self._ask(Request(claim, self._handed_out[claim.subject], then))
 
-    def recheck_slice(self, ticket, index, is_disputed=True):
+    def recheck_slice(self, ticket, index):
         self._referee(
             self._handed_out[index],
             partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index),
         )
+
+    def stand_in(self, ticket, slices, truths):
+        wrong = [at for at, index in enumerate(slices) if truths[at] != self._handed_out[index]]
+        agreed = min(wrong, default=len(slices))
+        self._referee(None, lambda _: self._on_host_seal(ticket, HostSeal.on_stood_in, slices, agreed))
 
     def recompute(self, version, recheck):
         worker, parent = recheck.subject

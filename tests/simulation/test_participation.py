@@ -1,10 +1,15 @@
 """Every promise holds when only some workers are drawn, and a draw that lacks its quorum is topped up."""
 
+import math
+from collections import defaultdict
+from itertools import chain
+
 import pytest
 
 from tests.simulation.scenario import PARTIAL_SEEDS, Scenario, make_scenario
 from tests.simulation.workers import Liar, Workers
 from tests.simulation.world import simulate
+from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Begin
 from turncoat.protocol.participation import line
 from turncoat.protocol.ports import Setting
@@ -38,13 +43,20 @@ def test_waits_for_the_silent_do_not_lengthen_the_next_ones():
     simulate(make_scenario(7003581))
 
 
-def test_those_who_are_not_drawn_sign_nothing_and_the_others_own_the_slices():
+def test_only_the_drawn_sign_and_each_owns_one_slice_and_referees_check_the_rest(monkeypatch):
+    def noting(self, slices, agreed):
+        runs[self.step].append(slices), on_stood_in(self, slices, agreed)
+
+    runs, on_stood_in = defaultdict(list), HostSeal.on_stood_in
+    monkeypatch.setattr(HostSeal, "on_stood_in", noting)
     world = simulate(scenario())
     for record in world.records:
         signed = [statement for statement in world.truths if statement.step == record.step]
         assert {each.signer for each in signed} == set(line(world.spec, record.step)[:DRAWN])
-        machines = {entry.worker * 4 // WORKERS for entry in record.entries}
-        assert (len(record.entries), record.tally.slices_by_owners) == (DRAWN, len(machines) * WORKERS // 4)
+        assert len(record.entries) == record.tally.slices_by_owners == DRAWN
+        owned = [each.subject for each in signed if each.kind == "slice"]
+        assert sorted(chain(owned, *runs[record.step])) == list(range(WORKERS))
+        assert len(runs[record.step]) <= 4 + DRAWN + 2 * math.ceil(world.spec.audit.slices)
 
 
 @pytest.mark.parametrize(

@@ -617,10 +617,15 @@ class RealPorts:
             ticket, claims, lambda claim, signed: host_seal.on_owner(claim.signer, claim.subject, signed)
         )
 
-    def recheck_slice(self, ticket: Ticket, index: int, is_disputed: bool = True) -> None:
+    def recheck_slice(self, ticket: Ticket, index: int) -> None:
         then = partial(self._on_host_seal, ticket, HostSeal.on_slice_rechecked, index)
         if host_seal := self.agent.host.host_seal_of(ticket):
-            self._audit_requests.recheck_slice(host_seal.step, index, is_disputed, then)
+            self._audit_requests.recheck_slice(host_seal.step, index, then)
+
+    def stand_in(self, ticket: Ticket, slices: range, truths: Sequence[bytes]) -> None:
+        then = partial(self._on_host_seal, ticket, HostSeal.on_stood_in, slices)
+        if host_seal := self.agent.host.host_seal_of(ticket):
+            self._audit_requests.stand_in(host_seal.step, slices, truths, then)
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         self._audit_requests.recompute(

@@ -69,6 +69,11 @@ def redone_slices(spec: Spec, basis: bytes) -> list[int]:
     return _first(np.arange(spec.workers), _count(spec.audit.slices, basis, "slices"), basis, "slices")
 
 
+def owned_slices(basis: bytes, held: range, owners: int) -> list[int]:
+    """Which of a host's slices get an owner if few workers take part, in order."""
+    return sorted(_first(np.arange(held.start, held.stop), min(owners, len(held)), basis, "slices"))
+
+
 def _count(rate: float, seed: bytes, purpose: str) -> int:
     """The whole part of `rate`, and one more with the probability of its fraction."""
     whole, fraction = divmod(rate, 1)

@@ -22,9 +22,10 @@ from msgspec.structs import replace
 
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import NOT_REPEATABLE
+from turncoat.protocol.draw import owned_slices, redone_slices
 from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
-from turncoat.protocol.placement import assign_owners
+from turncoat.protocol.placement import assign_owners, ownerless_runs
 from turncoat.protocol.ports import Built, Ports, Setting, Version
 from turncoat.protocol.record import Admitted, pack_owned
 from turncoat.protocol.statements import NOTHING, Signed, Statement
@@ -74,7 +75,8 @@ class HostSeal:
         self._peers: set[int] = set()  # drawn here, and not heard yet
         self._answers: list[tuple[int, Signed | None]] = []
         self._owners: set[tuple[int, int]] = set()  # pairs of worker and slice not heard yet
-        self._ownerless: list[int] = []  # the slices, if none of the drawn is here
+        self._ownerless: list[range] = []  # slices beyond one for each of the drawn here
+        self._stood_in_for: set[range] = set()  # those, from when a referee is asked until it agrees
         self._early: list[tuple[int, int, Signed | None]] = []  # their answers before there is a truth
         self._confirmed: dict[int, Signed] = {}  # by slice
         self._disputes: dict[int, list[Signed]] = {}  # by slice, until a referee has recomputed it
@@ -135,9 +137,11 @@ class HostSeal:
             return
         standing, contents = self._version.standing, self.seal.contents
         workers = [worker for worker in self._here if self._entry_of(worker)]
-        if self._spec.is_partial and not workers:
-            self._ownerless = list(slices)
-        owners, step, basis = assign_owners(workers, slices), self.step, standing.basis
+        owned: Sequence[int] = slices
+        if self._spec.is_partial:
+            owned = owned_slices(standing.basis, slices, len(workers))
+            self._ownerless = ownerless_runs(slices, set(owned), redone_slices(self._spec, standing.basis))
+        owners, step, basis = assign_owners(workers, owned), self.step, standing.basis
         self._owners.update(owners)
         claims = [
             Statement("slice", worker, step, basis, index, contents, NOTHING) for worker, index in owners
@@ -186,13 +190,17 @@ class HostSeal:
 
     def on_slice_rechecked(self, index: int, result: bytes) -> None:
         if result != self._truth(index):
-            reason = (
-                f"the defense {NOT_REPEATABLE}: a host and a referee got different results "
-                f"for slice {index} at step {self.step}. Or a machine is faulty: {self._machine} holds it"
-            )
-            self._tell(Fail(Status("failed", reason)))
+            self._fail_on(index)
             return
         self._false_slices += [(signed, result) for signed in self._disputes.pop(index, [])]
+        self._advance()
+
+    def on_stood_in(self, slices: range, agreed: int) -> None:
+        """A referee got this host's results for the first so many."""
+        if agreed < len(slices):
+            self._fail_on(slices[agreed])
+            return
+        self._stood_in_for.discard(slices)
         self._advance()
 
     def on_noted(self, note: bytes) -> None:
@@ -256,8 +264,15 @@ class HostSeal:
 
     def _ask_stand_ins(self) -> None:
         while self._built and self._ownerless:
-            self._disputes[index := self._ownerless.pop()] = []
-            self._ports.recheck_slice(self.ticket, index, is_disputed=False)
+            self._stood_in_for.add(slices := self._ownerless.pop())
+            self._ports.stand_in(self.ticket, slices, list(map(self._built.truth, slices)))
+
+    def _fail_on(self, index: int) -> None:
+        reason = (
+            f"the defense {NOT_REPEATABLE}: a host and a referee got different results "
+            f"for slice {index} at step {self.step}. Or a machine is faulty: {self._machine} holds it"
+        )
+        self._tell(Fail(Status("failed", reason)))
 
     def _truth(self, index: int) -> bytes:
         assert self._built
@@ -323,7 +338,7 @@ class HostSeal:
         if self._peers or self._owners:
             if not self._awaits(chain(self._peers, (worker for worker, _ in self._owners))):
                 self._give_up_on_workers()
-        elif not self._disputes:
+        elif not (self._disputes or self._stood_in_for):
             self._reported, self._deadline, self._remind_at = True, math.inf, math.inf
             confirmed, stored = pack_owned(self._confirmed.values()), list(self.inputs)
             self._tell(

@@ -8,6 +8,8 @@ from turncoat.protocol.messages import Member
 from turncoat.protocol.ports import Setting
 from turncoat.spec.layout import group_for
 
+RUN_SLICES = 16  # in one job of a referee, which is replaced if it takes 20 times as long as usual
+
 
 def borders(total: int, weights: Sequence[float]) -> list[int]:
     """Cut range(total) into one run per weight, in proportion, and none empty if there is enough."""
@@ -76,6 +78,13 @@ def assign_owners(workers: Sequence[int], slices: Sequence[int]) -> list[tuple[i
     """Pairs of worker and slice that use each of both at least once, so that any liar is asked."""
     count = max(len(workers), len(slices)) if workers else 0
     return [(workers[i % len(workers)], slices[i % len(slices)]) for i in range(count)]
+
+
+def ownerless_runs(slices: range, owned: Collection[int], redone: Collection[int]) -> list[range]:
+    """The slices that are not `owned`, as a referee gets them. One that is `redone` from pieces is alone."""
+    cuts = {index + end for index in (*owned, *redone) if index in slices for end in (0, 1)}
+    ends = sorted({*cuts, *slices[::RUN_SLICES], slices.stop})
+    return [range(first, end) for first, end in pairwise(ends) if first not in owned]
 
 
 def _share(setting: Setting, count: int, machines: Sequence[int]) -> list[int]:

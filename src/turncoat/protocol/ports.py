@@ -175,8 +175,11 @@ class Ports(Protocol):
     def ask_owners(self, ticket: Ticket, claims: Sequence[Statement]) -> None:
         """Have each claim's signer combine its slice. `HostSeal.on_owner` for each."""
 
-    def recheck_slice(self, ticket: Ticket, index: int, is_disputed: bool = True) -> None:
+    def recheck_slice(self, ticket: Ticket, index: int) -> None:
         """Have a referee combine a slice. `HostSeal.on_slice_rechecked`."""
+
+    def stand_in(self, ticket: Ticket, slices: range, truths: Sequence[bytes]) -> None:
+        """Have a referee combine slices that have no owner, and compare. `HostSeal.on_stood_in`."""
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         """Have a referee recompute an input. `Host.on_recomputed`."""

@@ -241,8 +241,11 @@ class LocalPorts:
     def ask_owners(self, ticket: Ticket, claims: Collection[Statement]) -> None:
         self._seal.slices += claims
 
-    def recheck_slice(self, ticket: Ticket, index: int, is_disputed: bool = True) -> None:
+    def recheck_slice(self, ticket: Ticket, index: int) -> None:
         self._seal.disputed.append(index)
+
+    def stand_in(self, ticket: Ticket, slices: range, truths: Collection[bytes]) -> None:
+        self._seal.ownerless.append(slices)
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         self._referees.wanted.append(recheck)

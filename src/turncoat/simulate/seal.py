@@ -33,6 +33,7 @@ class SealWork:
         self.audits: list[Statement] = []  # the host's requests: for peers, for owners, and for a referee
         self.slices: list[Statement] = []
         self.disputed: list[int] = []
+        self.ownerless: list[range] = []
 
     def stages(self, host: Host, go_ahead: Callable[[], None]) -> Iterator[bool]:
         """Yields for the leader's turn. `go_ahead` is called if nobody can be convicted any more."""
@@ -55,8 +56,10 @@ class SealWork:
         for claim, signed in zip(self.slices, finish_owners(), strict=True):
             self._expect_truth(signed, built)
             host_seal.on_owner(claim.signer, claim.subject, signed)
-        if self.disputed or plugin_files_of(engine.spec.defense):
+        if self.disputed or self.ownerless or plugin_files_of(engine.spec.defense):
             self._combine_again(built, host_seal.on_slice_rechecked)
+        for slices in self.ownerless:
+            host_seal.on_stood_in(slices, len(slices))
         for claim in self.audits:
             host_seal.on_peer(claim.signer, self._audit(claim))
         yield True

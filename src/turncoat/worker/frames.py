@@ -86,7 +86,10 @@ class AuditRequest(Numbered):
 
 
 class SliceRequest(Numbered):
+    """Given the hashes of `results` from that slice on, a referee says how many in a row are right."""
+
     work: Work
+    results: Ref | None = None
 
 
 Request = InputRequest | AuditRequest | SliceRequest

@@ -11,15 +11,15 @@ from turncoat.worker.arena import ArenaView
 from turncoat.worker.frames import PiecesWork
 
 
-def combine_slice(
-    defense: Defense, layout: Layout, arena: ArenaView, work: PiecesWork, step: int, index: int
+def combine_slices(
+    defense: Defense, layout: Layout, arena: ArenaView, work: PiecesWork, step: int, slices: range
 ) -> Floats:
-    """The aggregate of one slice, as (width,)."""
-    cut = slice(index - work.first_slice, index - work.first_slice + 1)
+    """Their aggregate, flat."""
+    cut = slice(slices.start - work.first_slice, slices.stop - work.first_slice)
     rows, matrix = arena.array(work.rows), arena.array(work.matrix)
-    by_row = np.empty((1, len(matrix)), np.float32)
+    by_row = np.empty((len(slices), len(matrix)), np.float32)
     by_row[:, rows] = arena.array(work.scales)[cut]
     values = (matrix[..., : layout.width] if matrix.ndim == 3 else layout.pieces(matrix)).swapaxes(0, 1)[cut]
     layout = replace(layout, group=group_for(layout.slices, defense.flaws))
-    pieces = LocalPieces(layout, range(index, index + 1), values, by_row, rows, arena.array(work.workers))
+    pieces = LocalPieces(layout, slices, values, by_row, rows, arena.array(work.workers))
     return redo_slice(defense, pieces, arena.array(work.start)[cut], step, map(arena.array, work.plans))

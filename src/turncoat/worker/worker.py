@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from turncoat.defenses import Defense
 from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.examine import hash_rows
-from turncoat.protocol.statements import Signed, Signer, hash_of
+from turncoat.protocol.statements import NOTHING, Signed, Signer, hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.system.packets import receive_whole
@@ -45,7 +45,7 @@ from turncoat.worker.frames import (
 from turncoat.worker.hooks import HONEST, Conduct, InputJob, Part, Reply
 from turncoat.worker.memory import ask_for_huge_pages, map_shared
 from turncoat.worker.slate import SLATE_BYTES, Slate
-from turncoat.worker.slice_check import combine_slice
+from turncoat.worker.slice_check import combine_slices
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task
@@ -227,15 +227,24 @@ class Worker:
         return result, not (self._is_referee and self._scratch_overflows())
 
     def _own(self, request: SliceRequest, part: Part) -> bytes | None:
-        true = self._slice(request)
+        if request.results:
+            return self._count_right(request, self._kit.arena.array(request.results)).to_bytes(len(NOTHING))
+        true = self._slices(request, request.claim.subject, 1)
         result = self._conduct.own(request.claim.step, true) if "slice" in part.decides else true
         return None if result is None else hash_of(result)
 
-    def _slice(self, request: SliceRequest) -> Floats:
-        kit, claim, work = self._kit, request.claim, request.work
-        if isinstance(work, SumsWork):
-            return self._adder.add(claim.subject - work.first_slice, work.additions)
-        return combine_slice(kit.defense, self._layout, kit.arena, work, claim.step, claim.subject)
+    def _count_right(self, request: SliceRequest, results: Bytes) -> int:
+        count = len(hashes := results.reshape(-1, len(NOTHING)))
+        truths = hash_rows(self._slices(request, request.claim.subject, count).reshape(count, -1))
+        return next((at for at, truth in enumerate(truths) if truth != hashes[at].tobytes()), count)
+
+    def _slices(self, request: SliceRequest, first: int, count: int) -> Floats:
+        kit, work, slices = self._kit, request.work, range(first, first + count)
+        if not isinstance(work, SumsWork):
+            return combine_slices(kit.defense, self._layout, kit.arena, work, request.claim.step, slices)
+        if count == 1:
+            return self._adder.add(first - work.first_slice, work.additions)
+        return np.concatenate([self._slices(request, index, 1).copy() for index in slices])
 
     def _scratch_overflows(self) -> bool:
         return bool(np.isnan(self._layout.scales(self._scratch)).any())

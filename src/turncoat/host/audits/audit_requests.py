@@ -123,9 +123,23 @@ class AuditRequests:
         on_answer = partial(self._on_answer, then)
         self._ask([self._slice(claim, on_answer) for claim in claims])
 
-    def recheck_slice(self, step: int, index: int, is_disputed: bool, then: Callable[[bytes], None]) -> None:
+    def recheck_slice(self, step: int, index: int, then: Callable[[bytes], None]) -> None:
         claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
-        self._ask_referee(self._slice(claim, lambda _, answer: then(answer.result)), False, is_disputed)
+        self._ask_referee(self._slice(claim, lambda _, answer: then(answer.result)), False, True)
+
+    def stand_in(
+        self, step: int, slices: range, truths: Sequence[bytes], then: Callable[[int], None]
+    ) -> None:
+        arena, claim = (
+            self._services.arena,
+            Statement("slice", -1, step, NOTHING, slices[0], NOTHING, NOTHING),
+        )
+        handout, shared = self._handed_out[slices[0]], arena.share(np.frombuffer(b"".join(truths), np.uint8))
+        request = SliceRequest(
+            next(self._services.host_workers.numbers), claim, handout.work, arena.ref(shared)
+        )
+        live = Live(request, (handout.holds, shared), lambda _, answer: then(int.from_bytes(answer.result)))
+        self._ask_referee(live, False, False)
 
     def recompute(self, version: Version, recheck: Recheck, then: Callable[[bytes, bool], None]) -> None:
         standing, (worker, parent) = version.standing, recheck.subject
