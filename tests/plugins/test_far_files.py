@@ -12,6 +12,7 @@ import turncoat
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import AT_THE_TOP, HERE, IN_A_STEP, MODEL, finished, make, outcome
 from tests.service.lasting import lasting_cluster
+from tests.test_known_issues import holds, known
 from turncoat.queue.errors import BadRequest
 from turncoat.results.files import read_summary
 
@@ -222,3 +223,10 @@ def test_a_jobs_step_is_not_told_what_its_node_lacks_but_may_log_there(project):
             assert job.state == "failed" and "far/k\" to the spec's `files`" in job.reason
         job = ended(HELPERS.format(str(out := project.parent / "far/k")) + LOGGING)
         assert job.state == "finished" and (out / "1/step.pt").exists(), job.reason
+
+
+@known("a plug-in that logs asks for its folder first, so a step may find one, and a replay hides none")
+def test_a_run_verifies_after_a_folder_that_only_its_steps_ask_for_has_appeared(project):
+    finished(project, asking(project, IN_A_STEP, LOOKS[0]))
+    (project.parent / "far/k").mkdir()
+    holds(turncoat.Run(project / "run").verify([1]))
