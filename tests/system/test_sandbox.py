@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
@@ -109,3 +110,24 @@ def test_only_ordinary_things_work_in_a_sandbox(tmp_path, version, is_warm):
 
 def test_without_landlock_a_process_starts_all_the_same(tmp_path):
     assert {"read", "write", "data", "own", "temporary"} <= set(what_works(tmp_path, 0, False))
+
+
+POOL = """
+import sys
+from pathlib import Path
+from turncoat.process.fork_pool import ForkPool
+from turncoat.system.sandbox import Sandbox, enter
+
+def double(number: int) -> int:
+    return 2 * number
+
+with Sandbox([Path(sys.argv[1])], own=[]).rules() as rules:
+    enter(rules)
+with ForkPool([double], 3) as pool:
+    print(pool.map(double, range(100)) == list(range(0, 200, 2)))
+"""
+
+
+def test_a_replay_has_its_processes_on_a_node_whose_folder_lies_in_shared_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        assert subprocess.check_output([sys.executable, "-c", POOL, folder], text=True) == "True\n"

@@ -8,10 +8,10 @@ their parent, so a crash leaves nothing behind. Make a pool before starting any 
 Between the caller and them stands their *founder*, which loads what only they may hold: the model.
 """
 
+import fcntl
 import gc
 import math
 import mmap
-import multiprocessing
 import os
 import signal
 import socket
@@ -86,7 +86,7 @@ class ForkPool:
         self._result_decoders = [msgspec.msgpack.Decoder(hint.pop("return")) for hint in hints]
         self._job_decoders = [msgspec.msgpack.Decoder(*hint.values()) for hint in hints]
         self._taken = shared((1,), np.int64)
-        self._lock = multiprocessing.get_context("fork").Lock()
+        self._lock = os.fdopen(os.memfd_create("turncoat-lock"), "wb")  # a sandbox may forbid semaphores
         count, self._cores = max(cores, MIN_PROCESSES), cores
         self._pids, self._codes = shared((2, count + 1), np.int64)  # by process; the founder is the last
         self._codes[:] = _UNREAPED
@@ -119,6 +119,7 @@ class ForkPool:
             self._reap_founder()
         for connection in self._connections:
             connection.close()
+        self._lock.close()
 
     def map(self, function: Callable[[J], R], jobs: Sequence[J]) -> list[R]:
         return [done.result for done in self.start(function, jobs)()]
@@ -235,9 +236,10 @@ class ForkPool:
 
     def _take(self, count: int) -> Iterator[int]:
         while True:
-            with self._lock:
-                job = int(self._taken[0])
-                self._taken[0] = job + 1
+            fcntl.lockf(self._lock, fcntl.LOCK_EX)
+            job = int(self._taken[0])
+            self._taken[0] = job + 1
+            fcntl.lockf(self._lock, fcntl.LOCK_UN)
             if job >= count:
                 return
             yield job
