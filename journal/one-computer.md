@@ -58,6 +58,21 @@ Outside the pass no call takes over 3 ms of processor time.
 **That series is bound by the GIL, and not by waking threads.** On 23 Zen 5 cores it took 70 ms of a 136 ms step, and 68 to 70 with 4, 8 or all kernel threads kept awake throughout.
 In a quieter run's 58 ms the job's threads used 32 of processor time, their share of the kernels included, and the loop 17: 6 of those for the last step's report and commit, and 7 for the seal.
 
+## The commit in the series
+
+A step's commit ends 25 ms into the next one's series, and in about one step of seven the candidate waited for it. 600 steps of 177 ms on 14 Zen 5 cores, drawn as above, with an error of 1.3 ms:
+
+| Option | ms | Kept |
+| --- | --- | --- |
+| A lone host runs one step ahead of its commits | −1.2 | Yes, for slow syncs. It takes half a GiB more |
+| No check of the moments before the held are asked, as a bound on what deferring it could gain | −1.1 | |
+| Running ahead, with owners and checks waiting for the next step's pass | +5.8 | |
+
+With [the input's kernels](worker-input.md#the-first-cache), 32 Zen 3 cores went from 3.50, 4.22, 4.51 and 4.76 steps a second to 4.47, 4.62, 4.81 and 5.39, in turns. Other tenants took
+much of those cores, and less from run to run, so that proves no gain for the whole step.
+
+The processor time is spread out by now. On those 14 cores 23% is idle, 15% the encoder with its hash, 11% the intake, 10% the two passes, 11% Python in all processes, 9% the kernel, 8% the sums and 4% signatures.
+
 ## Wrong guesses
 
 - **The guess would hide the extension.** At first it hid almost nothing. Its first 5 ms of Python took turns at the GIL with the loop, which was asking and hearing the held, and so took 20.

@@ -30,7 +30,7 @@ The four that are left run beside the data rounds, which begin on a guess. Only 
 
 - A conviction is made known, and a step is sealed again, only when every step before it is committed. So no conviction rests on a basis that may lose.
 - A failure ends the run after the proposed steps have been committed.
-- A host holds each uncommitted step's inputs. So it runs ahead by what fits in 400 MB: four steps for the headline on 16 machines, one on 4, and none on one computer or at 60M parameters.
+- A host holds each uncommitted step's inputs. So it runs ahead by what fits in 400 MB: four steps for the headline on 16 machines, one on 4, and none at 60M parameters. A first step may take 1.2 GB, which [one computer](one-computer.md#the-commit-in-the-series) needs.
 - What a host owes the keepers for a mark follows from commits, so it does not run ahead of a step that stores inputs. That is 50 steps for each mark.
 - An attempt that can wait lets the proposals drain first, or a newcomer would never find the queue empty.
 
@@ -41,6 +41,8 @@ In the simulator, with steps under 80 ms, neither a commit nor a report that tak
 - **First convictions are rare.** The main job expels nobody, and audits 48 inputs a step. So its 128 attackers are first convicted over about 50 steps, and 1,024 over about 600, by count.
   Each voided the early seals. They now stay if nobody is expelled and no attack reads convictions. Only the outliers are drawn anew.
 - **Uploads may overtake each other**, since a keeper fetches what it lacks. It can fetch only committed steps. The simulator stalls without the order.
+- **Owners can be asked after the next inputs.** A worker answers in order. So an attack's slow hook held up the step before its own, and one that raised or died ended the run without that step.
+  With a plug-in in the workers, owners are asked first.
 
 ## What it gained
 

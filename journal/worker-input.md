@@ -100,6 +100,20 @@ Two faster designs fail on uneven scales, so neither was built beyond its protot
 
 An attacker with `jitter` decoded, multiplied and encoded the crafted vector in NumPy. The encoder now multiplies in its tile: 0.40 ms against 1.87, with warm caches.
 
+## The first cache
+
+A profile by instruction put a third of the encoder's time on loading the right factors, and a tenth on finding the live rows. NumPy aligns to 16 bytes, so vectors straddled
+cache lines, and rows of 1,024 floats evicted each other. On AVX2 the forward pass loaded ten registers for eight multiply-adds. Processor ms on 14 busy Zen 5 cores, in turns within each process:
+
+| Change | AVX2: before | After | AVX-512: before | After |
+| --- | --- | --- | --- | --- |
+| The encoder copies its factors to aligned rows of another stride, and finds all live rows in one pass. With the hash | 1.84 | 1.73 | 1.12 | 0.99 |
+| The forward pass takes three lines by four rows of half a vector | 0.66 | 0.58 | 0.43 | 0.43 |
+| ... and fetches six lines ahead, not three. Dropped | 0.56 | 0.59 | | |
+
+No bit changes. On 32 Zen 3 cores, whose caches are smaller, `bench/inputs.py` went from 4.67, 4.54, 4.51 and 4.53 ms a worker to 3.94, 3.95, 3.89 and 3.81, in turns.
+Forming a piece's four lines by stretches of columns might save another 0.08 ms, and was not built.
+
 ## Other sizes
 
 One process with warm caches, best of 25, on a busy machine:
