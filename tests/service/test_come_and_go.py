@@ -2,7 +2,7 @@
 
 import signal
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from types import SimpleNamespace
 
 import psutil
@@ -14,13 +14,14 @@ from tests.service.lasting import ENDLESS, Lasting, lasting_cluster
 from tests.service.test_scheduler import RUNNING, table_of
 from tests.support import eventually
 from turncoat import Run
-from turncoat.ledger.cluster import load_cluster, reserve_ports, write_local_cluster
+from turncoat.ledger.cluster import FIXED_PORTS, load_cluster, port_claim, reserve_ports, write_local_cluster
 from turncoat.queue.errors import Forbidden
 from turncoat.queue.job import Pace
 from turncoat.queue.policy.outlook import Outlook
 from turncoat.queue.policy.pool import Resources
 from turncoat.queue.scheduling.scheduler import Scheduler
 from turncoat.results.files import read_steps
+from turncoat.system.claims import Claims
 from turncoat.system.processes import read_processes
 
 REMOVED = 4
@@ -104,6 +105,10 @@ def test_machines_come_and_go_under_a_job_that_keeps_its_bits(tmp_path):
         goes_on([3])
         joined = {port: join(port) for port in reserve_ports(2)}
         ports = eventually(lambda: len(found := up()) == 6 and found)
+        eventually(lambda: not any("gets no work" in each.problem for each in lab.admin.machines()))
+        # A removed machine's ports lie idle for over a minute, and another test's cluster must not get them.
+        claims = nodes.enter_context(closing(Claims()))
+        eventually(lambda: claims.take(port_claim(port + FIXED_PORTS) for port in ports.values()))
 
         assert "replace-keeper" in lab.on("machine", "remove", "1", code=2)
         assert "no machine 6" in lab.on("machine", "remove", "6", code=1)
