@@ -193,6 +193,12 @@ def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_
         after = len(experiment.lines("steps"))
         eventually(lambda: any(line["inputs"] == 15 for line in experiment.lines("steps")[after + 5 :]))
 
+    def liar_is_between_copies():
+        """A copy of its very last input would leave nothing to replay."""
+        names = (path.name for path in experiment.out.glob(f"machines/*/runs/*/{FOLDER}/*"))
+        copied = max((int(found[1]) for name in names if (found := re.match(r"(\d+)_8_", name))), default=0)
+        return copied < len(experiment.lines("steps")) < (copied // COPY_PERIOD + 1) * COPY_PERIOD - 5
+
     def lose(machine):
         (host := experiment.listed(role="host", machine=machine)[0]).suspend()
         eventually(lambda: len(experiment.listed(role="worker", worker=3 * machine)) == 2)
@@ -208,6 +214,7 @@ def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_
     lose(3)
     assert re.search(r"replayed \d+ parents over \d+ steps after \S+ s\n", host_logs(experiment))
     assert "has fetched its workers' parents" in host_logs(experiment)
+    eventually(liar_is_between_copies)
     lose(2)
     launcher.terminate()
     launcher.wait()
