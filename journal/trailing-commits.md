@@ -56,7 +56,7 @@ Where cores are the limit it gains nothing. `examples/first.toml` on four hosts 
 | A step's preview and seal | Only the candidate before it | Also its record with scripted faults, a defense, optimizer or attack plug-in, an attack that remembers or sees only its coalition, or where sums cannot serve |
 | Its owners, peers and referees | The record before it. So nobody learns a draw that a lie could still void | |
 | Its record | Its verdicts | With a conviction, also every earlier commit |
-| Its candidate | Room: up to 4 earlier steps may be uncommitted, or as many as fit in 400 MB on a machine | None may with scripted faults, or while a mark's inputs are stored |
+| Its candidate | Room: up to 4 earlier steps may be uncommitted, or as many as fit in 400 MB on a machine, or one in 1.2 GB | None may with scripted faults, or while a mark's inputs are stored |
 
 A host begins the preview, the combine and the build as soon as its own inputs are in. It guesses that the workers of the last seal will be shown, and that the held ones will sign
 the lab's vector. Hosts do not guess with a defense or optimizer plug-in, or where pieces travel. Nor do they guess the seal after a wrong guess, or the preview for an attack plug-in.
