@@ -241,6 +241,35 @@ and 18.2 s for the loss of all. One machine's workers were back only after 15.4 
 
 The fault tests that changed between 55f8919 and aeb2892 were read beside the old ones. None is less strict.
 
+## Bad disks, before 0.6.0
+
+A model tester who wrote none of the code ran 5 or 8 nodes on 4 cores, each with a network namespace and an ext4 image. Images were filled, frozen, shut down
+without their unsynced writes, emptied, put back to an old state, or damaged in half of their files. Nodes were also killed, paused and cut off, and dead ones removed.
+The jobs had 512 workers with liars, a small transformer, hosts that hold the window, or plug-ins that read a config, log to files and use temporary
+folders. Those had BatchNorm, local steps, a partial draw and slots. Six rounds on a5e2df26, 879f9dbc and ede19419 had 79 faults, 17,800 requests and 3,528 steps.
+
+| Promise | Result |
+| --- | --- |
+| No announced step is lost or changed, and a submission is queued once | Holds |
+| Ordered, Fair, Bounded, stalls are visible, and no job fails of a fault | Hold |
+| Every step verifies, and under `late = "wait"` no fault changes a bit | Holds in the five rounds that were recomputed |
+| Keepers mend every stored file, a bad disk is shown, and a removed node exits with 4 | Hold |
+| Live | **Broken 11 times**, below |
+
+The cores were 86 to 95% busy on average, so all gaps are longer than on real machines.
+
+| Gap | Cause |
+| --- | --- |
+| 11, 13 and 44 s, with no fault | They fell at a plug-in job's first dispute, for which each host repeats at least 512 calls |
+| 12, 17 and 19 s | Removing a dead machine restarts every host |
+| 12, 20 and 65 s, with 512 workers | Saturated cores. The longest had 19 elections |
+| 124 s, under `"wait"` | A power loss of all, a machine lost for good, and a replay of 175 steps |
+| 11 s, with no fault | etcd did not answer, probably for others' writes to the disk under the images. They were moved to memory |
+| 59 s, under `"wait"`, which the rule excused since another fault fell in it | Two hosts that held the window were emptied and a third damaged. Replays failed on one machine after another for 40 s, before one from step 1 took 4 s |
+
+The checker found all 13 breaches that were planted in a copy of a record. At first it took the zeros that a power loss leaves in workers' logs for adoptions.
+It now reads those entries from a copy taken just before.
+
 ## Smaller findings
 
 - `turncoat keepers` now and then said "restoring" of a healthy keeper in a live run, which is probably why 4 of 11 planned replacements of a
@@ -252,7 +281,7 @@ The fault tests that changed between 55f8919 and aeb2892 were read beside the ol
 
 ## What none of these checked
 
-Full disks, torn blocks, clocks more than 0.2 s apart, faults of single workers or hosts, five keepers, fair scheduling, ageing, and `verify` on
+On real machines: full disks, torn blocks, clocks more than 0.2 s apart, faults of single workers or hosts, five keepers, fair scheduling, ageing, and `verify` on
 another processor model. On 0.4.0 also a keeper's old disk, and a whole main job on one commit. Before 0.4.0 the small jobs waited for cores until the faults
 were over, so they tested only the queue.
 
