@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -30,8 +31,10 @@ from turncoat.server import up_down
 # etcd's log names its ports for good, so they lie apart from those that other tests draw.
 PORTS = {"finished": 9000, "stopped": 9200, "queue": 9400, "paused": 9600}
 PORTS_EACH = 200
+JOINED_PORT = 8600
 PLUGIN = Path(__file__).parents[2] / "examples" / "winsorized_mean.py"
 CRAFTING_PLUGIN = PLUGIN.with_name("sparse_attack.py")
+WORKER_PLUGIN = PLUGIN.with_name("top_k.py")
 LATE_LIAR = """
 from turncoat.kernels.codec import encode_input
 from turncoat.lab.attacks import Attack
@@ -51,6 +54,36 @@ def update(model, gradient, slots, rate, momentum=0.9):
     slots[0][:] = momentum * slots[0] + gradient
     return model - rate * slots[0]
 """
+SHRINKING = """
+import numpy as np
+from shrinking_parts import factor
+
+def defend(rows, step):
+    return factor(step) * np.median(rows, axis=0)
+"""
+SHRINKING_PARTS = """
+from pathlib import Path
+
+def factor(step):
+    return float(Path("factors", str(step % 2)).read_text())
+"""
+NORMED = """
+from torch import nn
+
+def build(shape, classes):
+    return nn.Sequential(nn.Linear(shape[0], 8), nn.BatchNorm1d(8), nn.ReLU(), nn.Linear(8, classes))
+"""
+FILES = {
+    "late_liar.py": LATE_LIAR,
+    "heavy_ball.py": HEAVY_BALL,
+    "shrinking.py": SHRINKING,
+    "shrinking_parts.py": SHRINKING_PARTS,
+    "factors/0": "0.5",
+    "factors/1": "0.75",
+    "normed.py": NORMED,
+}
+OWN_STEP = {"file": WORKER_PLUGIN.name, "slots": 1, "share": 0.25}
+FEDAVG = {"local_steps": 2, "participation": 0.5}
 SPEC = {
     "workers": 16,
     "steps": 12,
@@ -101,10 +134,10 @@ CASES = [  # a defense, an attack, and what else differs
     ("multi_krum", "mimic", {}),
     ("bulyan", "random_direction", {}),
     ({"file": PLUGIN.name}, "label_flip", {"attack.0.via": "data"}),
-    ("centered_clip", "ipm", {"model.dropout": 0.25}),  # the one whose gradients are PyTorch's
+    ("centered_clip", "ipm", {"model.dropout": 0.25}),
     ("centered_clip", {"file": CRAFTING_PLUGIN.name}, {}),  # these two from 0.3.3 on
     ("median", {"file": "late_liar.py"}, {}),
-    ("centered_clip", "backdoor", {"attack.0.portion": 0.1}),  # the rest from 0.4.0 on
+    ("centered_clip", "backdoor", {"attack.0.portion": 0.1}),  # from 0.4.0 on
     ("mean", "backdoor", {"attack.0.portion": 0.1, "attack.0.via": "data"}),
     ("krum", "alie", {"attack.0.z": "tuned"}),
     ("multi_krum", "ipm", {"attack.0.factor": "tuned"}),
@@ -114,6 +147,11 @@ CASES = [  # a defense, an attack, and what else differs
     ("signguard", "alie", {}),
     ("caf", "ipm", {}),
     ("mean", "ipm", {"optimizer": {"file": "heavy_ball.py", "slots": 1, "momentum": 0}}),
+    ("centered_clip", "alie", {"workers": 128, "exchange.encoding": "int8"}),  # from 0.6.0 on; sums of groups
+    ({"file": "shrinking.py"}, "ipm", {"files": ["factors"]}),
+    ("centered_clip", "sign_flip", {"model": {"file": "normed.py"}}),
+    ("mean", "backdoor", {"worker": FEDAVG, "metric": [{"name": "accuracy_by_class"}]}),
+    ("centered_clip", "alie", {"worker": OWN_STEP | {"clip": 1, "noise": 0.01}}),
 ]
 BRANCHES = [0, CASES.index(("foolsgold", "label_flip", {}))]  # with a schedule, and with a memory
 BRANCH_AT = 4
@@ -127,6 +165,15 @@ ODD_JOBS = [
 DOZES = {"action": "pause", "target": "worker", "step": 1, "every": 1, "seconds": 0.5}
 LONG_JOB = ODD_JOBS[0] | {"steps": 220, "fault": [DOZES | {"to_step": 100}]}
 RIVAL_JOB = ODD_JOBS[0] | {"steps": 30, "fault": [DOZES]}
+FEDERATED_JOB = KEYED | {
+    "workers": 8,
+    "steps": 30,
+    "files": ["factors"],
+    "defense": {"file": "shrinking.py"},
+    "worker": OWN_STEP | FEDAVG,
+    "storage": KEYED["storage"] | {"ended_mb": 0},
+}
+ALL_NAP = {"action": "pause", "target": "worker", "count": 8, "step": STOP_AT + 2, "seconds": 10}
 
 
 def write_inputs():
@@ -135,10 +182,11 @@ def write_inputs():
     np.savez(
         "blobs.npz", x=(random.normal(size=(4, 32))[y] + random.normal(size=(300, 32))).astype("f4"), y=y
     )
-    shutil.copy(PLUGIN, ".")
-    shutil.copy(CRAFTING_PLUGIN, ".")
-    Path("late_liar.py").write_text(LATE_LIAR)
-    Path("heavy_ball.py").write_text(HEAVY_BALL)
+    for example in (PLUGIN, CRAFTING_PLUGIN, WORKER_PLUGIN):
+        shutil.copy(example, ".")
+    Path("factors").mkdir()
+    for name, text in FILES.items():
+        Path(name).write_text(text)
     Path("stopped.toml").write_text(tomli_w.dumps(STOPPED | {"fault": NAPS}))
 
 
@@ -153,6 +201,11 @@ def experiment_of(index, base=Path()):
     return Experiment(base, **SPEC).set(tables | more)
 
 
+def uses_autograd(spec):
+    """Its bits then depend on the processor."""
+    return bool(spec.model.file or spec.model.settings.get("dropout"))
+
+
 def extend(index, folder, base=Path()):
     """Returns the model that a stored simulation reaches in some more steps."""
     longer = experiment_of(index, base).set(steps=6 + MORE_STEPS)
@@ -163,8 +216,8 @@ def store_simulations():
     """Returns the model that each would go on to, where it can be extended and repeats on any processor."""
     extended = {}
     for index, (_, _, more) in enumerate(CASES):
-        experiment_of(index).simulate(f"simulated/{index}", cores=2)
-        if "model.dropout" not in more and "schedule" not in more.get("optimizer", {}):
+        run = experiment_of(index).simulate(f"simulated/{index}", cores=2)
+        if not uses_autograd(run.spec) and "schedule" not in more.get("optimizer", {}):
             extended[index] = extend(index, shutil.copytree(f"simulated/{index}", f"unstopped/{index}"))
     for index in BRANCHES:
         experiment_of(index).simulate(f"branches/{index}", cores=2, start=(f"simulated/{index}", BRANCH_AT))
@@ -247,12 +300,53 @@ def store_paused_queue():
     }
 
 
+@contextmanager
+def joined(folder, port):
+    flags = ["--cluster", folder, "--folder", folder / f"joined-{port}", "--join", f"127.0.0.1:{port}"]
+    with subprocess.Popen([sys.executable, "-m", "turncoat", "node", *flags, "--cores", "1"]) as node:
+        try:
+            yield
+        finally:
+            node.terminate()
+
+
+def await_machines(client, count):
+    while sum(machine.up for machine in client.machines()) < count:
+        time.sleep(0.05)
+
+
+def store_joined_queue():
+    """A cluster that one machine has left and one has joined, with a thinned job and one under way on that.
+
+    Returns the joined machine's port, and the model that both jobs reach.
+    """
+    folder = Path("joined")
+    cluster.write_local_cluster(folder, 4)
+    up_down.up(folder)
+    try:
+        with joined(folder, JOINED_PORT):
+            admin = Client(folder)
+            await_machines(admin, 5)
+            admin.remove_machine(3)
+            admin.wait(*admin.submit(FEDERATED_JOB, machines=4))
+            [under_way] = admin.submit(FEDERATED_JOB | {"fault": [ALL_NAP]}, machines=4)
+            await_step(admin, under_way, STOP_AT)
+    finally:
+        up_down.down(folder)
+    model = Experiment(**FEDERATED_JOB).simulate("unstopped/federated", cores=2).summary.model_hash
+    return {"port": JOINED_PORT, "model": model}
+
+
 def main():
     archive = Path(sys.argv[1]).absolute()
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
         write_inputs()
-        said = {"paused": store_paused_queue(), "extended": store_simulations()}
+        said = {
+            "joined": store_joined_queue(),
+            "paused": store_paused_queue(),
+            "extended": store_simulations(),
+        }
         store_runs()
         said["queue"] = store_queue()
         said["last_model"] = (

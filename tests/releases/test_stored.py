@@ -1,13 +1,13 @@
 """Runs and queues that a release stored (see make.py) open whole in today's code.
 
-All but one of them compute their gradients natively, so they must verify on every processor.
+All but two of a release's runs compute their gradients natively, so they must verify on every processor.
 """
 
 import fcntl
 import json
 import subprocess
 import tempfile
-from contextlib import chdir
+from contextlib import chdir, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -16,7 +16,8 @@ from msgspec.structs import replace
 
 import turncoat
 from tests.command import Experiment
-from tests.releases.make import CASES, FIRST_JOB, SPEC, extend
+from tests.releases.make import CASES, FIRST_JOB, SPEC, STOP_AT, extend, joined, uses_autograd
+from tests.support import eventually
 from turncoat import Client, Run, Runs
 from turncoat.bundle.bundle import open_bundle
 from turncoat.ledger.local.moving import MOVING_NAME
@@ -26,6 +27,7 @@ from turncoat.spec import SpecError, spec_to_dict
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 SINCE_0_4 = [archive for archive in ARCHIVES if archive.name >= "0.4.0"]
+SINCE_0_6 = [archive for archive in ARCHIVES if archive.name >= "0.6.0"]
 PARTS = 4  # of one release's runs, for as many processes
 
 
@@ -44,6 +46,13 @@ def release(request, tmp_path):
     return Release(request.param, tmp_path)
 
 
+@contextmanager
+def only_user(name):
+    with Path(tempfile.gettempdir(), f"turncoat-stored-{name}.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
 @pytest.fixture
 def ports(release):
     """A stored cluster takes its own ports while they look free, so two at once would race for them.
@@ -55,8 +64,7 @@ def ports(release):
             (release.folder / name / MOVING_NAME).touch()
         yield
         return
-    with Path(tempfile.gettempdir(), "turncoat-stored-ports.lock").open("a") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with only_user("ports"):
         yield
 
 
@@ -68,7 +76,7 @@ def assert_opens_whole(folder, summary):
     try:
         assert run.verify(range(1, summary["steps"] + 1))
     except CannotReproduce as refusal:  # raised only after every stored byte and the chain proved sound
-        assert run.spec.model.settings.get("dropout") and "probe gradient" in str(refusal)
+        assert uses_autograd(run.spec) and "probe gradient" in str(refusal)
 
 
 @pytest.mark.parametrize("part", range(PARTS))
@@ -169,6 +177,27 @@ def test_paused_and_waiting_jobs_run_as_they_were_submitted(release):
             run = Run(admin.fetch(job, release.folder / "again" / job))
             assert run.summary.model_hash == model
             assert run.verify()
+    finally:
+        queue.turncoat("down", "--cluster", queue.out)
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("release", SINCE_0_6, indirect=True, ids=lambda archive: archive.name)
+def test_a_stored_cluster_knows_who_joined_and_left_and_finishes_their_job(release):
+    said, queue = release.said["joined"], release.stored("joined")
+    (queue.out / MOVING_NAME).touch()
+    queue.turncoat("up", "--cluster", queue.out)
+    try:
+        with only_user("joined-port"), joined(queue.out, said["port"]):
+            admin = Client(queue.out, patience_s=120)
+            eventually(lambda: [each.machine for each in admin.machines() if each.up] == [0, 1, 2, 4])
+            thinned, under_way = admin.queue()
+            assert under_way.step >= STOP_AT
+            for job in (thinned, under_way):
+                assert admin.wait(job.id).state == "finished"
+                run = Run(admin.fetch(job.id, release.folder / "again" / job.id))
+                assert run.summary.model_hash == said["model"]
+                assert run.verify(range(1, job.steps + 1))
     finally:
         queue.turncoat("down", "--cluster", queue.out)
 
