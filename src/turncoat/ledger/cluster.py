@@ -34,7 +34,7 @@ MAX_MACHINES = 256
 FIXED_PORTS = 4
 PORTS_PER_MACHINE = 36
 LOCAL_PORTS = range(10_000, 32_700, PORTS_PER_MACHINE)  # below those that Linux gives to outgoing connections
-TIME_WAIT_S = 60
+TIME_WAIT_S = 70  # a minute, and the kernel ends it a few seconds late
 
 
 class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
