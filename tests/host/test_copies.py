@@ -134,3 +134,12 @@ def test_a_holder_gets_time_for_a_large_model_and_for_the_bytes_that_it_syncs(mo
     holders, copy = Holders(None, lambda: None, scale=7.5), Copy(1, 0, 1, GENESIS)
     assert holders.call(1, Get(copy)) and holders.call(1, Put(copy), np.empty(60_000_000, np.uint8))
     assert [call.args[0] for call in visit().socket.settimeout.call_args_list] == [22.5, 34.5]
+
+
+def test_one_corrupt_copy_has_the_others_on_its_disk_checked(tmp_path):
+    folder = CopyFolder(tmp_path)
+    copies = [Copy(step, 0, step, hash_of(bytes([step]))) for step in range(20)]
+    for copy in copies:
+        folder.write(copy, bytes([copy.step]) if copy.step % 2 else b"corrupt")
+    assert folder.read(copies[0]) is None
+    eventually(lambda: sorted(folder.copies()) == copies[1::2])

@@ -17,6 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.exchange.mesh import Directory, visit
+from turncoat.exchange.threads import start_thread
 from turncoat.ledger.client import SLOWEST_DISK_BYTES_PER_S
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.packed_aggregate import Packing
@@ -63,6 +64,7 @@ class CopyFolder:
         self._folder, self._disk = host_folder / FOLDER, disk
         self.beside = [CopyFolder(each.joinpath(*host_folder.parts[-2:]), disk=each) for each in disks_beside]
         self._in_memory: dict[Copy, bytes] = {}  # those that the disk would not take
+        self._checking = threading.Lock()
 
     def copies(self) -> list[Copy]:
         return [*self._own_copies(), *(copy for each in self.beside for copy in each.copies())]
@@ -90,15 +92,32 @@ class CopyFolder:
         write_atomically(self._folder / copy.name, memoryview(data), durable=durable, cached=not durable)
 
     def read(self, copy: Copy) -> bytes | None:
-        """A copy whose bytes are wrong is removed, so that nobody plans with it again."""
+        """A copy whose bytes are wrong is removed, so that nobody plans with it again.
+
+        The others are then checked too, or each bad one would cost a replay of its own.
+        """
         if (held := self._in_memory.get(copy)) is not None:
             return held
         with contextlib.suppress(OSError):
-            path = self._folder / copy.name
-            if hash_of(data := path.read_bytes()) == copy.digest:
+            if (data := self._read_or_remove(copy)) is not None:
                 return data
-            path.unlink()
+            if self._checking.acquire(blocking=False):
+                start_thread("check-copies", self._check_all)
         return next(filter(None, (each.read(copy) for each in self.beside)), None)
+
+    def _read_or_remove(self, copy: Copy) -> bytes | None:
+        path = self._folder / copy.name
+        if hash_of(data := path.read_bytes()) == copy.digest:
+            return data
+        path.unlink()
+        return None
+
+    def _check_all(self) -> None:
+        with contextlib.suppress(OSError):
+            for copy in self._own_copies():
+                with contextlib.suppress(OSError):
+                    self._read_or_remove(copy)
+        self._checking.release()
 
     def thin(
         self, needed_from: int, kept_from: int, parents: Collection[bytes], aggregates_from: int
