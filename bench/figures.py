@@ -1,4 +1,4 @@
-"""Measure the cases of docs/figures.md on this computer, and print one line for each.
+"""Measure the cases of journal/earlier-figures.md on this computer, and print one line for each.
 
     python bench/figures.py [CASE ...] [--set KEY=VALUE]
 

@@ -26,7 +26,7 @@ optimizer's state are decoded straight into that memory. Every other array is co
 
 ## What it costs
 
-The headline's median step against 0.5.0's, in three turns on 32 cores. [Figures](../docs/figures.md#this-release) has each run.
+The headline's median step against 0.5.0's, in three turns on 32 cores. [The earlier figures](earlier-figures.md#on-the-way-to-060) have each run.
 
 | Plug-in | Every array copied | As it is now |
 | --- | --- | --- |
