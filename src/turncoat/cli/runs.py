@@ -99,10 +99,17 @@ def verify(
     cores: flags.Cores = None,
 ) -> None:
     """Check a run's chain and convictions, and recompute steps bit for bit."""
+    from turncoat.bundle.planned import PLANNED_FILE
     from turncoat.process.clean_process import CannotReproduce
     from turncoat.verify.command import verify
 
     if not any((folder / name).is_dir() for name in (BUNDLE, "machines")):
+        if (folder / PLANNED_FILE).is_file():
+            from turncoat.simulate.batch import RUNS
+
+            first = min(folder.glob(f"{RUNS}/*/{BUNDLE}"), default=None)
+            advice = f"Name one of its runs, such as {first.parent}" if first else "It holds no run yet."
+            raise SpecError(str(folder), f"is the folder of a sweep. {advice}")
         raise SpecError(str(folder), "is not the folder of a run.")
     chosen = None if steps is None else flags.parse_steps(steps, MAX_STEPS)
     try:
