@@ -1,8 +1,10 @@
 """The README's known issues that no other file shows. Each test states what should hold, and fails today."""
 
+import errno
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,11 +12,15 @@ import turncoat
 from tests import wavering
 from tests.cli.test_promises import plug_in
 from tests.service.lasting import lasting_cluster
+from tests.support import PATIENCE_S
 from turncoat.bundle.disk import disk_of
 from turncoat.launch.sandboxes import for_a_job
+from turncoat.queue.policy.pool import Capacity, MachinePool, Resources, ScheduledJob
+from turncoat.system import sandbox
+from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import landlock_version
 from turncoat.training.stored import read_description
-from turncoat.worker.adoptions import last_adopted
+from turncoat.worker.adoptions import BULLETIN_BYTES, AdoptionLog, Bulletin, last_adopted
 
 LARGE_STATE = """
 import numpy as np
@@ -35,6 +41,25 @@ with Sandbox([disk / "keys"]).rules():
     (disk / "large").unlink()
     print(shutil.disk_usage(disk).used)
 """
+SIGNALLING = """
+import os, signal, sys
+try:
+    os.kill(int(sys.argv[1]), signal.SIGCONT)
+except (PermissionError, ProcessLookupError):
+    sys.exit(13)
+"""
+PRYING = """
+from contextlib import suppress
+from turncoat.lab.attacks import Attack
+
+class attack(Attack):
+    def craft(self, view):
+        with suppress(OSError), open("/proc/%d/cmdline") as line:
+            if "audit.key" in line.read():
+                raise ValueError("found " + "the key")
+        return view.mean
+"""
+WAITING = [sys.executable, "-c", "import sys; sys.stdin.read()"]
 
 
 class Shown(Exception):
@@ -98,3 +123,67 @@ def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
         assert cluster.admin.wait(job).state == "finished"
     logs = cluster.out.rglob("adopted/*.log")
     holds(len({log.stem for log in logs if last_adopted(log) == 10}) == 6)
+
+
+@known("the sandbox does not hide /proc")
+def test_an_attack_cannot_read_a_key_on_a_command_line(experiment):
+    with subprocess.Popen([*WAITING, "--set=audit.key=1"], stdin=subprocess.PIPE) as other:
+        experiment.spec.with_name("prying.py").write_text(PRYING % other.pid)
+        attack = "--set=attack=[{file='prying.py',share=0.25}]"
+        flags = ["--out", experiment.out, attack, "--set=steps=1", "--cores=1"]
+        command = [sys.executable, "-m", "turncoat", "simulate", experiment.spec, *flags]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+    holds("found the key" not in done.stdout + done.stderr)
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
+@known("the sandbox has rules only for files")
+def test_a_jobs_process_cannot_signal_one_outside_its_sandbox(tmp_path):
+    (folder := tmp_path / "disk" / "job").mkdir(parents=True)
+    limits = for_a_job(tmp_path / "lab" / "cluster.toml", folder.parent, folder)
+    with subprocess.Popen(WAITING, stdin=subprocess.PIPE) as node:
+        command = [sys.executable, "-P", "-c", SIGNALLING, str(node.pid)]
+        code = start_program(command, cold=True, sandbox=limits).wait()
+    holds({0: False, 13: True}[code])
+
+
+@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
+@known("Landlock can only allow, so each entry beside the way to a hidden folder needs a rule")
+def test_a_jobs_start_does_no_work_for_each_entry_of_a_folder_above_its_node(tmp_path, monkeypatch):
+    crowd, allowed, disk = {tmp_path.resolve() / str(k) for k in range(100)}, set(), tmp_path / "lab" / "disk"
+    for path in crowd:
+        path.touch()
+    monkeypatch.setattr(sandbox, "_allow", lambda rules, path, rights: allowed.add(path))
+    with for_a_job(disk.with_name("cluster.toml"), disk, disk / "job").rules():
+        holds(not crowd <= allowed)
+
+
+@known("only the keepers' disks are booked")
+def test_two_jobs_do_not_start_on_a_host_whose_disk_holds_one():
+    pool = MachinePool(Capacity([8], {0: 100}, 100, free_disks={0: 10}))
+    first, second = (
+        ScheduledJob(name, "ann", Resources(1, 1, 1, host_disk_bytes=9), 1, 60, 1) for name in "ab"
+    )
+    pool.add(pool.place(first, {0: 1.0}))
+    holds(pool.place(second, {0: 1.0}) == "disk")
+
+
+@known("a log ends at its first failed write, since a gap would read as a skipped step")
+def test_a_worker_whose_disk_has_been_full_logs_the_last_step(tmp_path, monkeypatch):
+    log, bulletin = AdoptionLog(tmp_path / "0.log"), Bulletin(memoryview(bytearray(BULLETIN_BYTES)))
+
+    def adopt(step):
+        bulletin.post(step, b"record", b"model")
+        log.follow(bulletin)
+
+    def refuse(descriptor, data):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    adopt(1)
+    with monkeypatch.context() as full:
+        full.setattr("turncoat.worker.adoptions.os", SimpleNamespace(**vars(os) | {"write": refuse}))
+        adopt(2)
+    assert last_adopted(tmp_path / "0.log") == 1
+    adopt(3)
+    holds(last_adopted(tmp_path / "0.log") == 3)
