@@ -50,9 +50,9 @@ except (PermissionError, ProcessLookupError):
 """
 PRYING = """
 from contextlib import suppress
-from turncoat.lab.attacks import Attack
+from turncoat.lab.attacks import CraftedAttack
 
-class attack(Attack):
+class attack(CraftedAttack):
     def craft(self, view):
         with suppress(OSError), open("/proc/%d/cmdline") as line:
             if "audit.key" in line.read():

@@ -136,3 +136,11 @@ def test_a_referee_that_waits_for_a_core_does_not_hang(monkeypatch):
         bench.now += 1
         bench.referees.on_tick(0.0)
     assert not bench.failures and bench.answer([TRUE]) == 1 and bench.heard == [TRUE]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step waits for all repeats of its dispute")
+def test_a_slow_models_first_dispute_holds_no_step_for_ten_seconds():
+    count = Repeats()
+    for _ in range(100):
+        count.on_repeat(0.1)
+    assert not count.owed
