@@ -51,7 +51,7 @@ typedef struct {
 static size_t stride_of(const Part *part) { return (part->columns + 255) / 256 * 256 + 128; }
 
 static size_t bytes_of_factors(const Part *part) {
-    if (!part->left) return 0;
+    if (!part->left || !part->size) return 0;
     return part->rows * stride_of(part) * sizeof(float) + (part->size / part->columns / 8 + 1) * LINE_BYTES;
 }
 
