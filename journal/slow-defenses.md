@@ -69,7 +69,7 @@ was not tried.
 
 ## Beside ByzFL
 
-docs/figures.md has the table. An earlier one, in [defense-kernels](defense-kernels.md), was taken on a busy machine and
+[The figures of 0.3.3](baseline-figures.md#beside-byzfl) have the table. An earlier one, in [defense-kernels](defense-kernels.md), was taken on a busy machine and
 flattered us: it had ByzFL's norm clipping at 13 s, against 0.4 s on a quiet one. To give both sides the same CPU build
 of PyTorch, torchvision was replaced by a stand-in. ByzFL imports it only for its own benchmark's data sets.
 
