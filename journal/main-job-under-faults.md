@@ -88,3 +88,21 @@ The emptied keeper was ready within 90 s of its start, and all three were at the
 - Five of the ten faults that were meant for the leader hit another machine, and three others hit the leader. So no leader met a one-way cut or a slow link.
 - A rehearsal on one computer broke Live, on a5e2df26: after all machines were killed, no step committed for 102 s. Their folders lay under `/dev/shm`, where the sandbox then let no replay
   make its lock. With the folders elsewhere the rules held.
+
+### What `verify` recomputed
+
+The run was fetched to 8 machines, and 8 found the chain of 20,000 records, every stored file and the results sound. Each had 1,000 s for that and for one range, in which
+it named both ends and the steps within about 0.7 s of a fault's start or end.
+
+| Range | Named steps that were reached and match bit for bit | Outcome |
+| --- | --- | --- |
+| 1 to 4,000 | 114 of 114 | Verified, in 15 minutes |
+| 4,001 to 7,300 | 182 of 182 | Verified, in 11 minutes |
+| 4,001 to 8,000 | 182 of 182 | Verified, in 15 minutes |
+| 8,001 to 9,500 | 183 of 183 | Verified, in 8 minutes |
+| 8,001 to 12,000 | 183 of 183 | Verified, in 13 minutes |
+| 12,001 to 16,000 | 255 of 255 | Verified, in 13 minutes |
+| 16,001 to 20,000 | 249 of 249 | Verified, in 12 minutes |
+| 16,001 to 20,000 | 249 of 249 | Verified, in 13 minutes |
+
+That is 985 different steps, with 224 of the 224 that `check` names around the faults. Step 1 is among them, and step 20,000 is too.
