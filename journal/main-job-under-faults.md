@@ -52,7 +52,7 @@ At its calm pace it would need 58, so the faults are not the reason. The two run
 | 0.4.0's whole job | 20,000 | 87.2 | 0.241, 0.262, 0.51, 20.5 | 99.57% | |
 
 The final accuracy is 82.06%. Exactly the 128 attackers were convicted, by step 52. No step lay further than 30% of its bound, none was misseen, and 579 count as
-`attack_delivered = false`. All 156 small jobs finished. The main job's hosts' logs had no traceback at step 9,400, nor the nodes' and keepers' at the end.
+`attack_delivered = false`. All 156 small jobs finished. No log of the 15 machines that remained had a traceback.
 
 Plain sockets took 6 ms for an empty round and 77 for four rounds of 10.7 MB before the job, and 4 and 62 after it, on 15 machines. Hypervisors stole 4 to 16% of a machine's time
 (median 7%), and 19 to 55% in its worst minute. No machine was replaced, because the theft wandered from one to another.
@@ -67,12 +67,12 @@ Plain sockets took 6 ms for an empty round and 77 for four rounds of 10.7 MB bef
 | ... one in every 15 s | 8 | 0.63 to 1.27 |
 | ... and an empty disk; a keeper's empty disk; a keeper's disk of 9,400 steps before | 3 | 1.04; 0.63; 0.52 |
 | A link of 200 Mbit/s; one that loses 5% | 3; 1 | 1.03 to 1.65; 0.70 |
-| Of all those, the leader's: two pauses, kills and power losses each, and a cut | 8 | 0.59 to 1.30 |
+| Of all those, the leader's: two pauses, two kills, three power losses and a cut | 8 | 0.59 to 1.30 |
 | Two keepers and one more cut off for 9 s; 8 from 8 for 12 s | 2 | 10.6; 13.3. A commit came 2.2 and 1.1 s after the heal |
 | All machines lose power for 12 s, six steps after a mark | 1 | 29.0. A commit came 16.6 s after the power |
 
 **A power loss in every 15 s missed both its targets**, which are 90% and a p99 of 0.4 s. Its 562 steps had a p99 of 0.92 s and 83% of the speed of the calm minutes on either side:
-72% of the one before, and 99% of the one after, which began with five machines named slow. 99.7% of honest inputs were admitted.
+72% of the one before, and 99% of the one after, which began with five machines named slow and lost machine 12. 99.7% of honest inputs were admitted.
 
 **The run does not show that machines are back within 10 s.** `check` counts 35 of 54 returns as longer. It takes a worker for away while it runs on another machine, and
 87% of one node's answers named a slow processor and workers that ran elsewhere. The two causes were not told apart.
@@ -85,7 +85,7 @@ The emptied keeper was ready within 90 s of its start, and all three were at the
 - **Machine 12 was lost for good after step 9,505**, which was not a dealt fault, so the steps around it count as calm. The job ran on 15 machines from then on. The mirror went with it,
   so what its workers adopted there is missing from the record.
 - All 57 faults were dealt, once each, but few batches began at their steps: up to 3,200 later, and the last two earlier. The power losses in every 15 s came after that of all. Only that of all struck while a mark was stored.
-- Five of the ten faults that were meant for the leader hit another machine, and three others hit the leader. So no leader met a one-way cut or a slow link.
+- Seven of the eleven faults that were meant for the leader hit another machine, and four others hit the leader. So no leader met a one-way cut or a slow link.
 - A rehearsal on one computer broke Live, on a5e2df26: after all machines were killed, no step committed for 102 s. Their folders lay under `/dev/shm`, where the sandbox then let no replay
   make its lock. With the folders elsewhere the rules held.
 
