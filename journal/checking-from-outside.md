@@ -270,6 +270,20 @@ The cores were 86 to 95% busy on average, so all gaps are longer than on real ma
 The checker found all 13 breaches that were planted in a copy of a record. At first it took the zeros that a power loss leaves in workers' logs for adoptions.
 It now reads those entries from a copy taken just before.
 
+The stall of replays from a corrupt disk was fixed in 9c4f17e0, and the same seed's `window` part then held on the same 4 cores. `many`, the part with 512 workers, held on 11 cores on 315fa183.
+
+Another model tester repeated all three parts once on 50e0c201, with that seed on 8 cores. The checker now also fails on zeros that no earlier copy mends, and on any traceback
+but Errno 5 or 28 on a machine with a disk fault. It found neither, and all 13 planted breaches.
+
+| Part | Faults, requests, steps | Result | Gaps over 10 s, all within the rule |
+| --- | --- | --- | --- |
+| `many` | 12, 1,897, 1,289 | Holds | 13.1 and 13.4 s while two keepers were full for 13 s; 12.8 and 17.2 s for a power loss of all |
+| `plugins` | 11, 1,377, 827 | Stalls are visible: **broken** in 2 answers | 13.1 s while all disks were full for 13 s |
+| `window` | 8, 1,789, 642 | Holds | 13.9 s under `"wait"`, for a host that restarted on a damaged disk after two were emptied; 10.4 s for a power loss of all |
+
+Two keepers' disks hung for 7 s. As they came back, one node answered "running" without a reason, 7.3 s after the last step's time and 0.1 s before the next. That is open.
+Eight steps of the plug-in jobs took 5.1 to 5.3 s, each with a conviction. That fits the [stall at a first dispute](../docs/known-issues.md), which is not fixed.
+
 ## Smaller findings
 
 - `turncoat keepers` now and then said "restoring" of a healthy keeper in a live run, which is probably why 4 of 11 planned replacements of a
