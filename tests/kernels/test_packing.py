@@ -128,3 +128,13 @@ def test_spoilt_bytes_are_refused_or_fill_only_their_rows(dtype):
         with contextlib.suppress(ValueError):
             unpack(spoilt, out[1:3])
         assert (out[[0, 3]] == 7).all()
+
+
+@pytest.mark.parametrize("runs", [2, 25, 300])
+@pytest.mark.parametrize("tail", [3, 1e3, 1e6])
+def test_bytes_come_back_though_their_differences_from_the_like_row_are_wider(runs, tail):
+    like = np.random.default_rng(runs).normal(size=(5, runs, 64)).astype(np.float32)
+    like[:, np.arange(runs) % 7 > 0, ::9] *= tail  # where the factor is not fitted
+    like = like.reshape(5, -1)
+    signs = (127 * np.sign(like)).astype(np.int8)
+    assert through_the_link(signs, like) <= signs.nbytes + signs.size // 64

@@ -30,8 +30,8 @@ class Like(NamedTuple):
 
 def pack_rows(values: Array, like: Like | None = None) -> tuple[Bytes, NDArray[np.int64]]:
     """The bytes of (rows, width) values, and the offsets at which each row begins and the last ends."""
-    job, (rows, width) = _job(values, like), values.shape
-    room = width * values.itemsize + width // lib.PACKED_RUN + lib.ROW_SLACK
+    job, rows = _job(values, like), len(values)
+    room = lib.row_room(job)
     offsets = np.empty(rows + 1, np.int64)
     given = rows, _bytes(np.empty(rows * room, np.uint8)), room, ffi.from_buffer("int64_t[]", offsets)
     lib.pack_rows(job, *given)

@@ -1,7 +1,7 @@
 /* Lossless packing of what hosts send each other.
  *
  * A row is its head and its runs. Floats become multiples of a power of two, or else stay as they are. What is packed
- * is the difference from a multiple of a like row.
+ * is the difference from a multiple of a like row, unless that takes more bytes than the values have.
  *
  * A run is one byte for its form, then its values' whole bytes plane by plane, then one 64-bit word for each further
  * bit. If any value is negative, signs are folded into the lowest bit first. The top two or three bits are mostly
@@ -14,6 +14,7 @@
 #define VALUES_PER_RUN (1 << 15) /* of a thread */
 #define MULTIPLE_BITS 30
 #define AS_THEY_ARE INT32_MAX /* in place of an exponent */
+#define ROW_SLACK (1 + 4 * PACKED_RUN + 64) /* the most that packing one run writes */
 
 void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
 
@@ -35,6 +36,12 @@ typedef struct {
     const Place *places;
     int status;
 } Work;
+
+static int64_t longest_row(const struct packing *job) {
+    return sizeof(Head) + job->width * (job->kind == BYTES ? 1 : 4) + job->width / PACKED_RUN;
+}
+
+int64_t row_room(const struct packing *job) { return longest_row(job) + ROW_SLACK; }
 
 /* Without quick instructions that gather and scatter bits, levels cost more than they save. */
 static int levels_pay(void) {

@@ -3,7 +3,6 @@
 extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
 
 #define PACKED_RUN 64
-#define ROW_SLACK 128 /* a row needs room for its bytes, one more for each run, and these */
 
 #define BYTES 0
 #define INTEGERS 1
@@ -18,6 +17,8 @@ struct packing {
     const int64_t *like_rows; /* for each row of the values */
 };
 
+/* The least `room` for `pack_rows`. */
+int64_t row_room(const struct packing *job);
 /* Packs each row into `room` bytes of its own. `offsets` gets where they would begin and end if they were joined. */
 void pack_rows(const struct packing *job, int64_t rows, uint8_t *apart, int64_t room, int64_t *offsets);
 void join_rows(int64_t rows, uint8_t *apart, int64_t room, int64_t *offsets, uint8_t *out);

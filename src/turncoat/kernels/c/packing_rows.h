@@ -49,7 +49,8 @@ INLINE float PER_ISA(fit)(const struct packing *job, int64_t row, double inverse
         }
     }
     EACH(k, PACKED_RUN) sums[0] += lanes[0][k], sums[1] += lanes[1][k], sums[2] += lanes[2][k];
-    return 8 * sums[1] * sums[1] > sums[0] * sums[2] && fabs(sums[1]) < 1e37 * sums[0] ? sums[1] / sums[0] : 0;
+    int is_in_range = fabs(sums[1]) > 1e-37 * sums[0] && fabs(sums[1]) < 1e37 * sums[0];
+    return is_in_range && 8 * sums[1] * sums[1] > sums[0] * sums[2] ? sums[1] / sums[0] : 0;
 }
 
 /* Of the largest power of two whose multiples a row of floats is made of. */
@@ -66,26 +67,34 @@ INLINE int32_t PER_ISA(exponent_of)(const float *values, int64_t width) {
     return differs ? AS_THEY_ARE : any ? ilogb(unit) + __builtin_ctz(any) : 0;
 }
 
+/* NULL if they pass `end`. It may write ROW_SLACK bytes past that. */
+INLINE uint8_t *PER_ISA(pack_runs)(const struct packing *job, int64_t row, Head head, uint8_t *out, const uint8_t *end) {
+    double inverse = ldexp(1, -head.exponent);
+    for (int64_t at = 0, by_levels = levels_pay(); at < job->width; at += PACKED_RUN) {
+        int32_t run[PACKED_RUN], any = 0;
+        PER_ISA(load_run)(job, row, at, inverse, run);
+        EACH(k, PACKED_RUN) any |= run[k];
+        if (any && head.factor) PER_ISA(shift_by_like)(job, row, at, head.factor, -1, run);
+        if (any) out = PER_ISA(pack_run)(run, by_levels, out);
+        else *out++ = ZEROS;
+        if (out > end) return NULL;
+    }
+    return out;
+}
+
 static void PER_ISA(pack_rows)(void *given, int64_t first, int64_t end) {
     const Work *work = given;
     const struct packing copy = *work->job, *job = &copy; /* which no store can change */
-    for (int64_t row = first, by_levels = levels_pay(); row < end; row++) {
+    for (int64_t row = first; row < end; row++) {
         const float *floats = (const float *)(job->values + row * job->stride);
-        uint8_t *start = work->apart + row * work->room, *out = start + sizeof(Head);
+        uint8_t *start = work->apart + row * work->room, *runs = start + sizeof(Head), *out;
         Head head = {.exponent = job->kind == FLOATS ? PER_ISA(exponent_of)(floats, job->width) : 0};
         if (head.exponent == AS_THEY_ARE) {
-            memcpy(out, floats, job->width * sizeof *floats), out += job->width * sizeof *floats;
+            memcpy(runs, floats, job->width * sizeof *floats), out = runs + job->width * sizeof *floats;
         } else {
-            double inverse = ldexp(1, -head.exponent);
-            head.factor = job->like ? PER_ISA(fit)(job, row, inverse) : 0;
-            for (int64_t at = 0; at < job->width; at += PACKED_RUN) {
-                int32_t run[PACKED_RUN], any = 0;
-                PER_ISA(load_run)(job, row, at, inverse, run);
-                EACH(k, PACKED_RUN) any |= run[k];
-                if (any && head.factor) PER_ISA(shift_by_like)(job, row, at, head.factor, -1, run);
-                if (any) out = PER_ISA(pack_run)(run, by_levels, out);
-                else *out++ = ZEROS;
-            }
+            /* Differences may need more bits than the values, which by themselves always fit. */
+            head.factor = job->like ? PER_ISA(fit)(job, row, ldexp(1, -head.exponent)) : 0;
+            while (!(out = PER_ISA(pack_runs)(job, row, head, runs, start + longest_row(job)))) head.factor = 0;
         }
         head.size = work->offsets[row + 1] = out - start;
         memcpy(start, &head, sizeof head);
