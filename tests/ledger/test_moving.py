@@ -18,7 +18,9 @@ from turncoat.ledger.cluster import (
     replace_machine,
     write_local_cluster,
 )
+from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.local.moving import refresh_local_cluster
+from turncoat.ledger.quorum import alone, wal
 from turncoat.ledger.replication.health import survey
 
 
@@ -65,6 +67,35 @@ def test_a_backup_starts_at_other_addresses_and_never_dials_its_original(rig, tm
             ledger.delete()
         writer.write(2)
         writer.check(writer.ledger.history())
+
+
+@pytest.mark.cluster
+def test_a_move_is_whole_or_changes_nothing_even_if_the_database_keeps_the_old_address(rig, monkeypatch):
+    def state():
+        return rig.cluster.path.read_text(), [wal.read_disk(folder) for folder in folders]
+
+    (writer := Writer(rig.cluster)).write(3)
+    rig.stop()
+    folders, read = [rig.disk(k) / "etcd" for k in rig.cluster.keepers], wal.read_database
+    urls = {member: url for folder in folders for member, url in read(folder).urls.items()}
+    monkeypatch.setattr(
+        wal, "read_database", lambda folder: read(folder)._replace(urls=urls)
+    )  # as 3.5.16 does
+    before = state()
+    with socket.create_server((LOOPBACK, rig.cluster.machines[0].peer_port)):
+        with monkeypatch.context() as patch, pytest.raises(ClusterError):
+            patch.setattr(alone.Etcd, "move", lambda *_: None)
+            refresh_local_cluster(rig.cluster.path)
+        assert state() == before
+        for folder in folders:  # as after a crash between a move's two renames
+            (folder / alone.DRAFT).mkdir()
+            (folder / "member").rename(folder / alone.DRAFT / alone.FORMER)
+        refresh_local_cluster(rig.cluster.path)
+        rig.cluster = load_cluster(rig.cluster.path)
+        rig.start()
+        rig.ready()
+    with contextlib.closing(Ledger(rig.cluster, writer.run)) as ledger:
+        writer.check(ledger.history())
 
 
 @pytest.mark.cluster

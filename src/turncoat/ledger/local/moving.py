@@ -17,7 +17,6 @@ from msgspec.structs import replace
 from turncoat.ledger.cluster import (
     LOOPBACK,
     Machine,
-    load_cluster,
     port_claim,
     read_machines,
     reserve_ports,
@@ -26,7 +25,7 @@ from turncoat.ledger.cluster import (
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.local.local_disks import disk_of
 from turncoat.ledger.network.messages import Report
-from turncoat.ledger.quorum.alone import move_alone
+from turncoat.ledger.quorum.alone import abandon_move, move_alone
 from turncoat.ledger.quorum.plan import plan_restart
 from turncoat.ledger.quorum.wal import Disk, read_disk, usable
 from turncoat.system.claims import Claims
@@ -47,6 +46,7 @@ def refresh_local_cluster(path: Path, claims: Claims | None = None) -> None:
         for keeper in (index for index, machine in enumerate(machines) if machine.keeper):
             if (folder := disk_of(path, keeper) / "keeper").is_dir():
                 stack.enter_context(lock_folder(folder))
+                abandon_move(disk_of(path, keeper) / "etcd")
         _refresh(path, machines, claims or stack.enter_context(contextlib.closing(Claims())))
 
 
@@ -57,17 +57,22 @@ def _refresh(path: Path, machines: list[Machine], claims: Claims) -> None:
     is_first = not moving.exists() and claims.take(map(port_claim, own + peers))
     stays = claims.take(map(port_claim, own)) and all(_comes_free(port, deadline) for port in own)
     if not (is_first and all(_comes_free(port, deadline) for port in peers)):
-        best = _best_disk(path, machines)
+        best, was_moving = _best_disk(path, machines), moving.exists()
         write_atomically(moving, b"")
         moved = [replace(machine, etcd_peer_port=UNSET) for machine in _moved(machines)]
         if stays:  # only etcd's members need other ports, so clients keep their addresses
             moved = [
                 replace(old, etcd_peer_port=new.peer_port) for old, new in zip(machines, moved, strict=True)
             ]
-        write_machines(path, moved)
         if best:
             keeper, disk = best
-            move_alone(load_cluster(path), keeper, disk_of(path, keeper), disk)
+            try:
+                move_alone(moved[keeper].peer_url, keeper, disk_of(path, keeper), disk)
+            except (ClusterError, OSError):
+                if not was_moving:
+                    moving.unlink()
+                raise
+        write_machines(path, moved)
         moving.unlink()
         sync(path.parent)
     elif not stays:

@@ -15,7 +15,7 @@ from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import MAX_OPERATIONS
 from turncoat.ledger.gateway import FEW_CLIENTS
 from turncoat.ledger.quorum.database import Version, stored_version, version_in
-from turncoat.ledger.quorum.wal import reserve_space
+from turncoat.ledger.quorum.wal import Disk, reserve_space
 from turncoat.system.files import remove_folder
 from turncoat.system.processes import ProcessEntry, spawn, write_processes
 from turncoat.training.debian import unpack_package
@@ -35,6 +35,7 @@ FAULTS_ALONE = [
 ]
 FIRST_UNKNOWN = (3, 8)  # which is to drop the snapshot files that `wal` reads
 STABLE_FLAGS_SINCE = (3, 6)  # 3.7 no longer takes their experimental names
+MEMBERS_IN_DATABASE_SINCE = (3, 6)  # earlier ones do not go by those, and some of 3.5 never update them
 ANY_SENDER_FLAG = "peer-skip-client-san-verification"  # a machine may send from another address
 MAX_LOG_BYTES = 4 << 20
 LAST_WORDS_BYTES = 1 << 14
@@ -160,6 +161,10 @@ class MemberProcess:
 
     def require_fit(self, cluster_version: Version, holder: str) -> None:
         _require_fit(self._program, self._version, cluster_version, holder)
+
+    def url_on(self, disk: Disk) -> str:
+        """At which it would be known if it started on that disk."""
+        return disk.peer_url if self._version >= MEMBERS_IN_DATABASE_SINCE else disk.logged_url
 
     def start(self, peers: Mapping[str, str] | None = None, token: str = "", is_alone: bool = False) -> None:
         """Start on the disk as it is, or on an empty one among `peers`, in a new cluster if `token`.

@@ -27,7 +27,7 @@ from turncoat.ledger.etcd import Etcd, Member, put, version_is
 from turncoat.ledger.keyspace import check_place, pack, replaced_error, replaced_key
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import SILENT_MEMBER, Disown, Report, Role, Start
-from turncoat.ledger.quorum.alone import move_alone
+from turncoat.ledger.quorum.alone import abandon_move, move_alone
 from turncoat.ledger.quorum.comparing import Inspector
 from turncoat.ledger.quorum.database import read_database
 from turncoat.ledger.quorum.member import MemberProcess, keeper_named, member_name
@@ -116,7 +116,9 @@ class EtcdMembership:
                 role=self.role,
                 ticket=self._ticket,
                 disk=self._disk if waiting else None,
-                has_moved=bool(waiting and self._disk and self._disk.peer_url not in ("", self._url)),
+                has_moved=bool(
+                    waiting and self._disk and self.process.url_on(self._disk) not in ("", self._url)
+                ),
                 fails_to_start=self._failed_starts >= MAX_FAILED_STARTS and not is_full,
                 is_full=is_full,
                 lacks_room=self._ended_when_full and is_full,
@@ -159,9 +161,9 @@ class EtcdMembership:
             elif stamp_of(self.process.data_folder) != self._stamp:
                 self._wait()  # the folder was changed under us
             elif order.moves and self._disk:
-                log.info("etcd moves from %s to %s", self._disk.peer_url, self._url)
+                log.info("etcd moves from %s to %s", self.process.url_on(self._disk), self._url)
                 try:
-                    move_alone(self._cluster, self._keeper, self._folder, self._disk)
+                    move_alone(self._url, self._keeper, self._folder, self._disk)
                 finally:
                     self._wait()  # the next plan finds it the only voter
             else:
@@ -392,6 +394,7 @@ class EtcdMembership:
 
     def _wait(self) -> None:
         self.process.stop()
+        abandon_move(self.process.data_folder)
         self._stamp = stamp_of(self.process.data_folder)  # first, so that a change in between shows
         found = read_disk(self.process.data_folder)
         self._disk = usable(found, len(self._cluster.keepers))

@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
-from msgspec import Struct, json
+from msgspec import Struct, field, json
 
 from turncoat.ledger.errors import ROT, Unavailable
 from turncoat.ledger.quorum.database import Database, read_database
@@ -53,7 +53,8 @@ class Disk(Struct, frozen=True, kw_only=True):
     cluster: str = ""  # etcd's id of it
     known: frozenset[str] = frozenset()  # every member that there has been
     name: str = ""  # the member's
-    peer_url: str = ""  # at which the others know it
+    peer_url: str = ""  # at which the others know it, by its database
+    logged_url: str = ""  # and by its snapshot and its log
     damage: str = ""  # what is wrong with its log or its database, if anything
     lacks_entries: bool = False  # its log has lost some that it once had
 
@@ -80,10 +81,19 @@ class _Members(NamedTuple):
     learners: frozenset[int] = frozenset()
 
 
+class _Node(Struct, rename="pascal"):
+    """Of the tree in a snapshot, which etcd calls its v2 store."""
+
+    root: "_Node | None" = None
+    children: "dict[str, _Node] | None" = None
+    value: str = ""
+
+
 class _Context(Struct, rename="camel"):
     """What etcd adds to a configuration change."""
 
     is_promote: bool = False
+    urls: list[str] | None = field(name="peerURLs", default=None)
 
 
 def _frames(segment: bytes) -> list[slice]:
@@ -131,15 +141,26 @@ def _records(segment: Path, most: int) -> Iterator[_Record]:
         yield _Record(kind, data, checksum, end)
 
 
-def _read_snapshot(path: Path) -> tuple[int, int, _Members]:
-    """A snapshot's term, index and members."""
+def _read_snapshot(path: Path) -> tuple[int, int, _Members, bytes]:
+    """A snapshot's term, index, members and tree."""
     wrapper = Message(path.read_bytes())
     if google_crc32c.value(wrapper.data(2)) != wrapper.number(1):
         raise ValueError("a snapshot does not match its checksum")
     metadata = Message(Message(wrapper.data(2)).data(2))
     ids = Message(metadata.data(1)).numbers
     members = _Members(frozenset(ids.get(1, [])), frozenset(ids.get(2, [])))
-    return metadata.number(3), metadata.number(2), members
+    return metadata.number(3), metadata.number(2), members, Message(wrapper.data(2)).data(1)
+
+
+def _url_in_tree(tree: bytes, member: int) -> str:
+    node = json.decode(tree or b"{}", type=_Node).root
+    for name in ("0", "members", f"{member:x}", "raftAttributes"):
+        node = node and (node.children or {}).get(name)
+    return _url_in(node.value) if node else ""
+
+
+def _url_in(context: str | bytes) -> str:
+    return "".join(json.decode(context or b"{}", type=_Context).urls or ())
 
 
 def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | None:
@@ -164,12 +185,12 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
                 member, cluster = Message(data).number(1), Message(data).number(2)
             elif kind == _ROTTEN:
                 rot = f"a record in its log {segment.name} is corrupt"
-    last, members = (0, 0), _Members()
+    last, members, url = (0, 0), _Members(), ""
     for index, term in sorted(markers, reverse=True):
         path = member_folder / "snap" / f"{term:016x}-{index:016x}.snap"
         if index <= commit and path.exists():
-            term, index, members = _read_snapshot(path)
-            last = term, index
+            term, index, members, tree = _read_snapshot(path)
+            last, url = (term, index), _url_in_tree(tree, member)
             break
     tail = _entries_after(last[1], entries)
     if not member or any(entry.number(3) != index for index, entry in enumerate(tail, last[1] + 1)):
@@ -180,8 +201,10 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
     for entry in tail:
         last = entry.number(2), entry.number(3)
         if entry.number(1) == _CONFIGURATION and entry.number(3) <= commit:
-            members = _members_after(members, Message(entry.data(4)))
+            members = _members_after(members, change := Message(entry.data(4)))
             known |= members.voters
+            if change.number(3) == member:
+                url = _url_in(change.data(4)) or url
     if last[1] < database.applied:
         rot = rot or f"its log ends at entry {last[1]}, and its database has applied {database.applied}"
     return Disk(
@@ -195,6 +218,7 @@ def _read_disk(member_folder: Path, database: Database, most: int) -> Disk | Non
         known=frozenset([*map(str, known), *database.names]),
         name=database.names.get(str(member), ""),
         peer_url=database.urls.get(str(member), ""),
+        logged_url=url,
         damage=rot or database.damage,
         lacks_entries=bool(rot),
     )
@@ -226,11 +250,16 @@ def _entries_after(index: int, written: list[bytes]) -> list[Message]:
     return tail[::-1]
 
 
+def logged_entries(data_folder: Path, after: int = 0, most: int = sys.maxsize) -> list[Message]:
+    """Those past an index, among the last `most` records of each segment."""
+    segments = sorted(data_folder.glob("member/wal/*.wal"))
+    written = [each.data for path in segments for each in _records(path, most) if each.kind == _ENTRY]
+    return _entries_after(after, written)
+
+
 def logged_puts(data_folder: Path, after: int) -> Iterator[tuple[bytes, bytes]]:
     """The keys and values that the transactions at the end of the log write, if they succeed."""
-    segments = sorted(data_folder.glob("member/wal/*.wal"))
-    written = [each.data for path in segments for each in _records(path, TAIL_RECORDS) if each.kind == _ENTRY]
-    for entry in _entries_after(after, written):
+    for entry in logged_entries(data_folder, after, TAIL_RECORDS):
         if entry.number(1) != _CONFIGURATION:
             for operation in Message(Message(entry.data(4)).data(6)).parts.get(2, []):
                 put = Message(Message(operation).data(2))
