@@ -63,3 +63,19 @@ def test_the_longest_counts_whether_or_not_its_keeper_is_up(store, tmp_path):
     store.delete(retention.KEY)  # as 0.3.3 leaves it, with the setting only in the last reports
     assert start(0, healths={0: Health(keep_days=400), 2: Health(keep_days=1000)}) == 1000
     assert start(1, healths={0: Health(keep_days=5), 2: Health(keep_days=5)}) == 1000
+
+
+@pytest.mark.cluster
+def test_a_removed_machines_value_counts_until_every_keeper_is_told_a_new_one(store, tmp_path):
+    four = load_cluster(write_local_cluster(tmp_path, 4))
+
+    def start(machine, days):
+        node = Retention(four, store, machine, days)
+        node.announce({})
+        return node.days
+
+    store.delete(retention.KEY)
+    assert [start(machine, days) for machine, days in enumerate([30, 30, 30, 1000])][-2:] == [30, 1000]
+    four.removed.append(3)
+    assert [start(keeper, 30) for keeper in range(3)] == [1000] * 3
+    assert [start(keeper, 60) for keeper in range(3)] == [1000, 1000, 60]

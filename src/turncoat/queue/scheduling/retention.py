@@ -1,7 +1,8 @@
 """How long ended jobs are kept, and the deletion of those that are older.
 
 The setting lies in etcd, so it outlasts restarts and holds whichever machines are up. It has what each
-machine was last told, and the longest counts: one stale command line cannot delete anything.
+machine was last told, and the longest counts: one stale command line cannot delete anything. Nor can a
+removal: that machine counts until every keeper has been told another value than it had.
 """
 
 import statistics
@@ -26,10 +27,18 @@ DELETE_EVERY_S = 60.0
 class RetentionSetting(Struct, frozen=True):
     format: int
     told: dict[int, float]  # days, by machine. A keeper that is missing has KEEP_DAYS
+    outvoted: dict[int, list[int]] = {}  # by keeper: the machines that were removed when its value changed
 
     def days(self, cluster: Cluster) -> float:
         told = dict.fromkeys(cluster.keepers, KEEP_DAYS) | self.told
-        return max(days for machine, days in told.items() if machine not in cluster.removed)
+        void = set(cluster.removed).intersection(*(self.outvoted.get(k, ()) for k in cluster.keepers))
+        return max(days for machine, days in told.items() if machine not in void)
+
+    def after(self, told: dict[int, float], cluster: Cluster) -> "RetentionSetting":
+        changed = [k for k in cluster.keepers if k in told and told[k] != self.told.get(k)]
+        outvoted = {k: [m for m in removed if m in cluster.removed] for k, removed in self.outvoted.items()}
+        outvoted |= dict.fromkeys(changed, sorted(cluster.removed))
+        return RetentionSetting(FORMAT, self.told | told, outvoted)
 
 
 def keep_for(cluster: Cluster, store: Etcd, days: float) -> None:
@@ -59,7 +68,7 @@ class Retention:
         while True:
             entry = self._etcd.get(KEY)
             stored = _decode(entry) if entry else None
-            wanted = RetentionSetting(FORMAT, (stored.told if stored else reported) | self._told)
+            wanted = (stored or RetentionSetting(FORMAT, reported)).after(self._told, self._cluster)
             if wanted == stored:
                 self.days = wanted.days(self._cluster)
                 return
