@@ -1,6 +1,7 @@
 """Restarts, and how a run's state is judged from outside."""
 
 import os
+import shutil
 import sys
 
 import psutil
@@ -86,6 +87,21 @@ def test_a_damaged_copy_of_the_bundle_is_repaired(tmp_path):
     (copy / "data" / "x").write_bytes(b"wrong")
     assert copy_bundle(original, copy)
     assert (copy / "data" / "x").read_bytes() == b"right"
+
+
+@pytest.mark.parametrize("is_absolute", [False, True])
+def test_a_restored_hosts_link_leads_to_its_own_disk(tmp_path, is_absolute):
+    old, new = tmp_path / "old", tmp_path / "new"
+    (old / "live").mkdir(parents=True)
+    (old / "blob").write_bytes(b"tokens")
+    (old / "live/x").symlink_to("../blob")
+    copy_bundle(old / "live", old / "run/bundle", "x")
+    if is_absolute:  # as up to 0.6.0
+        (old / "run/bundle/x").unlink()
+        (old / "run/bundle/x").symlink_to(old / "blob")
+    shutil.copytree(old, new, symlinks=True)
+    assert copy_bundle(new / "live", new / "run/bundle", "x") == is_absolute
+    assert (new / "run/bundle/x").resolve() == new / "blob"
 
 
 def lead(beat, state="running", reason="", step=7, epoch=1):

@@ -431,6 +431,12 @@ def _how(child: Supervised, code: int) -> str:
     return f"exited with code {code}" + (f" ({words})" if (words := child.last_logged()) else "")
 
 
+def _is_copy(original: Path, copy: Path) -> bool:
+    """In a restored backup a link may lead into the old folder, which a sandbox hides."""
+    leads_astray = copy.is_symlink() and os.path.realpath(copy) != os.path.realpath(original)
+    return not leads_astray and copy.is_file() and cmp(original, copy, shallow=False)
+
+
 def copy_bundle(original: Path, copy: Path, linked: str = "") -> bool:
     """Make every file of `copy` equal to the original's. Returns whether any was not.
 
@@ -442,15 +448,18 @@ def copy_bundle(original: Path, copy: Path, linked: str = "") -> bool:
     scratch = copy.with_name(copy.name + PARTIAL_SUFFIX)
     shutil.rmtree(scratch, ignore_errors=True)
     names = [source.relative_to(original) for source in original.rglob("*") if source.is_file()]
-    wrong = [n for n in names if not ((copy / n).is_file() and cmp(original / n, copy / n, shallow=False))]
+    wrong = [n for n in names if not _is_copy(original / n, copy / n)]
     if not wrong:
         return False
     for name in wrong:
         (scratch / name).parent.mkdir(parents=True, exist_ok=True)
         with suppress(OSError):
             if name == Path(linked):
-                link = os.symlink if (original / name).is_symlink() else os.link
-                link((original / name).resolve(), scratch / name)
+                source = (original / name).resolve()
+                if (original / name).is_symlink():
+                    (scratch / name).symlink_to(os.path.relpath(source, (copy / name).parent.resolve()))
+                else:
+                    os.link(source, scratch / name)
                 continue
         sync(shutil.copyfile(original / name, scratch / name))
     if not copy.exists():
