@@ -8,12 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from tests.ledger.rig import Rig
+from tests.ledger.rig import Rig, Writer
 from tests.service.test_job_files import ended_job
 from turncoat.ledger import etcd
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
-from turncoat.ledger.keyspace import Head, RunKeys, pack
+from turncoat.ledger.keyspace import Head, RunKeys, incarnation_key, pack
+from turncoat.protocol.lead import Status
 from turncoat.queue import kept, table
 from turncoat.queue.access import Grant, Researcher
 from turncoat.queue.errors import NoToken, WrongState
@@ -143,6 +144,36 @@ def test_many_jobs_end_in_one_write_or_not_at_all(cluster, store):
         ("cancelled", 0),
         ("cancelled", 3),
     }
+
+
+def running_in(copy, *runs):
+    live = {"phase": "running", "outcome": None, "ended": None, "started": 1.0, "bundle": "0" * 64}
+    jobs = [replace(ended_job(k), run=run, **live) for k, run in enumerate(runs, 1)]
+    copy.submit("ann", "first", lambda _: jobs)
+    return jobs
+
+
+def test_no_step_commits_once_a_cancel_is_confirmed_though_there_is_no_scheduler(cluster, store):
+    (writer := Writer(cluster, "cancelled")).write(2)
+    others = [f"other-{k}" for k in range(1, table.KEYS_AT_ONCE)]
+    store.txn([], [etcd.put(RunKeys(run).head, pack(Head(0, bytes(32)))) for run in others])
+    jobs = running_in(copy := QueueTable(store), writer.run, *others)
+    assert copy.end_all([(job, 0) for job in jobs], "cancelled", "cancelled by ann")
+    lead, acks = writer.ledger.read(), {0: store.get(incarnation_key(0)).version}
+    assert not writer.ledger.commit(lead.epoch, 3, lead.record_hash, bytes(32), acks)
+    assert lead.status.cancelled and copy.last_steps["1"] == 2
+
+
+@pytest.mark.parametrize("requests_before", [0, 1])
+def test_a_run_that_ends_just_before_its_cancel_keeps_its_own_ending(cluster, store, requests_before):
+    (writer := Writer(cluster, f"finished-{requests_before}")).write(1)
+    running_in(copy := QueueTable(store), writer.run)
+    due = len(store.sent) + requests_before
+    store.before = lambda: len(store.sent) == due and writer.ledger.end(writer.epoch, Status("finished"))
+    while copy.jobs["1"].outcome is None:
+        copy.end(copy.jobs["1"], "cancelled", "cancelled by ann")
+    assert (copy.jobs["1"].outcome, copy.jobs["1"].reason) == ("finished", "")
+    assert writer.ledger.read().status == Status("finished")
 
 
 def test_submissions_through_many_nodes_at_once_keep_a_researchers_limit(cluster, store, monkeypatch):

@@ -220,8 +220,7 @@ class Ledger:
         if not status.ended:
             return self.beat(epoch, status)
         keys, value = self._keys, _pack_status(status)
-        writes = [etcd.put(keys.end, value), etcd.touch(keys.head), etcd.delete_prefix(keys.hosts)]
-        result = self._txn(self._leading(epoch), writes, [etcd.get(keys.end)])
+        result = self._txn(self._leading(epoch), keys.ending(value), [etcd.get(keys.end)])
         return result.succeeded or any(entry.value == value for entry in result.found[0].entries)
 
     def put_aggregate(

@@ -11,7 +11,17 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.etcd import Condition, Entry, Found, Operation, get_from, put, touch, version_is
+from turncoat.ledger.etcd import (
+    Condition,
+    Entry,
+    Found,
+    Operation,
+    delete_prefix,
+    get_from,
+    put,
+    touch,
+    version_is,
+)
 from turncoat.ledger.files.items import Commit
 from turncoat.protocol.statements import Hash
 from turncoat.spec.schema import StorageSpec
@@ -96,6 +106,10 @@ class RunKeys:
     def note(self, key: str, step: int) -> list[Operation]:
         """Keepers look at a run when its head has a new revision."""
         return [put(key, pack(step)), touch(self.head)]
+
+    def ending(self, status: bytes) -> list[Operation]:
+        """No step commits after these writes."""
+        return [put(self.end, status), touch(self.head), delete_prefix(self.hosts)]
 
     def election(self, epoch: int) -> str:
         return f"{self.elections}{epoch:08}"

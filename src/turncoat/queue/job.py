@@ -3,7 +3,8 @@
     queued -> running <-> paused -> closing -> closed -> deleting
 
 `closing` means that the outcome is settled and the results are not yet on a majority of keepers. A
-cancel leads there from any earlier phase. Every change is one compare-and-swap, so a job ends once.
+cancel leads there from any earlier phase. Every change is one compare-and-swap, and the one that settles
+the outcome also ends the run in the ledger. So a job ends once, and commits nothing afterwards.
 """
 
 from typing import Literal
@@ -20,6 +21,7 @@ NODE_FOLDER = "node"  # of the queue's files, within a machine's folder
 Phase = Literal["queued", "running", "paused", "closing", "closed", "deleting"]
 Outcome = Literal["finished", "diverged", "failed", "cancelled"]
 JobState = Literal["queued", "starting", "running", "stalled", "paused", Outcome]
+OUTCOMES: dict[str, Outcome] = {"finished": "finished", "diverged": "diverged", "failed": "failed"}  # of runs
 
 
 class Segment(Struct, frozen=True, array_like=True):

@@ -32,11 +32,12 @@ from turncoat.ledger import etcd
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation
-from turncoat.ledger.keyspace import Head, RunKeys, check_place, pack, replaced_key, unpack_head
+from turncoat.ledger.keyspace import Head, RunKeys, check_place, pack, replaced_key, unpack, unpack_head
+from turncoat.protocol.lead import Status
 from turncoat.protocol.step_time import StepTime
 from turncoat.queue.access import Grant, hash_of_text
 from turncoat.queue.errors import NoToken, WrongState
-from turncoat.queue.job import FORMAT, Board, Health, Job, Outcome
+from turncoat.queue.job import FORMAT, OUTCOMES, Board, Health, Job, Outcome
 from turncoat.queue.kept import (
     CHANGE,
     GRANTS_PAGE,
@@ -317,7 +318,7 @@ class QueueTable:
                     self._etcd.txn([*stopped, *when], writes, repeatable=True)
 
     def end(self, job: Job, outcome: Outcome, reason: str, step: int = 0, by: Grant | None = None) -> bool:
-        """Settle how a job ends, unless it has changed."""
+        """Settle how a job ends, unless it has changed. If its run has ended already, that ending holds."""
         return self.end_all([(job, step)], outcome, reason, by)
 
     def end_all(
@@ -329,7 +330,18 @@ class QueueTable:
             return False
         ending = partial(replace, phase="closing", outcome=outcome, reason=reason, ended=now)
         ended = {JOBS + job.id: ending(job, step=max(step, job.step)) for job, step in jobs}
-        return self._write([kept.unchanged(key) for key in ended], writes_of({**ended}), by)
+        when, writes = [kept.unchanged(key) for key in ended], []
+        runs = {key: RunKeys(job.run) for key, job in ended.items() if job.started and job.bundle}
+        reads = [etcd.get(key) for keys in runs.values() for key in (keys.head, keys.end)]
+        found = {entry.key: entry for each in self._etcd.read(*reads).found for entry in each.entries}
+        for key, keys in runs.items():
+            if keys.end in found:
+                own = unpack(found[keys.end], Status)
+                ended[key] = replace(ended[key], outcome=OUTCOMES[own.state], reason=as_reason(own.reason))
+            elif keys.head in found:
+                when.append(etcd.version_is(keys.end, 0))
+                writes += keys.ending(pack(Status("failed", reason, cancelled=outcome == "cancelled")))
+        return self._write(when, [*writes_of({**ended}), *writes], by)
 
     def remove(self, job: Job) -> bool:
         return self._swap(job, None)

@@ -1,8 +1,8 @@
 """The scorer of one job: a process that follows its run until it ends, and writes its results.
 
 It is a process of its own because it runs the researcher's plug-ins. It exits with 0 once
-summary.json has the run's true ending, which may be that it cannot be scored. The scheduler ends a job
-early by writing `ending.json` before it ends the run in the ledger.
+summary.json has the run's true ending, which may be that it cannot be scored. Up to 0.6.0 the queue could
+settle another ending than the ledger has, so it is told the queue's in `ending.json`.
 """
 
 import argparse
@@ -72,7 +72,7 @@ def watch(cluster: Cluster, machine: int, folder: Path, turn: int) -> None:
         faults.catch_up()
         ending = folder / ENDING_FILE
         status = msgspec.json.decode(ending.read_bytes(), type=Status) if ending.exists() else lead.status
-        follower.finish(status.state, status.reason)
+        follower.finish("stopped" if status.cancelled else status.state, status.reason)
 
 
 def main() -> None:

@@ -353,7 +353,9 @@ class Follower:
         starts_again = status.state == "starting" and self._has_started  # after a stall in its start
         is_false = self._is_job and (starts_again or status.reason.startswith(BLIND))
         self._has_started = True
-        if status.state != self._logged.state and not is_false:
+        # A job may be scored again, so its ending is logged as it closes.
+        is_early = self._is_job and (status.ended or status.state == "stopped")
+        if status.state != self._logged.state and not (is_false or is_early):
             text = self._turn if status.state == "starting" and self._is_job else status.reason
             self._log_state(Event(kind="state", step=self.step, state=status.state, text=text))
         write_status(self._folder, status.state, self.step, status.reason, status.slow)

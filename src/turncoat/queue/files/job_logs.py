@@ -14,7 +14,7 @@ import msgspec
 from blake3 import blake3
 
 from turncoat.queue.files.blobs import unless_damaged
-from turncoat.queue.job import Segment
+from turncoat.queue.job import OUTCOMES, Segment
 from turncoat.results import events
 from turncoat.results.files import METRICS_FILE, STEPS_FILE, Metrics, StepLine
 from turncoat.system.files import write_atomically
@@ -101,6 +101,12 @@ def cut(folder: Path, saved: Sequence[Segment]) -> tuple[tuple[Segment, ...], by
         raise OSError(f"the logs in {folder} were lost while they were read")
     segment = Segment(blake3(data).hexdigest(), ends, last.steps + len(steps), last.measured + len(metrics))
     return (*kept, segment), data
+
+
+def end_events(folder: Path, ending: events.Event) -> None:
+    """Give a copy of the logs the job's one ending. Up to 0.6.0 each of its scorers logged one."""
+    kept = [event for event in events.read_events(folder) if event.state not in ("stopped", *OUTCOMES)]
+    (folder / events.FILE_NAME).write_bytes(msgspec.json.Encoder().encode_lines([*kept, ending]))
 
 
 def cut_zeros(path: Path) -> None:

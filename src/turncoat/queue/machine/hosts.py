@@ -4,8 +4,10 @@ Without a quorum nothing changes, so a machine that is cut off leaves its hosts 
 job's host gets SIGTERM, which makes it save its workers' parents. So does one whose job has got other
 machines, and it then starts again with the new ones. An ended job's host leaves by itself; its logs are
 then kept for a day in `logs/RUN`, and the rest of its folder goes. So does that of a job that moved.
+If it comes back, the logs of each earlier stay end up in `logs/RUN/stay-N`.
 """
 
+import itertools
 import math
 import shutil
 import threading
@@ -106,8 +108,10 @@ class Hosts:
         return {run.partition("-")[0]: text[-MAX_PROBLEM_LENGTH:] for run, text in problems.items()}
 
     def drop_old_logs(self) -> None:
-        for folder in self._machine.folder.glob("logs/*"):
-            if is_of_a_job(folder) and time.time() - folder.stat().st_mtime > KEEP_LOGS_S:
+        before = time.time() - KEEP_LOGS_S
+        for folder in filter(is_of_a_job, self._machine.folder.glob("logs/*")):
+            job = self._table.jobs.get(folder.name.partition("-")[0])
+            if folder.stat().st_mtime < before and (job is None or (job.ended or math.inf) < before):
                 shutil.rmtree(folder, ignore_errors=True)
 
     def _get_files(self, job: Job) -> None:
@@ -166,9 +170,12 @@ class Hosts:
         folder, logs = self._machine.host_folder(run), self._machine.folder / "logs" / run
         try:
             logs.mkdir(parents=True, exist_ok=True)
+            earlier = next(stay for n in itertools.count(1) if not (stay := logs / f"stay-{n}").exists())
             for path in [path for pattern in LOG_PATTERNS for path in folder.glob(pattern)]:
-                if path.is_dir():
-                    shutil.rmtree(logs / path.name, ignore_errors=True)  # of an earlier stay here
+                if (logs / path.name).exists():
+                    earlier.mkdir(exist_ok=True)
+                    (logs / path.name).replace(earlier / path.name)
+                    sync(earlier)
                 path.replace(logs / path.name)
             for path in [*logs.glob(f"{ADOPTED_FOLDER}/*"), *logs.glob(ADOPTED_FOLDER), logs]:
                 sync(path)

@@ -23,19 +23,19 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.process.clean_process import Crashed, Hung
 from turncoat.protocol.audit import Diverged, NotRepeatable
-from turncoat.protocol.lead import Status
+from turncoat.protocol.lead import State, Status
 from turncoat.protocol.manifest import FormatError, Manifest, read_manifest
 from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_logs
 from turncoat.queue.files.job_files import JobFiles
-from turncoat.queue.job import Job, Measure, Outcome, Pace, Speed
+from turncoat.queue.job import OUTCOMES, Job, Measure, Outcome, Pace, Speed
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.disks import disk_of_job
 from turncoat.queue.policy.widths import TIMED_STEPS
 from turncoat.queue.scheduling.retention import latest_time
 from turncoat.queue.scheduling.scorer import SupervisedScorer, write_ending
 from turncoat.queue.table import QueueTable
-from turncoat.results.events import read_events
+from turncoat.results.events import Event, read_events
 from turncoat.results.files import (
     STATUS_FILE,
     SUMMARY_FILE,
@@ -50,7 +50,6 @@ from turncoat.system.disk import require_working
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
 WEIGH_EVERY = 500  # steps at most
-OUTCOMES: dict[str, Outcome] = {"finished": "finished", "diverged": "diverged", "failed": "failed"}
 
 
 class JobActions:
@@ -263,25 +262,24 @@ class JobActions:
         else:
             with suppress(FileNotFoundError, FormatError):
                 summary = read_summary(folder)
-        is_untold = job.outcome == "cancelled" and not scorer.knew_ending
-        is_sound = scorer.is_hopeless or (
-            summary is not None and (summary.state == "stopped" or not is_untold)
-        )
+        is_sound = scorer.is_hopeless or summary is not None
         if not (scorer.check_sources() and is_sound) or job_logs.count_held(folder, job.logs) < len(job.logs):
             self._stop_scorer(job.run)
             raise NotNow("its results are scored again")
         outcome, reason = _ending(job, summary, self.trouble_of(job))
+        state: State = "stopped" if outcome == "cancelled" else outcome
         if summary is None:
-            write_status(folder, "stopped" if outcome == "cancelled" else outcome, step, reason)
-        results = {}
+            write_status(folder, state, step, reason)
         with files.blobs.scratch() as scratch:
             for name in (*job_logs.LOGS, STATUS_FILE, *([SUMMARY_FILE] if summary else [])):
                 if summary or (folder / name).exists():
                     try:
-                        results[name] = files.blobs.adopt(Path(shutil.copy(folder / name, scratch)))
+                        shutil.copy(folder / name, scratch)
                     except FileNotFoundError:
                         self._stop_scorer(job.run)
                         raise
+            job_logs.end_events(scratch, Event(kind="state", step=step, state=state, text=reason))
+            results = {file.name: files.blobs.adopt(file) for file in sorted(scratch.iterdir())}
         figures = {}
         if summary:
             measure = _measure_of(summary, self._manifest(job))

@@ -55,7 +55,6 @@ class SupervisedScorer:
         self._sign, self._sign_at = (0, 0), time.monotonic()
         self.is_ready = False  # whether the folder has been prepared for it
         self.is_told = False  # that its run has ended
-        self.knew_ending = False  # when it started
         self.saved_events_bytes = 0
 
     @property
@@ -113,7 +112,6 @@ class SupervisedScorer:
             (self._folder / name).unlink(missing_ok=True)
         if job.phase == "closing":
             write_ending(job, self._folder)
-            self.knew_ending = True
         cluster, disk = self._cluster, self._job_files.folder.parent
         try:
             spec = read_manifest(self._folder / BUNDLE)[0].spec
