@@ -65,6 +65,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [parents](parents.md) | How does a worker get its momentum back after a crash? |
 | [quick-recovery](quick-recovery.md) | How can a lost machine cost one step, and its workers only a few? |
 | [storing-inputs](storing-inputs.md) | What does a step that stores all inputs cost, and what bounds a replay? |
+| [thinning](thinning.md) | How does a keeper know what it has thinned? |
 | [small-disks](small-disks.md) | How does a job of 60M parameters fit on small disks? |
 | [etcd-client](etcd-client.md) | How do commits go on when an etcd member falls silent? |
 | [many-machines](many-machines.md) | What grew with the square of the machines, and what do 64 and 128 real ones show? |

@@ -182,6 +182,8 @@ class Keeper:
                 return self._on_get_commits(request), b""
             case messages.GetSnapshots():
                 return self._on_get_snapshots(request.run), b""
+            case messages.GetFloor(run):
+                return KeeperReply(floor=self._replicas.floor(run)), b""
             case messages.GetItem(run, item):
                 data = self._replicas.read(run, item)
                 if data is None and self._replicas.is_thinned(run, item):

@@ -9,6 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 from turncoat.host.copies.parent_copies import SNAPSHOT, Holders
+from turncoat.ledger.errors import Missing
 from turncoat.ledger.files.history import Buffer, History
 from turncoat.ledger.files.items import Commit, Item, Outline
 from turncoat.protocol.record import COPY_PERIOD
@@ -41,6 +42,7 @@ class CopiedHistory(History):
         self._small: OrderedDict[int, Future[_Small]] = OrderedDict()
         self._coming: dict[Item, Future[Buffer | None]] = {}
         self._is_planning = True  # which walks backwards
+        self._has_looked = False  # for the hosts' copies again, since the plan was begun
 
     def head(self) -> tuple[int, bytes]:
         return self._kept.head()
@@ -60,15 +62,25 @@ class CopiedHistory(History):
         return coming.result() if coming else self._fetch(item)
 
     def has_aggregate(self, step: int) -> bool:
-        """Keepers thin the oldest first, so one fetch answers for all the steps since a snapshot."""
+        """Keepers thin the oldest first, so one fetch answers for all the steps since a snapshot.
+
+        A lost file, or a keeper that is far behind, can make that wrong. `has` is certain.
+        """
         if self.outline(step).outcome.aggregate in self._holders.copies:
             return True
         if self._unthinned_from is None or step < self._unthinned_from:
             first = 1 + max((each for each in self._snapshots if each < step), default=0)
-            if self._kept.aggregate(first) is None:
+            if self._from_keepers(self._kept.outline(first).item("aggregate")) is None:
                 return super().has_aggregate(step)
             self._unthinned_from = first
         return True
+
+    def has(self, item: Item) -> bool:
+        return (item.step == COPIED and item.hash in self.recrafted) or self.read(item) is not None
+
+    def begin_plan(self) -> None:
+        self._is_planning, self._has_looked = True, False
+        self._coming.clear()
 
     def input(self, step: int, digest: bytes) -> Buffer | None:
         if step != COPIED:
@@ -88,7 +100,6 @@ class CopiedHistory(History):
                     self._coming[item] = self._readers.submit(self._fetch, item)
             asked = index + 1 + ahead
             yield work
-        self._is_planning = True
 
     def _large_items(self, work: Work) -> set[Item]:
         outline, copied = self.outline(work.step), {d for at, d in work.stored.values() if at == COPIED}
@@ -101,11 +112,19 @@ class CopiedHistory(History):
 
     def _fetch(self, item: Item) -> Buffer | None:
         if not (found := self._holders.fetch(item.hash)) and item.step != COPIED:
-            if (data := self._kept.read(item)) is not None:
+            if (data := self._from_keepers(item)) is not None:
                 return data
-            self._holders.look()  # the keepers may have left it to the hosts since the last look
-            found = self._holders.fetch(item.hash)
+            if not (self._is_planning and self._has_looked):  # each look waits for every silent host
+                self._holders.look()  # the keepers may have left it to the hosts since the last
+                self._has_looked, found = True, self._holders.fetch(item.hash)
         return found[1] if found else None
+
+    def _from_keepers(self, item: Item) -> Buffer | None:
+        """What no keeper has is as good as thinned: waiting would not bring it back."""
+        try:
+            return self._kept.read(item)
+        except Missing:
+            return None
 
     def _load_step(self, step: int) -> tuple[Commit, bytes, Outline]:
         asked = self._ask_small(step)

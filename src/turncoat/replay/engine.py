@@ -188,6 +188,11 @@ class Engine:
         self.state[:] = state
         self._editions[self._current] += 1
 
+    def rewind(self) -> None:
+        """Go back to before the first step."""
+        self._has_parent, self.convicted = [False] * self.spec.workers, ()
+        self.set_state(0, initial_state(self.spec, self._bundle, self._manifest.files))
+
     def set_parent(self, worker: int, data: Any) -> None:
         self._slots[self._reclaim(self._parent_slot(worker))] = np.frombuffer(data, np.uint8)
         self._has_parent[worker] = True

@@ -36,6 +36,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 CHECK_S = 0.5
+PLANS = 3  # of one replay. After the first, a plan counts only on files that it has just read
 INPUTS_PER_WORKER = 2  # its parent and the next
 MEMORY_SHARE = 0.75  # of what is free
 GAVE_UP = "gave up the replay of %d parents, unasked for or for better copies"
@@ -144,7 +145,7 @@ def _replay(
     What must be crafted again takes a replay of all honest workers, so it comes in a second stage.
     """
     from turncoat.replay.engine import Engine
-    from turncoat.replay.replayer import Replayer
+    from turncoat.replay.replayer import Gone, Replayer
 
     give_way()
     hold_manifest(bundle, as_read)
@@ -169,17 +170,25 @@ def _replay(
         hard = {worker for worker, (_, digest) in lacking.items() if digest not in history.recrafted}
         stages = [sorted(set(workers) - hard), sorted(hard)]
         for index, (engine, stage) in enumerate(zip(engines, stages, strict=False)):
-            if not stage:
-                continue
-            goals = Goals(last=step, parents=stage, copies={*holders.copies, *history.recrafted})
-            plan = Planner(history, roster, engine.lab).plan(goals)
-            if index not in on_disk and not _fits_in_memory(plan, manifest):
-                tell(_TooLarge(index))
-                return
-            planned_at = time.monotonic()
-            works = history.reading_ahead(plan, engine.state[0].nbytes)
-            _perform(Replayer(engine, history, roster), works, step, stage)
-            tell(_Stage(stage, len(plan), started_at, planned_at))
+            for attempt in range(PLANS if stage else 0):
+                history.begin_plan()
+                goals = Goals(last=step, parents=stage, copies={*holders.copies, *history.recrafted})
+                counts_on = history.has if attempt else lambda _: True
+                plan = Planner(history, roster, engine.lab, counts_on).plan(goals)
+                if index not in on_disk and not _fits_in_memory(plan, manifest):
+                    tell(_TooLarge(index))
+                    return
+                planned_at = time.monotonic()
+                works = history.reading_ahead(plan, engine.state[0].nbytes)
+                try:
+                    _perform(Replayer(engine, history, roster), works, step, stage)
+                except Gone:
+                    if attempt + 1 == PLANS:
+                        raise
+                    engine.rewind()
+                else:
+                    tell(_Stage(stage, len(plan), started_at, planned_at))
+                    break
 
 
 def _fits_in_memory(plan: Collection[Work], manifest: Manifest) -> bool:

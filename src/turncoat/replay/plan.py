@@ -7,13 +7,14 @@ A parent may be stored with a later step than the one that admitted it, and the 
 While a run is under way, the hosts' copies of parents count as stored too.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.notes import Notes, pack
 from turncoat.lab.roster import Roster
 from turncoat.ledger.files.history import History
+from turncoat.ledger.files.items import Item
 from turncoat.protocol.record import Entry, Record, decode_record
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.storing import is_spread, steps_past
@@ -46,8 +47,11 @@ class Work:
 
 
 class Planner:
-    def __init__(self, history: History, roster: Roster, lab: Lab) -> None:
-        self._history, self._roster, self._lab = history, roster, lab
+    def __init__(
+        self, history: History, roster: Roster, lab: Lab, counts_on: Callable[[Item], bool] = lambda _: True
+    ) -> None:
+        """The plan reads no aggregate, snapshot or stored input but those that it `counts_on`."""
+        self._history, self._roster, self._lab, self._counts_on = history, roster, lab, counts_on
         self._snapshots = set(history.snapshots())
         self._parents: set[int] = set()  # needed after the step that the walk has reached
         self._state = False
@@ -78,13 +82,13 @@ class Planner:
     def _work(self, record: Record, named: bool, prove: bool) -> Work:
         step = record.step
         work = Work(step, prove)
-        work.snapshot = self._state and not named and step in self._snapshots
+        work.snapshot = self._state and not named and self._has_snapshot(record)
         work.advance = named or (self._state and not work.snapshot)
         self._stored_with.update(dict.fromkeys(record.stored_inputs, step))
         work.stored = {} if named else self._stored_parents(record)
         self._parents.difference_update(work.stored)
         needs_all = all(entry.worker in self._parents for entry in record.entries)
-        work.combine = named or (work.advance and not needs_all and not self._history.has_aggregate(step))
+        work.combine = named or (work.advance and not needs_all and not self._has_aggregate(record))
 
         entries = [entry for entry in record.entries if work.combine or entry.worker in self._parents]
         work.inputs = pack(entry.worker for entry in entries)
@@ -103,11 +107,21 @@ class Planner:
         self._parents.update(self._sources(step, set(entries)))
         return work
 
+    def _has_snapshot(self, record: Record) -> bool:
+        return record.step in self._snapshots and self._counts_on(
+            Item(record.step, "snapshot", record.snapshot)
+        )
+
+    def _has_aggregate(self, record: Record) -> bool:
+        item = Item(record.step, "aggregate", record.outcome.aggregate)
+        return self._counts_on(item) and self._history.has_aggregate(record.step)
+
     def _stored_parents(self, record: Record) -> dict[int, tuple[int, bytes]]:
         return {
             entry.worker: (self._stored_with[entry.digest], entry.digest)
             for entry in record.entries
             if entry.worker in self._parents and entry.digest in self._stored_with
+            if self._counts_on(Item(self._stored_with[entry.digest], "input", entry.digest))
         }
 
     def _sources(self, step: int, entries: Collection[Entry]) -> set[int]:

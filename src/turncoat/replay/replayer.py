@@ -5,6 +5,7 @@ A held worker's is crafted again from what the lab had seen. Any difference rais
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
+from dataclasses import replace
 from typing import TypeVar
 
 import numpy as np
@@ -28,14 +29,19 @@ from turncoat.worker.hooks import Seen
 T = TypeVar("T")
 
 
+class Gone(Damaged):
+    """A file that a plan reads is no longer there. Another plan can do without it."""
+
+
 class Replayer:
     """Subclasses watch it work through the `on_` methods."""
 
     def __init__(self, engine: Engine, history: History, roster: Roster) -> None:
         self.engine, self.history, self.roster = engine, history, roster
+        self._watched = 0  # the last step that `on_state` was told of
 
     def on_plan(self, plan: Sequence[Work]) -> None:
-        """Nothing has been done yet."""
+        """None of it has been done yet."""
 
     def on_combined(self, record: Record, step: Step, combined: Combined) -> None:
         """The engine holds the step's inputs, whose aggregate matches, and the state before it."""
@@ -44,7 +50,17 @@ class Replayer:
         """The engine holds the state after this step."""
 
     def reach(self, goals: Goals, stopped: Callable[[], bool] = bool) -> None:
-        plan = Planner(self.history, self.roster, self.engine.lab).plan(goals)
+        """A run under way may thin what the plan reads. The second plan reads only what is never thinned."""
+        history, roster, lab = self.history, self.roster, self.engine.lab
+        try:
+            self._follow(Planner(history, roster, lab).plan(goals), stopped)
+        except Gone:
+            steps, proofs = ([s for s in each if s > self._watched] for each in (goals.steps, goals.proofs))
+            planner = Planner(history, roster, lab, lambda item: not item.may_be_thinned(roster.spec.storage))
+            self.engine.rewind()
+            self._follow(planner.plan(replace(goals, steps=steps, proofs=proofs)), stopped)
+
+    def _follow(self, plan: Sequence[Work], stopped: Callable[[], bool]) -> None:
         self.on_plan(plan)
         for work in plan:
             if stopped():
@@ -70,7 +86,9 @@ class Replayer:
             engine.convicted = version.standing.convicted
         if work.advance or work.snapshot:
             check_state(self.history, step, engine.state)
-            self.on_state(record)
+            if step > self._watched:
+                self._watched = step
+                self.on_state(record)
         engine.admit(workers)
         for worker, (place, digest) in work.stored.items():
             engine.set_parent(worker, self._kept(place, "stored input", self.history.input(place, digest)))
@@ -111,7 +129,7 @@ class Replayer:
     @staticmethod
     def _kept(step: int, what: str, data: T | None) -> T:
         if data is None:
-            raise Damaged(step, f"its {what} was thinned, or its holder lost, during the replay")
+            raise Gone(step, f"its {what} was thinned, or its holder lost, during the replay")
         return data
 
 

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from turncoat.ledger.errors import Damaged
+from turncoat.ledger.files.floors import true_floor
 from turncoat.ledger.files.items import Commit, Item, Outline, outline_of
 from turncoat.ledger.files.store_reader import Label, StoreReader, read_label
 from turncoat.ledger.replication.check import Problem, check_copies
@@ -84,6 +85,7 @@ class FolderHistory(History):
         super().__init__()
         self._run_dir = Path(run_dir)
         self._pattern = f"machines/*/store/{run_id or '*'}"
+        self._true_floor = functools.cache(lambda folder, label: true_floor(StoreReader(folder), label))
 
     def head(self) -> tuple[int, bytes]:
         step = max((store_reader.last_step() for store_reader in self._store_readers()), default=0)
@@ -115,11 +117,9 @@ class FolderHistory(History):
         for store_reader in store_readers:
             if (data := store_reader.read(item)) is not None:
                 return data
-        if not any(store_reader.path(item).exists() for store_reader in store_readers):
-            for label in self._labels():
-                # The label of a copy that is not closed may not know how far it was thinned.
-                if item.may_be_thinned(label.storage) and (item.step < label.floor or not label.closed):
-                    return None
+        is_absent = not any(store_reader.path(item).exists() for store_reader in store_readers)
+        if is_absent and any(self._may_have_thinned(store_reader, item) for store_reader in store_readers):
+            return None
         raise Damaged(item.step, f"its {item.kind} file is missing or changed in every copy")
 
     def check_files(self) -> Iterator[Problem]:
@@ -128,6 +128,16 @@ class FolderHistory(History):
 
     def _store_readers(self) -> list[StoreReader]:
         return [StoreReader(folder) for folder in sorted(self._run_dir.glob(self._pattern))]
+
+    def _may_have_thinned(self, store_reader: StoreReader, item: Item) -> bool:
+        """The label of a copy that is not closed may not know how far it was thinned."""
+        try:
+            label = read_label(store_reader.folder)
+        except Damaged:
+            return False
+        if not item.may_be_thinned(label.storage):
+            return False
+        return not label.closed or item.step < self._true_floor(store_reader.folder, label)
 
     def _labels(self) -> Iterator[Label]:
         for store_reader in self._store_readers():

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from turncoat.ledger.backlog import first_needed
 from turncoat.ledger.errors import ROT, Damaged
 from turncoat.ledger.files.cache import RecentFiles
+from turncoat.ledger.files.floors import checkpoint_of, earlier_floor, window_start
 from turncoat.ledger.files.items import Commit, Item, Kind, Outline, StepFiles, outline_of
 from turncoat.ledger.files.store_reader import (
     ENTRY_BYTES,
@@ -38,16 +39,16 @@ from turncoat.ledger.files.store_reader import (
 )
 from turncoat.ledger.files.window import is_short_of_room
 from turncoat.protocol.manifest import FormatError
-from turncoat.protocol.record import kept_from
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 from turncoat.system import files
+from turncoat.system.disk import FULL
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.system.room import require_disk
 
 MAX_SPARES: dict[Kind, int] = {"aggregate": 64, "snapshot": 2}
 SAVE_LABEL_EVERY = 256  # steps; bounds what is checked again after a crash
-LEFT_STEPS = 1000  # before the floor, in which a crash may have left files that were being thinned
+LEFT_STEPS = 1000  # that are searched at a time for files that a crash kept from being thinned
 
 
 def store_folder(machine_folder: Path, run_id: str) -> Path:
@@ -62,6 +63,7 @@ class Store(StoreReader):
         self._spares = {kind: deque[Path]() for kind in MAX_SPARES}  # thinned files, to be written over
         self._synced: set[Path] = set()  # folders whose names are known to be durable
         self._recent = RecentFiles(storage.aggregates_mb * 10**6)
+        self._earlier_floor: int | None = None  # as of the first thinning
         try:
             self.label = read_label(folder)
         except Damaged:
@@ -78,8 +80,7 @@ class Store(StoreReader):
             self._save_label()
             self._write_log(self.logged + 1, [], truncate=True)
         if not self.label.closed:
-            for item in filter(self.is_thinned, self.items(max(0, self.floor - LEFT_STEPS), self.floor)):
-                self.path(item).unlink(missing_ok=True)
+            self._finish_thinning()
 
     def head(self) -> tuple[int, bytes]:
         if not self.logged:
@@ -105,7 +106,11 @@ class Store(StoreReader):
         """Return once the files are durable. Their hashes are the caller's to check."""
         self.reopen()
         sizes = {item: files.as_bytes(data).nbytes for item, data in contents.items()}
-        require_disk(self.folder, sum(sizes.values()))
+        try:
+            require_disk(self.folder, sum(sizes.values()))
+        except OSError:
+            self.free_spares()
+            require_disk(self.folder, sum(sizes.values()))
         paths = {item: self.path(item) for item in contents}
         for folder in {self._scratch, *(path.parent for path in paths.values())}:
             make_folder(folder)
@@ -164,37 +169,41 @@ class Store(StoreReader):
         keeps for the replay of lost parents. When short of room, it leaves that to the hosts up to `held`.
         """
         storage = self.label.storage
-        snapshot = self._newest_snapshot(head)
-        if not snapshot:
+        if not (checkpoint := checkpoint_of(self, storage, head)):
             return
-        snapshot_bytes = self.path(snapshot.item("snapshot")).stat().st_size
-        step_bytes = self.path(snapshot.item("aggregate")).stat().st_size
         budget_mb = storage.ended_mb if ended and storage.ended_mb is not None else storage.aggregates_mb
-        room_bytes, is_short = budget_mb * 10**6 - snapshot_bytes, is_short_of_room(self.folder, step_bytes)
-        kept = int(room_bytes / max(1, step_bytes + snapshot_bytes / storage.snapshot_every))
-        floor, window = head + 1 - kept, head
-        if not ended and (outline := self.outline(head)) and outline.replay_from is not None:
-            needed = kept_from(head, outline.replay_from)
-            window = needed - needed % storage.snapshot_every
-            floor = min(floor, max(window, held if is_short else 0))
+        floor = checkpoint.floor_within(budget_mb, storage, head)
+        is_short = is_short_of_room(self.folder, checkpoint.aggregate_bytes)
+        if not ended and (outline := self.outline(head)):
+            floor = min(floor, max(window_start(storage, outline), held if is_short else 0))
+        if self._earlier_floor is None:  # a label that was lost, or is of 0.6.0, may not have it
+            self._earlier_floor = earlier_floor(self, storage, head)
+        floor = max(floor, self._earlier_floor)
         if scored is not None and scored < head:
             floor = min(floor, first_needed(storage, scored))
-        floor = min(snapshot.step, max(at_least, floor))
-        self.raise_floor(floor, for_room=ended or is_short, is_noted_first=floor > window)
+        self.raise_floor(min(checkpoint.step, max(at_least, floor)), for_room=ended or is_short)
 
-    def raise_floor(self, floor: int, for_room: bool = False, is_noted_first: bool = False) -> None:
-        """A floor that the records would not give again after a crash `is_noted_first` in the label."""
+    def raise_floor(self, floor: int, for_room: bool = False) -> None:
+        """The label has the floor before any file goes, unless only their going makes room for a label."""
         if floor <= self.floor:
             return
-        self.reopen()
-        make_folder(self._scratch)
         before, self.floor = self.floor, floor
-        if is_noted_first:
-            with contextlib.suppress(OSError):  # a disk that is too full for this needs the room all the more
-                self._save_label()
+        try:
+            self._save_label()
+            make_folder(self._scratch)
+        except OSError as error:
+            if error.errno not in FULL:
+                self.floor = before
+                raise
+            self._remove_thinned(before, for_room=True)
+            self._save_label()
+        else:
+            self._remove_thinned(before, for_room)
+
+    def _remove_thinned(self, first: int, for_room: bool) -> None:
         spares: dict[Path, Item] = {}
         counts = {kind: len(each) for kind, each in self._spares.items()}
-        for item in filter(self.is_thinned, self.items(before, floor - 1)):
+        for item in filter(self.is_thinned, sorted(self.items(first, self.floor - 1))):
             with contextlib.suppress(FileNotFoundError):
                 if not for_room and counts[item.kind] < MAX_SPARES[item.kind]:
                     spares[self.path(item).rename(files.scratch_path(self._scratch))] = item
@@ -208,12 +217,15 @@ class Store(StoreReader):
 
     def rest(self) -> None:
         """Free the disk that only a run under way has a use for, and bring the label up to date."""
+        self.free_spares()
+        if self.whole != self.label.whole:
+            self._save_label()
+
+    def free_spares(self) -> None:
         for spares in self._spares.values():
             with contextlib.suppress(IndexError):
                 while True:
                     spares.popleft().unlink(missing_ok=True)
-        if self.whole != self.label.whole:
-            self._save_label()
 
     def reopen(self) -> None:
         if self.label.closed:
@@ -236,13 +248,13 @@ class Store(StoreReader):
             sync(self.folder / STEPS_NAME / name)  # so that no removed file comes back
         self._save_label(closed=True, ended=ended)
 
-    def _newest_snapshot(self, head: int) -> Outline | None:
-        first = max(self.floor, head - self.label.storage.snapshot_every)
-        for item in sorted(self.items(first, head, "snapshot"), reverse=True):
-            outline = self.outline(item.step)
-            if outline and outline.snapshot == item.hash:
-                return outline
-        return None
+    def _finish_thinning(self) -> None:
+        """The oldest files go first, so what a crash has left lies just before the floor."""
+        for last in range(self.floor, 0, -LEFT_STEPS):
+            if not (left := list(filter(self.is_thinned, self.items(max(0, last - LEFT_STEPS), last)))):
+                return
+            for item in left:
+                self.path(item).unlink(missing_ok=True)
 
     def _sound_length(self) -> int:
         length = self.log_length()

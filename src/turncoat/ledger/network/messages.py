@@ -90,6 +90,12 @@ class GetSnapshots(_Request, frozen=True):
     run: str
 
 
+class GetFloor(_Request, frozen=True):
+    """The step before which it has thinned the run."""
+
+    run: str
+
+
 class GetReport(_Request, frozen=True):
     pass
 
@@ -134,7 +140,7 @@ class Disown(_Request, frozen=True):
 Put = (
     PutStep | PutAggregate | PutSnapshot | PutInputs | GetLacking
 )  # for a keeper whose acknowledgements count
-Get = GetCommits | GetItem | GetSmallItems | GetSnapshots | GetReport | GetLogged | GetDate
+Get = GetCommits | GetItem | GetSmallItems | GetSnapshots | GetFloor | GetReport | GetLogged | GetDate
 Request = Put | Get | Scrub | Halt | Start | Disown
 Role = Literal["waiting", "learner", "voter"]
 
@@ -162,6 +168,7 @@ class KeeperReply(Struct, frozen=True, kw_only=True, omit_defaults=True):
     incarnation: int = 0
     found: bool = False
     thinned: bool = False
+    floor: int = 0
     commits: list[Commit] = []
     steps: list[int] = []
     sizes: list[int] = []

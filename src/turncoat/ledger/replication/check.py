@@ -5,12 +5,15 @@ its keeper crashed or still runs, may lag, end in a torn entry and hold files th
 Even there a file that has a name is whole, and what its label calls whole is present.
 """
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
 
 from turncoat.ledger.errors import Damaged
+from turncoat.ledger.files.floors import true_floor
 from turncoat.ledger.files.items import Item, Outline, outline_of
 from turncoat.ledger.files.store_reader import (
     ENTRY_BYTES,
@@ -44,6 +47,10 @@ class _Copy:
     def whole(self) -> int:
         return self.label.whole if self.label else 0
 
+    @cached_property
+    def floor(self) -> int:
+        return true_floor(self.store_reader, self.label) if self.label else 0
+
     def check_bytes(self) -> Iterator[Problem]:
         """Check the label, and that each file is what its name says."""
         folder = self.store_reader.folder
@@ -52,7 +59,7 @@ class _Copy:
         except Damaged as error:
             if not all(name.endswith(PARTIAL_SUFFIX) for name in names_in(folder)):  # else just begun
                 yield None, f"{self.name}: {error.problem}"
-        items = []
+        items, strays = [], list[Problem]()
         for path in sorted(path for path in folder.rglob("*") if not path.is_dir()):
             item = Item.named(path.name)
             is_scratch = path.suffix == PARTIAL_SUFFIX and path.parent in (folder, folder / SCRATCH_NAME)
@@ -61,7 +68,9 @@ class _Copy:
             if item and path == self.store_reader.path(item):
                 items.append(item)
             elif path not in (folder / LABEL_NAME, folder / LOG_NAME) and not is_allowed:
-                yield item and item.step, f"{self.name}: {path.relative_to(folder)} does not belong here"
+                strays.append(
+                    (item and item.step, f"{self.name}: {path.relative_to(folder)} does not belong here")
+                )
         with ThreadPoolExecutor(READERS) as pool:
             verdicts = pool.map(lambda item: self.store_reader.read(item) is not None, items)
             for item, is_sound in zip(items, verdicts, strict=True):
@@ -70,14 +79,25 @@ class _Copy:
                 elif self.store_reader.path(item).exists():  # else a live keeper has just thinned it
                     self.changed.add(item)
                     yield item.step, f"{self.name}: the {item.kind} file does not match its hash"
+        if self._was_opened():
+            self.sound.clear()
+            yield from self.check_bytes()
+            return
+        yield from strays
         if self.closed and self.store_reader.log_bytes() > self.whole * ENTRY_BYTES:
             yield self.whole + 1, f"{self.name}: the log of commits has bytes past its end"
+
+    def _was_opened(self) -> bool:
+        """Since its label was read: by a resume, or to thin what has now been scored."""
+        with contextlib.suppress(Damaged):
+            return self.closed and read_label(self.store_reader.folder) != self.label
+        return False
 
     def must_hold(self, item: Item) -> bool:
         if not self.label or item.step > self.whole:
             return False
         if item.may_be_thinned(self.label.storage):
-            return self.closed and item.step >= self.label.floor
+            return self.closed and item.step >= self.floor
         return True
 
     def check_step(self, step: int, named: Sequence[Item], is_complete: bool) -> Iterator[Problem]:

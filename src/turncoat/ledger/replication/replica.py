@@ -28,7 +28,7 @@ from turncoat.ledger.files.store_reader import LABEL_NAME
 from turncoat.ledger.keyspace import MAX_UNLOGGED, Head, RunKeys, Setup, unpack, unpack_head
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.link_priority import Deference
-from turncoat.ledger.network.messages import MAX_COMMITS, GetCommits
+from turncoat.ledger.network.messages import MAX_COMMITS, GetCommits, GetFloor
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.statements import hash_of
 from turncoat.system.files import sync
@@ -210,8 +210,15 @@ class Replica:
             self.secure()
         with self._checkpoint(), self._ledger_lock:
             self._require_kept()
-            if self._secured > self.store.label.whole or not self.store.label.closed:
-                self.store.thin(self._secured, self._scored, held=self._held)
+            if not self.store.label.ended:
+                self.store.thin(self._secured, self._scored, ended=self.ended, held=self._held)
+
+    def make_room(self) -> None:
+        """Thin as far as another keeper has. That needs no checkpoint here: a majority has a later one."""
+        floor = max((reply.floor for reply, _ in self._peers.answers(GetFloor(self.run), {})), default=0)
+        with self._checkpoint(), self._ledger_lock:
+            self._require_kept()
+            self.store.raise_floor(min(floor, self.store.logged), for_room=True)
 
     def fill(self, patient: bool = True) -> bool:
         """Complete some of the steps after `whole`, and say whether more of them can be at once.
@@ -228,12 +235,10 @@ class Replica:
         wanted = [item for each in outlines for item in self.store.wanted(each)]
         self._restore_small(wanted)
         thinned = self._restore(self._pace(self._missing(wanted)))
+        if thinned:
+            self._thin_past(thinned)
         with self._checkpoint(), self._ledger_lock:
             self._require_kept()
-            if thinned:
-                self.store.thin(self._secured, self._scored, at_least=thinned.step + 1)
-                if not self.store.is_thinned(thinned):
-                    raise Unavailable("catching up: the checkpoint has moved on")
             for outline in outlines:
                 if outline.step == self.store.whole + 1:
                     self.store.settle(outline)
@@ -267,7 +272,10 @@ class Replica:
             elif not self.store.is_thinned(item):
                 log.warning("run %s: restoring the %s of step %d", self.run, item.kind, step)
                 self._distrust(item)
-                self._restore([item])
+                if self._restore([item]):
+                    self.learn()
+                    self.secure()
+                    self._thin_past(item)
         return size
 
     def thin_ended(self) -> None:
@@ -293,6 +301,14 @@ class Replica:
     def rest(self) -> None:
         with self._ledger_lock:
             self.store.rest()
+
+    def _thin_past(self, item: Item) -> None:
+        """For a file that this copy lacks, and another keeper has thinned."""
+        with self._checkpoint(), self._ledger_lock:
+            self._require_kept()
+            self.store.thin(self._secured, self._scored, at_least=item.step + 1)
+        if not self.store.is_thinned(item):
+            raise Unavailable("catching up: the checkpoint has moved on")
 
     def _missing(self, items: Iterable[Item]) -> Iterator[Item]:
         """Lazy, so that a file that arrives while others are fetched is not fetched as well."""

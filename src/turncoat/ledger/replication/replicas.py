@@ -31,6 +31,7 @@ from turncoat.ledger.network.messages import GetCommits
 from turncoat.ledger.replication.replica import OTHER_HISTORY, Replica
 from turncoat.ledger.replication.scrubbing import Passes, ScrubPosition, steps_after
 from turncoat.protocol.manifest import FormatError
+from turncoat.system.disk import FULL
 from turncoat.system.files import names_in, remove_folder
 
 log = logging.getLogger(__name__)
@@ -126,6 +127,9 @@ class Replicas:
             return item.step < label.floor and item.may_be_thinned(label.storage)
         return False
 
+    def floor(self, run: str) -> int:
+        return 0 if run in self.rolled_back else read_label(self.store_reader(run).folder).floor
+
     def open(self, run: str) -> Replica:
         replica = self._open.get(run)
         if replica and replica.is_intact():
@@ -142,8 +146,8 @@ class Replicas:
                 replica.drop()
                 self._owed.setdefault(run, deque()).appendleft(Owed(replica.store.logged, -math.inf))
             folder = self.store_reader(run).folder
+            self._unlearned.add(run)  # first, or it could be thinned before it knows what is scored
             self._open[run] = opened = Replica(run, folder, setup, self._etcd, self._peers, self._deference)
-            self._unlearned.add(run)
             if not opened.store.label.ended:
                 self._behind.setdefault(run, 0.0)
             if run not in self._owed and opened.store.whole < self._heads.get(run, 0):
@@ -223,6 +227,9 @@ class Replicas:
             pass
         except TROUBLES as error:
             self._complain(run, error)
+            if isinstance(error, OSError) and error.errno in FULL and (full := self._open.get(run)):
+                with contextlib.suppress(*TROUBLES):
+                    full.make_room()
             self._unlearned.add(run)
             self._behind[run] = time.monotonic() + RETRY_S
         return True

@@ -1,0 +1,67 @@
+"""Neither a crash in a thinning nor a file that is gone for good keeps a run from going on."""
+
+import pytest
+
+pytestmark = pytest.mark.cluster
+
+CRASHES = """
+import itertools, os, pathlib, sys, threading
+
+if "turncoat.ledger.keeper" in " ".join(sys.orig_argv):
+    from turncoat.ledger.files.store import Store
+
+    tally, own = pathlib.Path({tally!r}), threading.local()
+
+    def crashing(call):
+        def make(*arguments, **options):
+            if hasattr(own, "writes") and next(own.writes) == len(tally.read_text().split()):
+                tally.write_text(f"{{tally.read_text()}} {{call.__name__}}")
+                os.kill(os.getpid(), 9)
+            return call(*arguments, **options)
+
+        return make
+
+    def raise_floor(self, floor, for_room=False, real=Store.raise_floor):
+        if floor > self.floor + 1 and not tally.read_text().endswith("rename fsync"):
+            own.writes, floor = itertools.count(), max(1, self.floor) + 2
+        real(self, floor, for_room)
+        vars(own).clear()
+
+    Store.raise_floor = raise_floor
+    for name in ("rename", "replace", "fsync"):
+        setattr(os, name, crashing(getattr(os, name)))
+"""
+LOSES_FILES = """
+import sys
+
+if "clean_process" in " ".join(sys.orig_argv):
+    from turncoat.ledger.errors import Missing
+    from turncoat.ledger.network.calls import Keepers
+
+    def fetch(self, run, item, real=Keepers.fetch):
+        if (item.kind, item.step % 10) == ("aggregate", 4) or item.kind in ("snapshot", "input"):
+            raise Missing("no keeper has it")
+        return real(self, run, item)
+
+    Keepers.fetch = fetch
+"""
+FLAGS = ("--set", "exchange.late=wait", "--set", "storage.snapshot_every=10")
+
+
+def test_a_run_goes_on_and_verifies_after_its_keeper_has_crashed_at_each_write_of_a_thinning(
+    experiment, tmp_path
+):
+    (tally := tmp_path / "crashes").touch()
+    experiment.plant(CRASHES.format(tally=str(tally)))
+    experiment.add('[[fault]]\naction = "kill"\ntarget = "machine"\nmachine = "all"\nstep = 200')
+    experiment.run(*FLAGS, "--set", "storage.aggregates_mb=0", "--set", "steps=210", "--machines=2")
+    assert tally.read_text().split() == ["fsync", "replace", "fsync", "rename", "rename", "fsync"]
+    experiment.turncoat("verify", experiment.out, "--cores", 2)
+
+
+def test_a_replay_starts_earlier_for_files_that_no_keeper_has(experiment):
+    experiment.plant(LOSES_FILES)
+    experiment.add('[[fault]]\naction = "kill"\ntarget = "host"\nmachine = "all"\nstep = 17')
+    experiment.run(*FLAGS, "--set", "storage.inputs_every=6", "--machines=2")
+    assert "replayed 4 parents" in experiment.logs() and "parents failed" not in experiment.logs()
+    experiment.turncoat("verify", experiment.out, "--cores", 2)
