@@ -30,7 +30,8 @@ class CountingMailbox(Mailbox):
 
 class Team:
     def __init__(self, layout, size, packs=True):
-        self.layout, self.packs, cuts = layout, packs, pairwise(borders(layout.stripes, [1] * size))
+        self.layout, self.is_on_one_computer = layout, not packs
+        cuts = pairwise(borders(layout.stripes, [1] * size))
         self.members = [Member(rank, 1, *cut) for rank, cut in enumerate(cuts)]
         self.mailboxes = [CountingMailbox() for _ in range(size)]
         self.bytes_sent, self.frames_sent = [0] * size, [0] * size
@@ -54,14 +55,14 @@ class Team:
                 mailbox.chains[part.call, rank] = self.mailboxes[rank].rounds + 1
                 mailbox.put(rank, part, target)
 
-        mesh = SimpleNamespace(send_to_each=send_to_each, is_on_one_computer=not self.packs)
+        mesh = SimpleNamespace(send_to_each=send_to_each)
         mesh.send_bulk = mesh.send_background = lambda machine, *frame: send_to_each([machine], *frame)
         self.mailboxes[rank].open(TICKET)
         try:
             return work(Group(mesh, self.mailboxes[rank], self.layout, rank, self, TICKET))
-        except Abandoned:  # since another has failed
-            return None
-        except BaseException:
+        except BaseException as error:
+            if type(error) is Abandoned:  # since another has failed
+                return None
             self._close()
             raise
 

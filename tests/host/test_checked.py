@@ -5,7 +5,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import product
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -73,8 +72,7 @@ def outcomes(path, defense, last=START, packs=False):
             data[:] = inputs_on(path)[worker]
         start = arena.share(last)
         hosts.mailboxes[rank].open(ticket, step=7)
-        begin = SimpleNamespace(members=MEMBERS)
-        group = Group(hosts.mesh(rank), hosts.mailboxes[rank], LAYOUT, rank, begin, ticket)
+        group = Group(hosts.mesh(rank), hosts.mailboxes[rank], LAYOUT, rank, hosts.begin, ticket)
         notebook, part = (
             Notebook(Pages(LAYOUT, arena.slots), start, has_squares=False),
             start[group.cuts[rank]],

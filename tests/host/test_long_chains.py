@@ -32,8 +32,8 @@ def test_owners_get_the_aggregate_from_few_blocks_and_a_request_that_fits(iterat
     for data in inputs.values():
         data[:] = new_input(layout, random)
     mailbox.open(ticket)
-    begin = SimpleNamespace(members=[Member(0, 1, 0, layout.stripes)])
-    group = Group(SimpleNamespace(is_on_one_computer=True), mailbox, layout, 0, begin, ticket)
+    begin = SimpleNamespace(members=[Member(0, 1, 0, layout.stripes)], is_on_one_computer=True)
+    group = Group(None, mailbox, layout, 0, begin, ticket)
     start = arena.share(np.zeros((layout.slices, layout.width), np.float32))
     pieces = Sums(arena, start, Notebook(Pages(layout, arena.slots), start, False)).gather(group, inputs)
 

@@ -15,7 +15,7 @@ def test_only_a_hang_outlasts_its_job(tmp_path, monkeypatch, is_abandoned, body,
     (file := tmp_path / "mine.py").write_text(f"def defend(rows):\n    {body}")
     monkeypatch.setenv(HANG_LIMIT_VARIABLE, "2")
     monkeypatch.setattr("turncoat.host.jobs.ThreadPool", Mock(return_value=(pool := Mock())))
-    jobs = Jobs(Mock(post=lambda call, *given: call(*given)), 1.0, fail := Mock())
+    jobs = Jobs(Mock(post=lambda call, *given: call(*given)), 1.0, fail := Mock(), Mock())
     (job := TicketJob(jobs, Mock())).start(lambda: turncoat.aggregate([[0.0]], file))
     if is_abandoned:
         job.abandon()

@@ -22,7 +22,8 @@ class Hosts:
     """Three hosts on threads, whose frames go straight into each other's mailboxes."""
 
     def __init__(self, layout, packs=False):
-        self.layout, self.tickets, self.pieces_sent, self.packs = layout, 0, 0, packs
+        self.layout, self.tickets, self.pieces_sent = layout, 0, 0
+        self.begin = SimpleNamespace(members=MEMBERS, is_on_one_computer=not packs)
         self.mailboxes = [Mailbox() for _ in MEMBERS]
         self.stripes = [
             stripes.Stripes(layout, PLAIN_MEMORY, layout.slices_of(each.first_stripe, each.end_stripe))
@@ -41,17 +42,15 @@ class Hosts:
             for machine in machines:
                 send_bulk(machine, header, parts)
 
-        return SimpleNamespace(
-            send_bulk=send_bulk, send_to_each=send_to_each, is_on_one_computer=not self.packs
-        )
+        return SimpleNamespace(send_bulk=send_bulk, send_to_each=send_to_each)
 
     def gather(self, inputs):
         self.tickets += 1
-        ticket, begin = Ticket(Attempt(1, 1), self.tickets), SimpleNamespace(members=MEMBERS)
+        ticket = Ticket(Attempt(1, 1), self.tickets)
 
         def on(rank):
             self.mailboxes[rank].open(ticket)
-            group = Group(self.mesh(rank), self.mailboxes[rank], self.layout, rank, begin, ticket)
+            group = Group(self.mesh(rank), self.mailboxes[rank], self.layout, rank, self.begin, ticket)
             here = {w: data for w, data in inputs.items() if w % 3 == rank}
             return self.stripes[rank].gather(group, here)
 

@@ -26,8 +26,6 @@ _parts = msgspec.msgpack.Decoder(Part)
 
 
 class Mesh:
-    is_on_one_computer = False
-
     def __init__(self, links):
         self._links = links
 

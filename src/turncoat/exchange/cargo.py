@@ -1,6 +1,6 @@
 """How whole vectors move among a group: sums to the holders of their slices, and the holders' parts to all.
 
-Between computers they are packed. Within one, that costs more than it saves.
+Between computers they are packed. Within one, that costs more than it saves. The attempt says which holds.
 """
 
 from collections.abc import Callable, Sequence
@@ -11,8 +11,8 @@ import numpy as np
 from turncoat.defenses.pieces import Array
 from turncoat.exchange.group import Group
 from turncoat.kernels.combine import copy
-from turncoat.kernels.packing import Like, pack_rows, unpack_rows
 from turncoat.kernels.sums import Integers
+from turncoat.ledger.network.parcels import Like, Load, pack_parcels
 from turncoat.spec.layout import Bytes, Floats
 
 BATCH_VALUES = 1 << 21  # that are made, packed and sent, or unpacked, while the others travel
@@ -30,7 +30,8 @@ class Join:
         self._group, self._parts, self._like = group, [np.ascontiguousarray(part) for part in parts], like
         self._packs, sent = bool(group.others) and not group.is_on_one_computer, self._parts
         if self._packs:
-            sent = [pack_rows(part, self._like_for(group.held[group.rank]))[0] for part in sent]
+            alike = self._like_for(held := group.held[group.rank])
+            sent = [np.concatenate(pack_parcels([(part, alike)], [0, len(held)])[0]) for part in sent]
         self._wait = cache(group.begin_gather("join", [*riders, *sent]))
         group.on_joining()
 
@@ -43,12 +44,12 @@ class Join:
         group = self._group
         for index, (part, whole) in enumerate(zip(self._parts, wholes, strict=True), -len(wholes)):
             copy(part, whole[group.cuts[group.rank]])
-            arrived = [self.sections[rank][index] for rank in group.others]
+            arrived = {rank: self.sections[rank][index] for rank in group.others}
             if self._packs:
                 places = [group.held[rank] for rank in group.others]
-                unpack_rows(arrived, places, [(whole, self._like_for(range(len(whole))))])
+                group.unpack(arrived, places, [(whole, self._like_for(range(len(whole))))])
             else:
-                for rank, data in zip(group.others, arrived, strict=True):
+                for rank, data in arrived.items():
                     copy(data, whole[group.cuts[rank]].reshape(-1).view(np.uint8))
 
     def _like_for(self, slices: range) -> Like | None:
@@ -68,7 +69,7 @@ def scatter(group: Group, make: Callable[[range], None], arrays: Sequence[Intege
     if group.is_on_one_computer or not others:
         return _scatter_plainly(group, make, arrays, borders, places)
 
-    loads: list[tuple[Array, Like | None]] = []
+    loads: list[Load] = []
     for array in arrays:
         loads += [(array[:, index], None if index else like) for index in range(array.shape[1])]
         like = Like(arrays[0][:, 0], np.arange(len(array)))
@@ -77,18 +78,13 @@ def scatter(group: Group, make: Callable[[range], None], arrays: Sequence[Intege
     for first in range(0, len(others), batch):
         cuts = borders[first : first + batch + 1]
         make(range(cuts[0], cuts[-1]))
-        rows, ends = slice(cuts[0], cuts[-1]), np.subtract(cuts, cuts[0])
-        packed = [
-            pack_rows(load[rows], alike and Like(alike.values, alike.rows[rows])) for load, alike in loads
-        ]
-        split = [np.split(data, offsets[ends[1:-1]]) for data, offsets in packed]
-        for rank, *parts in zip(others[first:], *split, strict=False):
+        for rank, parts in zip(others[first:], pack_parcels(loads, cuts), strict=False):
             group.send(rank, call, parts, (sum(map(len, parts)),), purpose)
     make(own)
     group.balance.catch_up()
     while places:
         arrived = group.receive_some(places, call, purpose, batch)
-        unpack_rows(list(arrived.values()), [places.pop(rank) for rank in arrived], loads)
+        group.unpack(arrived, [places.pop(rank) for rank in arrived], loads)
     return None
 
 

@@ -2,10 +2,11 @@
 
 Every member makes the same calls in the same order, so a count of the calls pairs up their frames.
 A call blocks until the others' frames are in, or until the ticket's work is abandoned.
+Every frame carries a checksum of the arrays that it was made from, and the mailbox hands out no other.
 """
 
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from itertools import accumulate, chain, pairwise
 
@@ -17,6 +18,7 @@ from turncoat.exchange.balance import Balance, insist_on_balance
 from turncoat.exchange.mailbox import Mailbox, Part
 from turncoat.exchange.mesh import Mesh
 from turncoat.kernels.sums import Checksums
+from turncoat.ledger.network.parcels import Load, Spoilt, checksum_of, unpack_parcels
 from turncoat.protocol.messages import Begin, Ticket
 from turncoat.spec.layout import Bytes, Layout
 
@@ -34,7 +36,7 @@ class Group:
     ):
         self._mesh, self._mailbox, self._ticket = mesh, mailbox, ticket
         self._machines = [member.machine for member in begin.members]
-        self.is_on_one_computer = mesh.is_on_one_computer
+        self.is_on_one_computer = begin.is_on_one_computer
         self.rank = self._machines.index(machine)
         self.size = len(self._machines)
         # Starting with the next rank spreads the first frames over all receivers.
@@ -59,8 +61,7 @@ class Group:
         self, rank: int, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str = ""
     ) -> None:
         """Send contiguous arrays, which arrive joined as one of this shape."""
-        header = msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape, purpose))
-        self._mesh.send_bulk(self._machines[rank], header, parts)
+        self._mesh.send_bulk(self._machines[rank], self._header(call, parts, shape, purpose), parts)
 
     def expect(self, rank: int, call: int, target: Array) -> None:
         self._mailbox.expect(self._ticket, call, self._machines[rank], target)
@@ -73,6 +74,13 @@ class Group:
         by_machine = {self._machines[rank]: rank for rank in ranks}
         arrived = self._mailbox.get(self._ticket, call, purpose, by_machine, least)
         return {by_machine[machine]: array for machine, array in arrived.items()}
+
+    def unpack(self, parcels: Mapping[int, Bytes], places: Sequence[range], loads: Sequence[Load]) -> None:
+        """`unpack_parcels`, for those of these ranks."""
+        try:
+            unpack_parcels(list(parcels.values()), places, loads)
+        except Spoilt:
+            self._mailbox.refuse(self._ticket, [self._machines[rank] for rank in parcels])
 
     def all_to_all(self, arrays: Sequence[Array]) -> list[Array]:
         """Send each rank its array, and return each rank's array for this one."""
@@ -190,9 +198,13 @@ class Group:
     def _send_sections(self, ranks: Sequence[int], call: int, purpose: str, sections: Sections) -> None:
         if ranks:
             borders = list(accumulate(map(len, sections), initial=8 * (len(sections) + 1)))
-            header = msgspec.msgpack.encode(Part(self._ticket, call, "u1", (borders[-1],), purpose))
             parts = [np.array(borders).view(np.uint8), *sections]
+            header = self._header(call, parts, (borders[-1],), purpose)
             self._mesh.send_to_each([self._machines[rank] for rank in ranks], header, parts)
+
+    def _header(self, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str) -> bytes:
+        check = list(accumulate(part.nbytes for part in parts[:-1])), checksum_of(parts)
+        return msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape, purpose, *check))
 
     def _send_array(self, rank: int, call: int, array: Array) -> None:
         self.send(rank, call, [np.ascontiguousarray(array)], array.shape)

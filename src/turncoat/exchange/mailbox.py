@@ -4,18 +4,27 @@ import threading
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
-from typing import Any
+from itertools import pairwise
+from typing import Any, NoReturn
 
 import numpy as np
 from msgspec import Struct
 
 from turncoat.defenses.pieces import Array
 from turncoat.exchange.balance import DECIDED_DIFFERENTLY, miscomputed
+from turncoat.ledger.network.parcels import checksum_of
 from turncoat.protocol.messages import Ticket
 
 
 class Abandoned(BaseException):
     """The ticket is over. Not an Exception, so that it is never taken for a plug-in's failure."""
+
+
+class Refused(Abandoned):
+    """Values from one of these machines are not as they were sent. Only a new attempt can go on."""
+
+    def __init__(self, ticket: Ticket, senders: list[int]) -> None:
+        self.ticket, self.senders = ticket, senders
 
 
 class Part(Struct, frozen=True, tag=True, array_like=True):
@@ -25,13 +34,15 @@ class Part(Struct, frozen=True, tag=True, array_like=True):
     call: int
     dtype: str
     shape: tuple[int, ...]
-    purpose: str = ""  # of the call. Members who differ in it would otherwise wait for each other
+    purpose: str  # of the call. Members who differ in it would otherwise wait for each other
+    borders: list[int]  # in bytes, between the arrays that were joined
+    checksum: bytes  # of those
 
 
 @dataclass
 class _Box:
     step: int | None = None  # once it is open
-    arrays: dict[tuple[int, int], Array] = field(default_factory=dict)  # by call and machine
+    arrays: dict[tuple[int, int], tuple[Part, Array]] = field(default_factory=dict)  # by call and machine
     targets: dict[tuple[int, int], Array] = field(default_factory=dict)
     purposes: dict[int, str] = field(default_factory=dict)
     is_at_odds: bool = False
@@ -72,7 +83,7 @@ class Mailbox:
         array = payload if isinstance(payload, np.ndarray) else np.empty(part.shape, part.dtype)
         with self._changed:
             box = self._boxes[part.ticket]
-            box.arrays[part.call, machine] = array
+            box.arrays[part.call, machine] = part, array
             box.is_at_odds |= box.purposes.setdefault(part.call, part.purpose) != part.purpose
             was_missed = (part.call, machine) in box.missing
             box.missing.discard((part.call, machine))
@@ -82,7 +93,7 @@ class Mailbox:
     def get(
         self, ticket: Ticket, call: int, purpose: str, machines: Collection[int], least: int
     ) -> dict[int, Array]:
-        """The arrays that have come from these machines, once there are `least` of them."""
+        """The arrays that have come from these machines, once there are `least` of them. Each is checked."""
         with self._changed:
             box = self._boxes.get(ticket)
             if box is None or box.step is None:
@@ -101,4 +112,14 @@ class Mailbox:
                 raise miscomputed(DECIDED_DIFFERENTLY, box.step)
             for key in box.targets.keys() & box.arrays.keys():  # they came too soon for their target
                 del box.targets[key]
-            return {key[1]: box.arrays.pop(key) for key in keys if key in box.arrays}
+            arrived = {key[1]: box.arrays.pop(key) for key in keys if key in box.arrays}
+        for machine, (part, array) in arrived.items():
+            data, cuts = array.reshape(-1).view(np.uint8), pairwise([0, *part.borders, None])
+            if checksum_of(data[first:end] for first, end in cuts) != part.checksum:
+                self.refuse(ticket, [machine])
+        return {machine: array for machine, (_, array) in arrived.items()}
+
+    def refuse(self, ticket: Ticket, senders: list[int]) -> NoReturn:
+        """No later call of the ticket succeeds, whoever may catch this."""
+        self.close(ticket)
+        raise Refused(ticket, senders)

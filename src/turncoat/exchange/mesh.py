@@ -86,7 +86,7 @@ class Mesh:
         _lanes.set_patience(self._lanes, PATIENCE_US)
         self._excess_losses = 0.0
         self.bytes_sent = 0
-        self.is_on_one_computer = len({each.address for each in cluster.machines}) == 1
+        self.is_on_one_computer = len({cluster.machines[each].address for each in (machine, *peers)}) == 1
         self._ports: dict[int, int] = {}
         self._has_called = {peer: threading.Event() for peer in peers}
         self._connections: dict[int, list[int]] = {}  # of the lanes to each peer that is linked

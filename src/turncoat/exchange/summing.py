@@ -10,8 +10,8 @@ from turncoat.defenses.rounding import Rounding
 from turncoat.exchange.cargo import scatter
 from turncoat.exchange.group import Group
 from turncoat.kernels.notebook import Notebook
-from turncoat.kernels.packing import Like
 from turncoat.kernels.sums import Adding, add_up, checksums
+from turncoat.ledger.network.parcels import Like
 from turncoat.spec.layout import Floats
 from turncoat.worker.arena import Arena
 

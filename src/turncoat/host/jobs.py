@@ -8,18 +8,26 @@ from typing import Any
 
 from turncoat.exchange.balance import Miscomputed
 from turncoat.exchange.group import Group
-from turncoat.exchange.mailbox import Abandoned
+from turncoat.exchange.mailbox import Abandoned, Refused
 from turncoat.exchange.threads import Inbox, ThreadPool
 from turncoat.host.aggregation.room_ahead import MOST_AHEAD
 from turncoat.plugins.process import never_answered, set_patience
+from turncoat.protocol.messages import Attempt
 from turncoat.spec import PluginError
 
 THREADS = MOST_AHEAD + 4  # for those steps, the next two, a hashing, and a job that is just abandoned
 
 
 class Jobs:
-    def __init__(self, inbox: Inbox, scale: float, fail: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        inbox: Inbox,
+        scale: float,
+        fail: Callable[[str], None],
+        on_spoilt: Callable[[Attempt, list[int]], None],
+    ) -> None:
         set_patience(scale)
+        self.on_spoilt = on_spoilt
         self.inbox, self.fail, self.pool = inbox, fail, ThreadPool("job", THREADS)
         self._recorded, self._failures = 0, list[tuple[int, Callable[[], None]]]()
 
@@ -73,6 +81,8 @@ class TicketJob:
     def _run(self, work: Callable[[], None]) -> None:
         try:
             work()
+        except Refused as refused:
+            self._jobs.inbox.post(self._jobs.on_spoilt, refused.ticket.attempt, refused.senders)
         except Abandoned:
             pass
         except (PluginError, Miscomputed) as error:

@@ -41,6 +41,7 @@ from turncoat.host.health.crash_loop import CrashLoop
 from turncoat.host.health.gauges import Gauges
 from turncoat.host.health.phase_sharing import PhaseSharing
 from turncoat.host.health.phases import Phases
+from turncoat.host.health.spoilt_frames import SpoiltFrames
 from turncoat.host.health.troubles import CATCH_UP, RECOVER, Troubles
 from turncoat.host.jobs import Jobs
 from turncoat.host.ledger_calls import LedgerCalls
@@ -194,8 +195,9 @@ class RealPorts:
         self.take_segments = self._mesh.take_segments
         self.unacknowledged_s = self._mesh.unacknowledged_s
         self._intake = Intake(services, outboxes, self._on_input)
-        self._audit_requests = AuditRequests(services, self.referees, self._mesh)
-        self._jobs = Jobs(self._inbox, self.timing.scale, self._fail)
+        self._spoilt = SpoiltFrames(self._machine, lambda ended: self.agent.on_lost_frame(ended), self._fail)
+        self._audit_requests = AuditRequests(services, self.referees, self._mesh, self._spoilt.on_spoilt)
+        self._jobs = Jobs(self._inbox, self.timing.scale, self._fail, self._spoilt.on_spoilt)
         most_slices = -(-layout.slices * most_stripes(setting, self._machine) // layout.stripes)
         most_slices *= bool(self._peers(setting))
         self._combining = combining = Combining(manifest, config.bundle, self._arena, self._lab, most_slices)
@@ -203,6 +205,7 @@ class RealPorts:
             setting,
             seals_early=combining.may_be_in_vain and not spec.fault,
             heeds_convictions=spec.audit.expel or self._lab.reads_convictions,
+            is_on_one_computer=self._mesh.is_on_one_computer,
         )
         combining.lull.is_awaited = setting.most_ahead > 0 and not self._mesh.is_on_one_computer
         self._preparing = ThreadPool("prepare", 1)
@@ -395,7 +398,7 @@ class RealPorts:
             case Part() as part:
                 self._teamwork.mailbox.put(machine, part, payload)
             case Lent() as lent:
-                self._inbox.post(self._audit_requests.on_lent, lent, payload)
+                self._audit_requests.on_lent(machine, lent, payload)
             case Probe() as probe:
                 self._inbox.post(self._on_message, machine, probe)
             case Wanted():
@@ -505,6 +508,7 @@ class RealPorts:
             self._at(step, "apply")
         self.host_workers.adopt(version)
         self._jobs.on_recorded(step)
+        self._spoilt.on_adopted(step)
         if self._quick:
             self._quick.on_adopted(version)
         if self._homecoming:

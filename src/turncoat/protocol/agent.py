@@ -153,6 +153,10 @@ class Agent:
             self._broken = begin.attempt
         self._has_link_news = True
 
+    def on_lost_frame(self, attempt: Attempt) -> None:
+        if self.host.begin and self.host.begin.attempt == attempt:
+            self._broken = attempt
+
     def on_message(self, machine: int, message: Message) -> None:
         host = self.host
         match message:

@@ -87,7 +87,9 @@ class Membership:
         self.relief.burdens = {machine: run[machine] / max(1, own[machine]) for machine in run - own}
         self._spared = self.relief.without("stripes")
         members = assign_stripes(self._setting, boots, self._spared)
-        self.begin = Begin(attempt, step, record_hash, members, placement, topped_up)
+        self.begin = Begin(
+            attempt, step, record_hash, members, placement, topped_up, self._setting.is_on_one_computer
+        )
         for machine in working_machines(self._setting):
             if self._contacts.hears(machine, self._ports.now()):
                 self._ports.send(machine, self.begin)

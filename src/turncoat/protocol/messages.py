@@ -107,6 +107,7 @@ class Begin(Tagged, frozen=True):
     members: list[Member]  # in the order of their stripes
     placement: list[int]  # the machine of each worker, which need not be a member
     topped_up: int = 0  # workers beyond the first draw, in the attempt's first step
+    is_on_one_computer: bool = False  # as the leader knows. It decides the exchange, and what is packed
 
 
 class Preview(Tagged, frozen=True):

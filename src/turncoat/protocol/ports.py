@@ -27,6 +27,7 @@ class Setting:
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
     leaving: Sequence[int] = field(default=(), kw_only=True)  # removed, and so home to no worker
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
+    is_on_one_computer: bool = field(default=False, kw_only=True)  # all of the run's machines
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
     most_ahead: int = 0  # uncommitted steps that may lie under a candidate. Each holds a step's memory
     seals_early: bool = False  # a step may be previewed and sealed before the last has its verdicts

@@ -13,11 +13,11 @@ from turncoat.host.audits.owner_work import Handout
 from turncoat.host.audits.referees import Referees
 from turncoat.host.requests.workers import Live
 from turncoat.host.services import Services
-from turncoat.kernels.packing import pack, unpack
+from turncoat.ledger.network.parcels import Spoilt, pack_parcels, unpack_parcels
 from turncoat.protocol.audit import Recheck
-from turncoat.protocol.messages import Ticket
+from turncoat.protocol.messages import Attempt, Ticket
 from turncoat.protocol.ports import Version
-from turncoat.protocol.statements import NOTHING, Signed, Statement
+from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
 from turncoat.spec.layout import Bytes
 from turncoat.worker.frames import Answer, AuditRequest, SliceRequest
 
@@ -31,12 +31,19 @@ class Lent(Struct, frozen=True, tag=True, array_like=True):
 
     ticket: Ticket
     worker: int
+    digest: bytes
 
 
 class AuditRequests:
-    def __init__(self, services: Services, referees: Referees, mesh: Mesh) -> None:
+    def __init__(
+        self,
+        services: Services,
+        referees: Referees,
+        mesh: Mesh,
+        on_spoilt: Callable[[Attempt, list[int]], None],
+    ) -> None:
         self._services, self._referees, self._mesh = services, referees, mesh
-        layout = services.manifest.layout
+        self._on_spoilt, layout = on_spoilt, services.manifest.layout
         self._input_bytes = layout.input_bytes
         self._packs = layout.encoding == "int8" and not mesh.is_on_one_computer
         self._packer = ThreadPool("lend", PACKING_THREADS)
@@ -70,13 +77,13 @@ class AuditRequests:
 
     def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         header, data = (
-            msgspec.msgpack.encode(Lent(ticket, worker)),
+            msgspec.msgpack.encode(Lent(ticket, worker, digest)),
             self._services.inputs.find(worker, digest),
         )
         assert data is not None, "a parent stays until the step that builds on it is committed"
         send = partial(self._mesh.send_background, machine, header)
         if self._packs:
-            self._packer.submit(lambda: send([pack(data.view(np.int8))]))
+            self._packer.submit(lambda: send(_packed(data)))
         else:
             send([data])
 
@@ -86,13 +93,9 @@ class AuditRequests:
             np.empty(size, np.uint8) if size < self._input_bytes else self._services.arena.take_input("lent")
         )
 
-    def on_lent(self, lent: Lent, data: Bytes) -> None:
-        if len(data) < self._input_bytes:
-            self._packer.submit(self._unpack, lent, data)
-        elif borrower := self._borrowers.pop(lent, None):
-            borrower(data)
-        else:
-            self._lent[lent] = data
+    def on_lent(self, machine: int, lent: Lent, payload: Bytes) -> None:
+        """Safe on any thread."""
+        self._packer.submit(self._check, machine, lent, payload)
 
     def ask_peer(
         self,
@@ -108,7 +111,7 @@ class AuditRequests:
             self._ask([self._audit(version, claim, parent, partial(self._on_answer, then))])
 
         self._claims.append(claim)
-        key = Lent(ticket, claim.subject)
+        key = Lent(ticket, claim.subject, claim.given)
         if not lent:
             ask(self._parent(claim))
         elif key in self._lent:
@@ -161,10 +164,24 @@ class AuditRequests:
         self._refereed.append(live)
         self._referees.ask(live, again, may_convict)
 
-    def _unpack(self, lent: Lent, packed: Bytes) -> None:
-        data = self.room_for_lent(self._input_bytes)
-        unpack(packed, data.view(np.int8))
-        self._services.inbox.post(self.on_lent, lent, data)
+    def _check(self, machine: int, lent: Lent, data: Bytes) -> None:
+        """With another parent, the peer and the referee would both contradict an honest worker."""
+        try:
+            if len(data) < self._input_bytes:
+                parcel, data = data, self.room_for_lent(self._input_bytes)
+                unpack_parcels([parcel], [range(1)], [(data.view(np.int8)[None], None)])
+            if hash_of(data) != lent.digest:
+                raise Spoilt("the parent has another digest")
+        except Spoilt:
+            self._services.inbox.post(self._on_spoilt, lent.ticket.attempt, [machine])
+        else:
+            self._services.inbox.post(self._on_checked, lent, data)
+
+    def _on_checked(self, lent: Lent, data: Bytes) -> None:
+        if borrower := self._borrowers.pop(lent, None):
+            borrower(data)
+        else:
+            self._lent[lent] = data
 
     def _parent(self, claim: Statement) -> Bytes | None:
         if claim.given == NOTHING:
@@ -197,3 +214,9 @@ class AuditRequests:
     def _on_answer(self, then: Hearer, live: Live, answer: Answer) -> None:
         del self._live[answer.number]
         then(live.request.claim, live.signed(answer))
+
+
+def _packed(data: Bytes) -> list[Bytes]:
+    """The parts of a parcel, or the input itself if that is no longer."""
+    [parts] = pack_parcels([(data.view(np.int8)[None], None)], [0, 1])
+    return parts if sum(map(len, parts)) < len(data) else [data]

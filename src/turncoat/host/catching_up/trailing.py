@@ -17,6 +17,7 @@ import numpy as np
 from turncoat.exchange.threads import ThreadPool
 from turncoat.host.copies.parent_copies import PATIENCE_S, CopyReply, Holders, Share
 from turncoat.ledger.network.packed_aggregate import pack_aggregate, unpack_aggregate
+from turncoat.ledger.network.parcels import Spoilt
 from turncoat.protocol.placement import borders
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import hash_of
@@ -111,6 +112,8 @@ class Trailing:
             self._cuts = {}
             return None
         reply, data = answer
-        return (
-            np.frombuffer(unpack_aggregate(reply.packing, memoryview(data)), np.uint8) if len(data) else None
-        )
+        try:
+            share = unpack_aggregate(reply.packing, memoryview(data))
+        except Spoilt:
+            return None
+        return np.frombuffer(share, np.uint8) if len(share) else None

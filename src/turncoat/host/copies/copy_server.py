@@ -34,6 +34,7 @@ from turncoat.host.requests.inputs import Inputs
 from turncoat.ledger.network.wire import Channel
 from turncoat.process.clean_process import Crashed, Killed
 from turncoat.protocol.audit import NotRepeatable
+from turncoat.protocol.statements import hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes
 
@@ -97,6 +98,8 @@ class CopyServer:
         if not isinstance(call, Put | Look | Share):
             self._work.note()
         match call:
+            case Put(copy) if hash_of(payload) != copy.digest:
+                reply = CopyReply(error="the copy has another digest")
             case Put(copy):
                 try:
                     self._folder.write(copy, payload)

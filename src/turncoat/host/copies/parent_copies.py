@@ -227,7 +227,7 @@ class Holders:
         self.awaited: set[int] = set()
 
     def call(self, machine: int, call: Call, *parts: Any) -> tuple[CopyReply, Any] | None:
-        """The reply and its payload, or None if there is none or the host's disk failed."""
+        """The reply and its payload, or None if there is none, the host's disk failed or a copy is spoilt."""
         with self._turns.setdefault(machine, threading.Lock()):
             return self._call(machine, call, *parts)
 
@@ -248,7 +248,9 @@ class Holders:
             self._silent.add(machine)
             return None
         reply = _decode_reply(header)
-        return None if reply.error else (reply, payload)
+        sent = [call.copy] if isinstance(call, Get) else reply.copies
+        is_spoilt = len(payload) and any(hash_of(payload) != copy.digest for copy in sent)
+        return None if reply.error or is_spoilt else (reply, payload)
 
     def look(self) -> None:
         machines = sorted(self._directory().ports)

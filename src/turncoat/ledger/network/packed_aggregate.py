@@ -5,11 +5,11 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from turncoat.kernels.packing import pack, unpack
+from turncoat.ledger.network.parcels import pack_parcels, unpack_parcels
 
 
 class Packing(Struct, frozen=True, array_like=True):
-    """A payload begins with `size` bytes that stand for floats of this shape. The rest is as it was."""
+    """A payload begins with a parcel of `size` bytes, of floats of this shape. The rest is as it was."""
 
     shape: tuple[int, int]
     size: int
@@ -18,18 +18,20 @@ class Packing(Struct, frozen=True, array_like=True):
 def pack_aggregate(data: memoryview, shape: tuple[int, int]) -> tuple[Packing | None, list[Any]]:
     """The payload's parts, for bytes that begin with such floats."""
     floats = np.frombuffer(data, np.float32, shape[0] * shape[1]).reshape(shape)
-    packed = pack(floats)
-    if packed is floats:
+    [parts] = pack_parcels([(floats, None)], [0, len(floats)])
+    if (size := sum(map(len, parts))) >= floats.nbytes:
         return None, [data]
-    return Packing(shape, packed.nbytes), [packed.data, data[floats.nbytes :]]
+    return Packing(shape, size), [*(part.data for part in parts), data[floats.nbytes :]]
 
 
 def unpack_aggregate(packing: Packing | None, payload: memoryview) -> memoryview:
+    """May raise `Spoilt`."""
     if packing is None:
         return payload
     packed, rest = np.split(np.frombuffer(payload, np.uint8), [packing.size])
     end = 4 * packing.shape[0] * packing.shape[1]
     data = np.empty(end + len(rest), np.uint8)
-    unpack(packed, data[:end].view(np.float32).reshape(packing.shape))
+    floats = data[:end].view(np.float32).reshape(packing.shape)
+    unpack_parcels([packed], [range(len(floats))], [(floats, None)])
     data[end:] = rest
     return data.data
