@@ -34,6 +34,7 @@ from turncoat.protocol.record import Admitted, Conviction, Entry
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory
 from turncoat.spec.schema import Spec
+from turncoat.system.adding import add_in_order
 from turncoat.training.stored import TASK_FILE
 from turncoat.worker.hooks import AT_FIRST, Before, Conduct, Lab, Seen, Sent
 
@@ -232,7 +233,7 @@ class Adversary(Lab):
         return Note(
             format=FORMAT,
             honest=pack(one.worker for one in honest),
-            loss=sum(one.loss for one in honest),
+            loss=add_in_order(one.loss for one in honest),
             sights=[
                 Sight(pack(workers), pack(seen.workers), pack(seen.resets))
                 if seen

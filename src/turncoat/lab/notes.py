@@ -21,6 +21,7 @@ from turncoat.lab.roster import Coalition, Roster
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.record import Record, decode_lab
 from turncoat.protocol.statements import Hash, Kind
+from turncoat.system.adding import add_in_order
 from turncoat.worker.hooks import Seen
 
 FORMAT = 1
@@ -135,7 +136,7 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
         loss=_honest_loss(notes),
         distance=deviation.distance if parts else None,
         bound=deviation.bound if parts else None,
-        attacker_weight=sum(weights) / roster.spec.workers if weights else None,
+        attacker_weight=add_in_order(weights) / roster.spec.workers if weights else None,
         struck=_struck(record, roster, active, missed, notes.lies(), as_before),
         not_delivered=bool(missed),
         misseen=_misseen(notes, record, roster, active),

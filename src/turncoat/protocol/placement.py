@@ -7,16 +7,17 @@ from itertools import accumulate, pairwise
 from turncoat.protocol.messages import Member
 from turncoat.protocol.ports import Setting
 from turncoat.spec.layout import group_for
+from turncoat.system.adding import add_in_order
 
 RUN_SLICES = 16  # in one job of a referee, which is replaced if it takes 20 times as long as usual
 
 
 def borders(total: int, weights: Sequence[float]) -> list[int]:
     """Cut range(total) into one run per weight, in proportion, and none empty if there is enough."""
-    cuts = [0]
+    cuts, whole = [0], add_in_order(weights)
     for index, weight in enumerate(accumulate(weights), start=1):
         room = total - (len(weights) - index)
-        cuts.append(max(cuts[-1], min(max(round(total * weight / sum(weights)), cuts[-1] + 1), room)))
+        cuts.append(max(cuts[-1], min(max(round(total * weight / whole), cuts[-1] + 1), room)))
     return cuts
 
 

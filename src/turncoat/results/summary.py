@@ -20,6 +20,7 @@ from turncoat.protocol.statements import hash_of
 from turncoat.results.files import Caught, Convicted, Evaluation, Metrics, StepLine, Summary
 from turncoat.spec.flaws import flaws_of
 from turncoat.spec.schema import Spec
+from turncoat.system.adding import add_in_order
 from turncoat.training.state import make_optimizer
 
 NOTABLE_RISE = 0.01  # of the attackers' share
@@ -225,7 +226,9 @@ def _caught(
     """`stops` are the seconds before each step with which the run was resumed."""
     if first_strike is not None and first_strike.step > step.step:
         first_strike = None
-    stopped_s = sum(seconds for at, seconds in stops.items() if (first_strike or step).step < at <= step.step)
+    stopped_s = add_in_order(
+        seconds for at, seconds in stops.items() if (first_strike or step).step < at <= step.step
+    )
     return Caught(
         **msgspec.structs.asdict(conviction),
         first_strike=first_strike.step if first_strike else None,

@@ -4,6 +4,7 @@ Each method returns the problems that it found, and assumes that the ones before
 chain is walked once for its standings, and runs of steps are then checked in parallel from those.
 """
 
+import math
 from collections.abc import Iterator
 from functools import cached_property, partial
 from pathlib import Path
@@ -50,6 +51,10 @@ from turncoat.results.files import (
 from turncoat.results.summary import step_line, step_metrics, summarize
 from turncoat.verify.chain import record_problems, stores_only_parents
 from turncoat.verify.listed_history import ListedHistory
+
+# Up to 0.6.0, their last bits depend on the version of Python. Each has the margin for a sum that cancels.
+SUMMED_FIELDS = {"attacker_weight": 1e-14, "seconds_to_conviction": 1e-7}
+SUM_ROUNDING = 1e-14
 
 R = TypeVar("R", Summary, Metrics)
 
@@ -268,5 +273,16 @@ def evaluation_of(metrics: Metrics) -> Evaluation:
 
 def differences(file: str, written: Struct, expected: Struct) -> Iterator[str]:
     for field, value in msgspec.structs.asdict(expected).items():
-        if (found := getattr(written, field)) != value:
+        if not _is_same(field, found := getattr(written, field), value):
             yield f"{file} gives {field} as {str(found)[:80]}, and it should be {str(value)[:80]}"
+
+
+def _is_same(field: str, found: object, value: object) -> bool:
+    match found, value:
+        case float(one), float(other) if field in SUMMED_FIELDS:
+            return math.isclose(one, other, rel_tol=SUM_ROUNDING, abs_tol=SUMMED_FIELDS[field])
+        case Struct() as written, Struct() as expected if type(found) is type(value):
+            return not any(differences("", written, expected))
+        case list(ones), list(others) if ones != others and len(ones) == len(others):
+            return all(map(partial(_is_same, field), ones, others))
+    return found == value
