@@ -28,6 +28,7 @@ import numpy as np
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
 from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.frozen.boundary import bind
+from turncoat.spec.old_patches import patching
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
 from turncoat.system.floats import make_usual
 from turncoat.system.processes.starter import Starter
@@ -128,7 +129,8 @@ class _Server(Channel):
 def _handle(module: str, name: str, *arguments: object) -> object:
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(1)  # whatever the last call has set
-    return getattr(importlib.import_module(module), name)(*arguments)
+    with patching():
+        return getattr(importlib.import_module(module), name)(*arguments)
 
 
 def _settle(*descriptors: int) -> socket.socket:

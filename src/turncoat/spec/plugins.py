@@ -18,6 +18,7 @@ from typing import Any
 
 from turncoat.spec.errors import PluginError, SpecError, suggestion
 from turncoat.spec.frozen.boundary import begin_call, refused_read, source_of
+from turncoat.spec.old_patches import compile_noting, has_passing_patches, patching
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
 from turncoat.system.plugin_process import give_to_plugins, passing_settings
@@ -38,7 +39,7 @@ def load_plugin(path: Path, attribute: str, default: Any = None) -> Any:
 def module_of(path: Path, anew: bool = False) -> ModuleType:
     """`anew` gives a module of its own, in which no call has left anything behind."""
     give_to_plugins()
-    source = source_of(path)
+    is_noted, source = has_passing_patches(path), source_of(path)
     name = f"turncoat_plugin_{derive(source.text, source.file).hex()[:16]}"
     name += f"_anew_{next(_copies)}" if anew else ""
     if name in sys.modules and not anew:
@@ -47,8 +48,11 @@ def module_of(path: Path, anew: bool = False) -> ModuleType:
     module = sys.modules[name] = ModuleType(name)  # dataclasses look their module up as it runs
     vars(module).update(__file__=source.file, __package__=package or None)
     try:
-        with running():
-            exec(compile(source.text, source.file, "exec", dont_inherit=True), vars(module))
+        with running(), patching(for_good=True):
+            if is_noted:
+                exec(compile_noting(source.text, source.file, vars(module)), vars(module))
+            else:
+                exec(compile(source.text, source.file, "exec", dont_inherit=True), vars(module))
     except BaseException:
         del sys.modules[name]
         raise

@@ -27,6 +27,7 @@ from turncoat.kernels.codec import MAX_FACTOR_ROWS, Need, Parts, encode_and_hash
 from turncoat.kernels.examine import examine, hash_rows
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.old_patches import patching
 from turncoat.spec.plugins import plugin_errors
 from turncoat.spec.seeds import derive
 from turncoat.system.floats import take_floats, with_floats
@@ -73,7 +74,7 @@ WAVERS = (
 @contextmanager
 def _calling(floats: bytes) -> Iterator[None]:
     """A model's floating-point mode is for its own calls: its process also combines slices, and attacks."""
-    with with_floats(floats), passing_settings():
+    with with_floats(floats), passing_settings(), patching():
         yield
 
 

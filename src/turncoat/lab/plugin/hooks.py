@@ -20,6 +20,7 @@ from turncoat.protocol.statements import NOTHING, Kind, Signed, Signer, Statemen
 from turncoat.spec import PluginError, Spec, build
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import pack_state, unpack_state
+from turncoat.spec.old_patches import patching
 from turncoat.training.randomness import carried_states, positions, take_carried
 from turncoat.training.traces import changed, traces
 from turncoat.worker.hooks import Reply
@@ -85,7 +86,8 @@ def call(
 ) -> tuple[object, bool, list[str], list[str]]:
     """Its result, whether it drew, and the names of what has changed since loading and in this call."""
     if (key := repr((settings, where))) not in _built:
-        attack = _build(settings, where)
+        with patching(for_good=True):
+            attack = _build(settings, where)
         _built[key] = attack, _traces(attack), _traces(attack)
     attack, first, last = _built[key]
     before = hook in ("craft", "learn") and positions()
