@@ -292,7 +292,6 @@ def test_a_check_that_is_killed_says_nothing_against_the_run(original, monkeypat
 @pytest.mark.parametrize("refusal", [MemoryError(), OSError(errno.ENOMEM, "Cannot allocate memory")])
 def test_memory_that_is_refused_says_nothing_against_the_run(original, monkeypatch, refusal):
     monkeypatch.setattr("turncoat.verify.command.run_apart", lambda check, *given, **_: check(*given))
-    monkeypatch.setenv("TURNCOAT_REPLAYS", "1")  # as the check does in its process, which is now this one
     monkeypatch.setattr("turncoat.verify.command.StoredFiles", Mock(side_effect=refusal))
     with pytest.raises(CannotReproduce, match="refused memory"):
         verdict(original)

@@ -50,26 +50,23 @@ def test_the_checks_of_a_sweep_and_of_a_submission_carry_nothing_from_one_model_
     assert [run.summary.state for run in experiment.sweep(tmp_path / "out", CORES)] == ["finished"] * 2
 
 
-def test_more_seeds_of_a_submission_load_its_model_no_more_often(tmp_path):
-    log, loads = tmp_path / "loads", []
-    model = {"file": write(tmp_path, "m", MODEL, f"print(file=open({str(log)!r}, 'a'))")}
+def test_more_seeds_of_a_submission_load_its_model_no_more_often(tmp_path, capfd):
+    loads = []
+    model = {"file": write(tmp_path, "m", MODEL, "print('loaded')")}
     for seeds in (1, 3):
         run_apart(
             check_all, [small_spec(tmp_path, model=model, seed=seed) for seed in range(seeds)], tmp_path
         )
-        loads.append(log.read_text())
-        log.unlink()
-    assert loads[0] == loads[1]
+        loads.append(capfd.readouterr().out.count("loaded"))
+    assert loads[0] == loads[1] > 0
 
 
-def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path):
-    log = tmp_path / "builds"
-    source = MODEL.replace("    return", f"    print(os.getpid(), file=open({str(log)!r}, 'a'))\n    return")
+def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path, capfd):
+    source = MODEL.replace("    return", "    os.write(1, b'%d\\n' % os.getpid())\n    return")
     model, builders = {"file": write(tmp_path, "m", source)}, []
     for steps in (1, 4):
         simulated(tmp_path, f"run {steps}", 1, workers=4, steps=steps, evaluate_every=1, model=model)
-        builders.append(log.read_text().split())
-        log.unlink()
+        builders.append(capfd.readouterr().out.split())
     assert len(builders[0]) == len(builders[1]) == len(set(builders[1]))
 
 

@@ -59,6 +59,9 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
     _list(frozen, [each for each in sorted(beside) if frozen.folders.get(each) != "listed"], MAX_LISTED // 4)
     known = sorted({*frozen.others}.union(*frozen.named.values()))
     frozen.programs = [each for each in known if os.access(each, os.X_OK)]
+    for each in known:
+        with suppress(OSError):
+            frozen.dates[each] = os.stat(each).st_mtime_ns
     frozen.secrets = [*filter(is_secret, frozen.others)]
     return frozen
 

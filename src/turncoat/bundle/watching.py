@@ -32,7 +32,7 @@ from turncoat.spec.frozen.index import (
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import sandbox
 from turncoat.system.file_calls import LOOK, WRITE
-from turncoat.system.scratch import UNTOUCHED, new_scratch, temporary_root, tidy
+from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy
 
 UPLOADED = ".frozen"  # in a submission
 
@@ -40,6 +40,7 @@ UPLOADED = ".frozen"  # in a submission
 class Watcher:
     def __init__(self, base: Path, plugins: Iterable[str], named: Iterable[str], folder: Path) -> None:
         self._folder, self._began = folder, folder.stat().st_ctime_ns
+        self._written: set[str] = set()  # by absolute paths, which a check keeps from the disk
         uploaded = read_index(base / UPLOADED)
         self._store = base.absolute() / UPLOADED if uploaded else None
         self.frozen = frozen = uploaded or survey(base, plugins, named)
@@ -86,7 +87,7 @@ class Watcher:
                 survey(Path(self.frozen.folder), self.frozen.plugins, self.frozen.named),
             )
             frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
-            frozen.programs, frozen.secrets = now.programs, now.secrets
+            frozen.programs, frozen.secrets, frozen.dates = now.programs, now.secrets, now.dates
             self._sources = self.sources(frozen.plugins.values())
             self._folder.touch()
             self._began = self._folder.stat().st_ctime_ns
@@ -94,8 +95,10 @@ class Watcher:
     def learn(self) -> None:
         """Take in what has been read so far."""
         frozen, caches = self.frozen, hub_caches()
-        for notes in self._folder.glob("*.notes"):
-            root, place, *read = msgspec.json.Decoder(str).decode_lines(notes.read_bytes())
+        decoder = msgspec.json.Decoder(str)
+        notes = [decoder.decode_lines(file.read_bytes()) for file in self._folder.glob("*.notes")]
+        self._written |= {each[1:] for read in notes for each in read if each.startswith(WRITE)}
+        for root, place, *read in notes:
             seen = {each for each in frozen.others | self._sources if _was_followed(root + each)} | (
                 frozen.others.keys() & read
             )
@@ -119,13 +122,14 @@ class Watcher:
         frozen.others |= {each: os.path.getsize(each) for each in asked if os.path.isfile(each)}
         for folder in filter(os.path.isdir, asked):
             frozen.folders.setdefault(folder, "unlisted")
-        asked |= {*filter(frozen.is_beside, read)}
+        asked |= {*filter(frozen.is_beside, read)} - self._written
         absent = {each for each in asked.union(frozen.absent) if not os.path.lexists(each)}
         frozen.absent = sorted(absent.union(frozen.absent if frozen.is_checked else ()))
 
     def _is_as_it_was(self, place: str) -> bool:
-        """Not so a log, or a file that native code has written through its link."""
-        return os.path.exists(place) and os.stat(place).st_ctime_ns <= self._began
+        """Not so a log."""
+        is_there = place not in self._written and os.path.exists(place)
+        return is_there and os.stat(place).st_ctime_ns <= self._began
 
     def freeze(self, bundle: Path, files: Mapping[str, str], spec: Spec) -> None:
         """Store what the plug-ins in `bundle` need. `files` has the spec's names for them."""
@@ -142,7 +146,7 @@ class Watcher:
 
 def _was_followed(link: str) -> bool:
     with suppress(OSError):
-        return os.path.islink(link) and os.lstat(link).st_atime_ns != UNTOUCHED[0]
+        return os.path.islink(link) and os.lstat(link).st_atime_ns != UNREAD
     return False
 
 

@@ -20,6 +20,7 @@ from turncoat.ledger.local.local_disks import disk_of
 from turncoat.protocol.manifest import hold_manifest
 from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
+from turncoat.spec.frozen.boundary import making_steps
 from turncoat.system.files import write_atomically
 from turncoat.system.floats import make_usual
 from turncoat.system.processes.programs import module_command, take_handed
@@ -51,12 +52,13 @@ def _serve(arguments: argparse.Namespace) -> None:
     briefing = take_handed(Briefing)
     cluster, manifest = briefing.permit.cluster(), briefing.manifest
     hold_manifest(bundle, (manifest, briefing.genesis))
+    is_job = bool(arguments.machines)  # only the queue places a run
+    making_steps(bundle, folder if is_job else cluster.path.parent)
     make_usual(floats_of_steps(manifest, bundle))
     available = usable_cores()
     cores = max(1, min(available, round(arguments.cores or cluster.machines[machine].cores)))
 
     disk = folder.parent.parent
-    is_job = bool(arguments.machines)  # only the queue places a run
     faults = Faults(manifest.spec, machine, disk, folder, cluster, manifest.run, is_job)
     fork_server = module_command("turncoat.launch.fork_server_main")
     lab = make_lab(manifest.spec, bundle)

@@ -37,7 +37,7 @@ class Evaluations:
     def __init__(self, spec: Spec, bundle: Path, evaluate: Evaluate | None) -> None:
         self._spec, self._bundle = spec, bundle
         self._period = spec.evaluate_every or default_period(spec, len(map_array(bundle, "test_y")))
-        self._evaluator, self._walker = Evaluator(bundle), Evaluator(bundle)  # each has its own modes
+        self._evaluator, self._walker = Evaluator(bundle, True), Evaluator(bundle)  # each has its own modes
         self._evaluate = evaluate or self._evaluator.evaluate
         self._version: Version | None = None
 

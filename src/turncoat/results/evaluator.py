@@ -19,6 +19,7 @@ from turncoat.protocol.manifest import flaws_in, read_manifest
 from turncoat.results.files import Evaluation
 from turncoat.results.summary import finite
 from turncoat.spec.errors import PluginError
+from turncoat.spec.frozen.boundary import making_steps
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows
 from turncoat.spec.schema import Spec
@@ -30,13 +31,14 @@ EVALUATION_PATIENCE = 5  # times the hang limit
 
 
 class Evaluator(LastingProcess):
-    def __init__(self, bundle: Path) -> None:
+    def __init__(self, bundle: Path, is_first: bool = False) -> None:
+        """Only when a model is scored for the first time may plug-ins write the researcher's files."""
         super().__init__(flaws_in(bundle))
-        self._bundle = bundle
+        self._bundle, self._is_first = bundle, is_first
 
     def evaluate(self, model: Floats) -> Evaluation:
         """The model's score on the test set."""
-        return self.call(_evaluate, self._bundle, model.data)
+        return self.call(_evaluate, self._bundle, model.data, self._is_first)
 
     def advance_state(self, spec: Spec, step: int, before: Floats, after: Floats, bundle: Path) -> None:
         """As the function of that name, which needs no process for a built-in optimizer."""
@@ -92,7 +94,9 @@ def _load(bundle: Path) -> Callable[[Floats], Evaluation]:
     return evaluate
 
 
-def _evaluate(bundle: Path, model: bytes) -> Evaluation:
+def _evaluate(bundle: Path, model: bytes, is_first: bool) -> Evaluation:
+    if is_first:
+        making_steps(bundle, bundle.parent)
     spec = _spec_of(bundle)
     watch_only_if(spec.has_own_gradient or spec.has_own_attack or any(table.file for table in spec.metric))
     with watched(EVALUATION_PATIENCE):

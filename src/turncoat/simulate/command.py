@@ -4,7 +4,6 @@ The caller holds the folder's lock, and a clean process does the work (`loop`). 
 hangs or dies, the caller writes the results of the steps that were committed.
 """
 
-import os
 import signal
 from collections.abc import Callable
 from functools import partial
@@ -25,7 +24,7 @@ from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read
 from turncoat.results.score import Scorer
 from turncoat.simulate.states import RUN_ID, conclude
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.frozen.boundary import SIMULATED_VARIABLE, tidy_up
+from turncoat.spec.frozen.boundary import making_steps, tidy_up
 from turncoat.system.files import lock_folder
 from turncoat.system.room import usable_cores
 
@@ -98,7 +97,7 @@ def final_summary(spec: Spec, stored: Manifest, out: Path) -> Summary | None:
 
 
 def _simulate(spec: Spec, base: Path, out: Path, cores: int, source: Path | None) -> Summary:
-    os.environ[SIMULATED_VARIABLE] = str(out / BUNDLE)
+    making_steps(out / BUNDLE, out)
     stops: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: stops.append(number))
     if not (out / BUNDLE).exists():

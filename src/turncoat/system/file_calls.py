@@ -28,17 +28,33 @@ class FileCall(NamedTuple):
     name: str  # as it was given
 
 
+class Shadow(NamedTuple):
+    """Each change to a path that is not among the process's `own` is made below this folder instead."""
+
+    folder: str
+    own: list[Path]
+
+
 class FileCalls:
-    def __init__(self, root: str, unwatched: Iterable[str], absent: Iterable[str], is_replay: bool) -> None:
+    def __init__(
+        self,
+        root: str,
+        unwatched: Iterable[str],
+        absent: Iterable[str],
+        is_replay: bool,
+        shadow: Shadow | None = None,
+    ) -> None:
         """For good. A file's copy below `root` takes its place, and a replay finds no other file.
 
         The sticky bit marks a file there that only stands in for one, and a folder that lacks no entry.
         """
         self._root, self._pid = _joined([root]), 0
         limits = resource.getrlimit(_RLIMIT_LOCKS)
+        folder, own = shadow or ("", [])
+        paths = _joined([Path(root).parent, *unwatched]), _joined(absent)
         self.is_watching = limits == _NO_NOTES or (
             limits[1] == resource.RLIM_INFINITY
-            and _file_calls.start(_joined([Path(root).parent, *unwatched]), _joined(absent), is_replay)
+            and _file_calls.start(*paths, is_replay, os.fsencode(folder), _joined(own))
         )
         self.claim()
 

@@ -68,6 +68,14 @@ def installation() -> list[Path]:
     return [*folders, *python_folders(), *HARMLESS_DEVICES, *gpu_files(), *kept]
 
 
+def compilers_caches() -> list[Path]:
+    """Their programs work inside them, so no other folder can take their place."""
+    caches = [Path(os.environ.get("TORCH_EXTENSIONS_DIR") or user_cache_path() / "torch_extensions")]
+    with suppress(RuntimeError):  # a user without a home
+        caches += [Path.home() / ".nv", Path.home() / ".triton"]
+    return caches
+
+
 def secrets_folders() -> Iterator[Path]:
     yield user_state_path("turncoat") / "runs"
     spare = WITHOUT_A_HOME / f"turncoat-{os.getuid()}"

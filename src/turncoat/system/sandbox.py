@@ -127,6 +127,18 @@ def read_only(readable: Collection[Path], hidden: Collection[Path]) -> list[Path
     return allowed
 
 
+def change_only(own: Collection[Path]) -> list[Path]:
+    """Let this thread, and all that it starts, change no other file. Returns their real paths."""
+    roots = _resolved(own)
+    if landlock_version():
+        rules = _call(_CREATE_RULESET, struct.pack("=Q", _known(_CHANGE)), 8, 0)
+        for path in roots:
+            _allow(rules, path, _known(_CHANGE))
+        _restrict(rules)
+        os.close(rules)
+    return roots
+
+
 def _is_anothers(path: Path) -> bool:
     with suppress(OSError):
         return (found := path.stat()).st_uid != os.geteuid() and not found.st_mode & stat.S_IROTH

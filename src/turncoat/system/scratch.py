@@ -3,19 +3,23 @@
 import fcntl
 import os
 import shutil
+import stat
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-UNTOUCHED = (0, 0)  # the times of a file that we have put there
+UNREAD = 0  # the time of access of a file that we have put there
 DYING_S = 1.0
+TEMPORARY_NAME = "turncoat-scratch-"
+RECORD = ".placed-by-turncoat"  # in a folder: each thing that we have put there
 
 
 def temporary_root() -> Path:
     """`tempfile` would try to read a file there, which a plug-in's process may not."""
     usable = (each for each in (os.environ.get("TMPDIR", ""), "/tmp") if os.access(each, os.W_OK))
-    root = Path(next(usable, "/var/tmp")).resolve() / f"turncoat-scratch-{os.getuid()}"
+    root = Path(next(usable, "/var/tmp")).resolve() / f"{TEMPORARY_NAME}{os.getuid()}"
     root.mkdir(mode=0o700, exist_ok=True)
     if root.lstat().st_uid != os.getuid():
         raise PermissionError(f"{root} is another user's. Set TMPDIR to a folder of your own.")
@@ -34,6 +38,17 @@ def new_scratch(root: Path, prefix: str = "") -> tuple[Path, int]:
                 return folder, descriptor
 
 
+@contextmanager
+def recording(folder: str) -> Iterator[Callable[[str], object]]:
+    """Gives a function to call with each path below the folder at which something has been put."""
+    with Path(folder, RECORD).open("ab", buffering=0) as record:
+        yield lambda place: record.write(_entry(os.fsencode(place), os.lstat(folder + place)) + b"\0")
+
+
+def _entry(place: bytes, found: os.stat_result) -> bytes:
+    return place if stat.S_ISDIR(found.st_mode) else b"%d %d %s" % (found.st_size, found.st_mtime_ns, place)
+
+
 def lock(folder: Path, kind: int = fcntl.LOCK_SH) -> int:
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
     try:
@@ -45,7 +60,7 @@ def lock(folder: Path, kind: int = fcntl.LOCK_SH) -> int:
 
 
 def tidy(root: Path, patience_s: float = 0.0) -> None:
-    """Remove the folders that nobody uses. Outside the temporary root, what was written in them stays."""
+    """Remove the folders that nobody uses. Outside the temporary root, only what their records name."""
     deadline = time.monotonic() + patience_s
     with suppress(OSError):
         for folder in root.iterdir():
@@ -60,15 +75,24 @@ def _tidied(folder: Path) -> bool:
         descriptor = lock(folder, fcntl.LOCK_EX)
     except OSError as error:
         return not isinstance(error, BlockingIOError)
-    if folder.parent.name.startswith("turncoat-scratch-"):
+    if folder.parent.name == f"{TEMPORARY_NAME}{os.getuid()}":
         shutil.rmtree(folder, ignore_errors=True)
-    for above, _, names in os.walk(folder, topdown=False):
+    else:
         with suppress(OSError):
-            for file in (Path(above, name) for name in names):
-                if file.lstat().st_mtime_ns == UNTOUCHED[1]:
-                    file.unlink()
-                elif not os.access(file, os.R_OK):
-                    file.chmod(0o600)
-            Path(above).rmdir()
+            _remove_recorded(folder)
     os.close(descriptor)
     return True
+
+
+def _remove_recorded(folder: Path) -> None:
+    """Not what a plug-in has written over. No link is followed, since a plug-in may have made it."""
+    recorded = set((folder / RECORD).read_bytes().split(b"\0"))
+    for above, folders, files, descriptor in os.fwalk(os.fsencode(folder), topdown=False):
+        place = above.removeprefix(os.fsencode(folder))
+        for name in (*files, *folders):
+            with suppress(OSError):
+                found = os.lstat(name, dir_fd=descriptor)
+                if _entry(b"%s/%s" % (place, name), found) in recorded:
+                    (os.rmdir if stat.S_ISDIR(found.st_mode) else os.unlink)(name, dir_fd=descriptor)
+    (folder / RECORD).unlink()
+    folder.rmdir()

@@ -5,7 +5,6 @@ files. Only if that is sound does it run the bundle's code to recompute steps an
 """
 
 import errno
-import os
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -15,7 +14,7 @@ from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
-from turncoat.spec.frozen.boundary import REPLAY_VARIABLE, tidy_up
+from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.verify.stored_files import StoredFiles
 
@@ -84,7 +83,6 @@ def check_room_to_replay(manifest: Manifest, cores: int) -> None:
 
 
 def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
-    os.environ[REPLAY_VARIABLE] = "1"
     try:
         return _problems(run, named, cores)
     except (MemoryError, OSError) as error:

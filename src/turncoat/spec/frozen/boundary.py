@@ -2,6 +2,9 @@
 
 Afterwards it reads only its own copy of that folder, the installation and a temporary folder. So it has no
 key, manifest or spec, and Landlock also keeps it from the memory of every process outside.
+
+Only a process that makes a run's steps may change other files. In any other, such as a check's or a replay's,
+Landlock refuses every change outside Turncoat's own folders, and a *shadow* folder takes them instead.
 """
 
 import os
@@ -9,13 +12,14 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from turncoat.spec.errors import PluginError
+from turncoat.spec.frozen.diversion import divert_changes
 from turncoat.spec.frozen.imports import enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
@@ -32,14 +36,22 @@ from turncoat.spec.frozen.pinned import Pinned
 from turncoat.spec.frozen.redirection import redirect_reads
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.system import sandbox
-from turncoat.system.installation import installation, secrets_folders
+from turncoat.system.file_calls import FileCalls, Shadow
+from turncoat.system.files import PARTIAL_SUFFIX
+from turncoat.system.installation import (
+    HARMLESS_DEVICES,
+    compilers_caches,
+    gpu_files,
+    installation,
+    secrets_folders,
+)
 from turncoat.system.plugin_process import OURS, give_to_plugins
 from turncoat.system.scratch import DYING_S, lock, new_scratch, temporary_root, tidy
 
 PLUGINS = "plugins"  # in a bundle, with a folder for each table
 SCRATCH = "scratch"  # in a run's folder
-SIMULATED_VARIABLE = "TURNCOAT_SIMULATED"  # names the bundle whose steps `simulate` makes
-REPLAY_VARIABLE = "TURNCOAT_REPLAYS"  # set where no call is made for the first time
+STEPS_VARIABLE, RUN_VARIABLE = "TURNCOAT_MAKES_STEPS_OF", "TURNCOAT_RUN_FOLDER"
+NO_FILES = ("/proc", "/dev/tty", "/dev/pts", "/dev/ptmx")  # what is written there is not stored
 
 # Turncoat's own code in a model's process reads the bundle. What a data plug-in reads ends up in its arrays.
 Role = Literal["model", "data", "other"]
@@ -58,6 +70,19 @@ _view: FrozenCopy | None = None
 def _is_ours() -> bool:
     """A researcher's own process only gets a plug-in's modules on its import path."""
     return OURS in os.environ
+
+
+def making_steps(bundle: Path, run: Path) -> None:
+    """This process and those that it starts make the calls of that bundle's run for the first time."""
+    os.environ.update({STEPS_VARIABLE: str(bundle.resolve()), RUN_VARIABLE: str(run.resolve())})
+
+
+def _makes_steps(bundle: Path) -> bool:
+    return os.environ.get(STEPS_VARIABLE) == str(bundle.resolve())
+
+
+def _is_replay(bundle: Path) -> bool:
+    return not (_makes_steps(bundle) or sandbox.MARK in os.environ or bundle.name.endswith(PARTIAL_SUFFIX))
 
 
 def source_of(path: Path) -> Source:
@@ -111,8 +136,7 @@ def _view_in_check(watch: Watch, path: Path) -> FrozenCopy:
 
 def _root_beside(bundle: Path, path: Path) -> Path:
     """What a plug-in writes as steps are made stays with the run. Jobs share the temporary folders."""
-    makes_steps = _runs_folder(bundle) != [bundle.parent] or os.environ.get(SIMULATED_VARIABLE) == str(bundle)
-    if _is_ours() and (makes_steps or sandbox.MARK in os.environ):
+    if _is_ours() and (_makes_steps(bundle) or sandbox.MARK in os.environ):
         with suppress(OSError):
             return new_scratch(_runs_folder(bundle)[0] / SCRATCH, f"{path.parent.name}-")[0]
     return new_scratch(temporary_root())[0]
@@ -132,16 +156,25 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     _view, unfrozen, caches = view, leave_own_folders(), [*hub_caches().values()]
     _work_in(view.root + frozen.folder)
     for name in hub_caches():
-        if os.path.isdir(cache := f"{view.root}{HUBS}/{name}"):
-            os.environ.update({name: cache} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
+        if os.path.isdir(held := f"{view.root}{HUBS}/{name}"):
+            os.environ.update({name: held} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
+    is_check = view.notes is not None or bundle is None
+    is_replay = not is_check and bundle is not None and _is_replay(bundle)
+    readable: tuple[str, ...] = ("/",)
     if role != "data":
         needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]
-        needed += [hugging_face_home(), *(caches if view.notes else ())]
-        stores = [hugging_face_home() / "datasets", *(() if view.notes else caches)]
+        needed += [hugging_face_home(), *(caches if is_check else ())]
+        stores = [hugging_face_home() / "datasets", *(() if is_check else caches)]
         readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle), *stores])
-        view.watch(readable, REPLAY_VARIABLE in os.environ)
     else:
         view.fixed = frozen.read_by_others(frozen.plugins[str(path)])
+    shadow = None
+    if not (sandbox.MARK in os.environ or (bundle and _makes_steps(bundle))):  # a job has its own sandbox
+        drafts = [bundle] if bundle and role == "model" and bundle.name.endswith(PARTIAL_SUFFIX) else []
+        downloads = [hugging_face_home(), *caches] if is_check else []
+        shadow = _shadow([Path(view.root).parent, *drafts], downloads, frozen.folder)
+    if not view.watch(readable, is_replay, shadow).is_watching and shadow:
+        divert_changes(shadow)
     import_from(view, unfrozen)
     sys.addaudithook(view.audit)
     redirect_reads(view.redirect)
@@ -159,14 +192,17 @@ def _bind_to_pins(path: Path, bundle: Path, role: Role) -> None:
     _sources[path] = Source(str(path), path.read_bytes())
     if role == "other":
         _shut_in(["/", bundle / PLUGINS, *pinned.folders], _runs_folder(bundle))
+    if is_first and _is_replay(bundle):
+        shadow, nothing_held = _shadow(), str(new_scratch(temporary_root())[0])
+        if not FileCalls(nothing_held, ["/"], [], True, shadow).is_watching:
+            divert_changes(shadow)
     if is_first:
         redirect_reads(pinned.redirect)
 
 
 def _runs_folder(bundle: Path | None) -> list[Path]:
     """A host's copy of a bundle lies deep in that of a `run`."""
-    is_hosts = bundle and bundle.match("machines/*/runs/*/*") and sandbox.MARK not in os.environ
-    return [bundle.parents[4 if is_hosts else 0]] if bundle else []
+    return [Path(os.environ[RUN_VARIABLE]) if _makes_steps(bundle) else bundle.parent] if bundle else []
 
 
 def _bundle_files(bundle: Path | None, role: Role) -> list[Path]:
@@ -179,9 +215,25 @@ def _bundle_files(bundle: Path | None, role: Role) -> list[Path]:
 
 def _shut_in(needed: Iterable[str | Path], hidden: Iterable[str | Path]) -> tuple[str, ...]:
     """Returns all that can still be read, each with a final slash."""
-    tempfile.tempdir = os.environ["TMPDIR"] = str(new_scratch(root := temporary_root())[0])
-    readable = [*installation(), root, *map(Path, needed)]
+    readable = [*installation(), _temporary_root(), *map(Path, needed)]
     return tuple(f"{path}/" for path in sandbox.read_only(readable, [*map(Path, hidden), *secrets_folders()]))
+
+
+def _shadow(ours: Iterable[Path] = (), caches: Iterable[Path] = (), project: str = "") -> Shadow:
+    """From now on this process can change only those, its temporary folder and the caches of compilers."""
+    folder = new_scratch(root := _temporary_root())[0]
+    kept = [
+        each for each in (*caches, *compilers_caches()) if not Path(project).is_relative_to(each.resolve())
+    ]
+    devices = [*HARMLESS_DEVICES, *gpu_files(), *map(Path, NO_FILES)]
+    return Shadow(str(folder), sandbox.change_only([root, *ours, *kept, *devices]))
+
+
+@cache
+def _temporary_root() -> Path:
+    """In which this process now has a temporary folder of its own."""
+    tempfile.tempdir = os.environ["TMPDIR"] = str(new_scratch(root := temporary_root())[0])
+    return root
 
 
 def _read(path: Path) -> bytes:

@@ -20,7 +20,6 @@ from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
 from turncoat.system.installation import own_folders
-from turncoat.system.scratch import UNTOUCHED
 
 LOADERS = (
     (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
@@ -146,7 +145,7 @@ def _is_there(view: FrozenCopy, file: str) -> bool:
     frozen = view.frozen
     with suppress(FileNotFoundError, NotADirectoryError):
         found = real_stat(view.root + file, follow_symlinks=False)
-        if file in frozen.files or stat.S_ISLNK(found.st_mode) or found.st_mtime_ns != UNTOUCHED[1]:
+        if file in frozen.files or stat.S_ISLNK(found.st_mode) or not view.is_as_put(file):
             return stat.S_ISREG(_mode(view.root + file))
 
     def exists(place: str) -> bool:

@@ -18,7 +18,7 @@ Redirect = Callable[[str, bool], str]  # from a path, and whether it is opened o
 
 UNSEEN = "/proc/self/root"  # before a path, for a read of our own
 
-_stat, _open, _os_open = os.stat, io.open, os.open
+_stat, _os_open = os.stat, os.open
 
 
 def real_stat(path: str, follow_symlinks: bool = True) -> os.stat_result:
@@ -42,6 +42,7 @@ def source_name(path: str) -> str:
 
 def redirect_reads(redirect: Redirect) -> None:
     """For good. A `partial`, like a built-in function, does not become a method of a class that holds it."""
+    _open, plain_open = io.open, os.open
 
     def moved(path: Any, is_opened: bool) -> Any:
         if not isinstance(path, str | bytes | os.PathLike):
@@ -59,26 +60,26 @@ def redirect_reads(redirect: Redirect) -> None:
     def opening_plainly(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
         if dir_fd is None:
             path = os.path.join(os.getcwd(), os.fsdecode(path if flags & os.O_ACCMODE else moved(path, True)))
-        return _os_open(path, flags, mode, dir_fd=dir_fd)
+        return plain_open(path, flags, mode, dir_fd=dir_fd)
 
-    def looking(function: Callable[..., Any], path: Any = ".", *arguments: Any, **named: Any) -> Any:
+    def looking(
+        function: Callable[..., Any], call: str, /, path: Any = ".", *arguments: Any, **named: Any
+    ) -> Any:
         if named.get("dir_fd") or (found := moved(path, False)) is path:
             return function(path, *arguments, **named)
         named.pop("follow_symlinks", None)  # a link in the copy is not one at the path that was asked for
-        return (_stat if function.__name__ == "lstat" else function)(found, *arguments, **named)
+        return (_stat if call == "lstat" else function)(found, *arguments, **named)
 
     for module in (builtins, io, _io):
         vars(module)["open"] = partial(opening)
     if readers := sys.modules.get("numpy.lib._datasource"):  # `np.loadtxt` has kept the first `open`
         readers._file_openers._file_openers[None] = builtins.open
-    looks = "stat", "lstat", "access", "listdir", "scandir"
-    ours = {name: partial(looking, getattr(os, name)) for name in looks}
-    for name, function in (ours | {"open": partial(opening_plainly)}).items():
-        for able in (
-            os.supports_dir_fd,
-            os.supports_fd,
-            os.supports_follow_symlinks,
-            os.supports_effective_ids,
-        ):
-            able |= {function} if getattr(os, name) in able else set()
-        setattr(os, name, function)
+    for name in ("stat", "lstat", "access", "listdir", "scandir"):
+        replace_in_os(name, partial(looking, getattr(os, name), name))
+    replace_in_os("open", partial(opening_plainly))
+
+
+def replace_in_os(name: str, function: Callable[..., Any]) -> None:
+    for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
+        able |= {function} if getattr(os, name) in able else set()
+    setattr(os, name, function)

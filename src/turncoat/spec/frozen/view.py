@@ -23,9 +23,9 @@ import msgspec
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, rotten
 from turncoat.spec.frozen.redirection import UNSEEN, real_path, real_stat, source_name
 from turncoat.system import sandbox
-from turncoat.system.file_calls import FOUND_FOLDER, LIST, LOOK, WRITE, FileCall, FileCalls
+from turncoat.system.file_calls import FOUND_FOLDER, LIST, LOOK, READ, WRITE, FileCall, FileCalls, Shadow
 from turncoat.system.installation import SYSTEM
-from turncoat.system.scratch import UNTOUCHED
+from turncoat.system.scratch import UNREAD, recording
 
 STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
 UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
@@ -50,27 +50,36 @@ class FrozenCopy:
         self.fixed: Collection[str] = ()  # what it may not change, since other plug-ins have their own copies
         self.file_calls: FileCalls | None = None
         self._is_replay = False
+        self._dates: dict[str, int] = {}  # of what was put there, as this disk has rounded them
         self._stand_ins: list[str] = []  # those whose opening would be neither refused nor seen
         self._absent = set(frozen.absent)
         self._links = set() if store else {*offered, *frozen.files}
         self._caches = tuple(f"{cache}/" for cache in hub_caches().values())
         self._written = set(frozen.written)
         self._is_job = sandbox.MARK in os.environ
-        folders = (folder for folder, kind in frozen.folders.items() if kind != "left out")
-        for folder in {frozen.folder, *folders, *map(os.path.dirname, frozen.others | frozen.files)}:
-            os.makedirs(self.root + folder, exist_ok=True)
-            if frozen.folders.get(folder) == "listed":
-                os.chmod(self.root + folder, stat.S_ISVTX | 0o700)
-        for place in frozen.others | frozen.files:
-            self._put(place)
+        folders = {folder for folder, kind in frozen.folders.items() if kind != "left out"}
+        folders |= {frozen.folder, *map(os.path.dirname, frozen.others | frozen.files)}
+        with recording(self.root) as record:
+            for folder in sorted(folders.union(*(map(str, Path(each).parents) for each in folders))):
+                os.makedirs(self.root + folder, exist_ok=True)
+                record(folder)
+                if frozen.folders.get(folder) == "listed":
+                    os.chmod(self.root + folder, stat.S_ISVTX | 0o700)
+            for place in frozen.others | frozen.files:
+                self._put(place)
+                record(place)
 
-    def watch(self, readable: tuple[str, ...], is_replay: bool) -> None:
+    def watch(self, readable: tuple[str, ...], is_replay: bool, shadow: Shadow | None) -> FileCalls:
         """Once the process has been shut in."""
         self.readable, self._is_replay = readable, is_replay
         unwatched = [*UNWATCHED.split(), *(each for each in readable if each[:-1] not in self._links)]
-        self.file_calls = FileCalls(self.root, unwatched, self._absent - self._written, is_replay)
-        if not (self.file_calls.is_watching or os.geteuid()):
-            self._stand_ins = [*self.frozen.others]
+        self.file_calls = FileCalls(self.root, unwatched, self._absent - self._written, is_replay, shadow)
+        if not self.file_calls.is_watching:
+            stand_ins = [place for place in self.frozen.others if self._is_stand_in(place)]
+            for copy in (self.root + place for place in stand_ins):
+                os.chmod(copy, os.stat(copy).st_mode & ~stat.S_IRUSR)
+            self._stand_ins = [] if os.geteuid() else stand_ins
+        return self.file_calls
 
     def sources(self) -> list[str]:
         """What this process reads for it, and so does that of a plug-in which it starts."""
@@ -92,14 +101,24 @@ class FrozenCopy:
         else:
             os.ftruncate(file := os.open(copy, os.O_WRONLY | os.O_CREAT), self.frozen.others[place])
             os.close(file)
-            mode = STAND_IN | mode & ~stat.S_IRUSR
-        if not os.path.islink(copy):
+            mode |= STAND_IN
+        os.utime(copy, ns=(UNREAD, self.frozen.dates.get(place, 0)), follow_symlinks=False)
+        if not stat.S_ISLNK((found := os.lstat(copy)).st_mode):
             os.chmod(copy, mode)
-        os.utime(copy, ns=UNTOUCHED, follow_symlinks=False)
+        self._dates[place] = found.st_mtime_ns
+
+    def is_as_put(self, place: str) -> bool:
+        """Not once the plug-in has written over it."""
+        return bool((found := _found(self.root + place)) and found.st_mtime_ns == self._dates.get(place))
+
+    def _is_stand_in(self, place: str) -> bool:
+        found = _found(self.root + place)
+        return bool(found and found.st_mode & STAND_IN and self.is_as_put(place))
 
     def redirect(self, name: str, is_opened: bool) -> str:
         """Where a read of that path is to go: what is held is also had under its absolute name."""
         path = os.path.abspath(name)
+        is_held = path in self._links or path in self.frozen.files
         self._note(path)
         if ".." in name:
             self._refuse_climbing(name)
@@ -108,7 +127,7 @@ class FrozenCopy:
                 self._note(path.removeprefix(self.root), always=True)
                 if not is_opened:
                     self._miss(path.removeprefix(self.root), name)
-        elif path not in self._written and (path in self._links or not f"{path}/".startswith(self.readable)):
+        elif path not in self._written and (is_held or not f"{path}/".startswith(self.readable)):
             if path in self.frozen.files or path in self._absent:
                 return self.root + path
             if not self.is_unknown(path) and (_found(self.root + path) or not _is_folder(path)):
@@ -142,6 +161,8 @@ class FrozenCopy:
             self._write(path, place)
         elif place != path:
             self._read(path, place, name)
+            if arguments[2] & os.O_RDWR:
+                self._unlink_from_original(path, place)
         elif not self._is_readable(path):
             is_likely = self._is_job and not path.startswith(os.path.expanduser("~/."))
             if not (OPTIONAL.search(path) or _is_folder(path)) and (is_likely or _found(path)):
@@ -156,20 +177,25 @@ class FrozenCopy:
         found = _found(path)
         if place == path:
             self._written.add(path)
-        elif found and found.st_mtime_ns == UNTOUCHED[1] and place not in self.frozen.files:
+            self._note(WRITE + path, always=path != str(self.notes))
+        elif self.is_as_put(place) and place not in self.frozen.files:
             os.unlink(path)
-        elif found and place in self._links and stat.S_ISLNK(found.st_mode):
-            os.unlink(path)
-            shutil.copyfile(UNSEEN + place, path)
+        elif found:
+            self._unlink_from_original(path, place)
         elif self.is_unknown(place):
             Path(UNSEEN + path).parent.mkdir(parents=True, exist_ok=True)
 
+    def _unlink_from_original(self, path: str, place: str) -> None:
+        if place in self._links and (found := _found(path)) and stat.S_ISLNK(found.st_mode):
+            os.unlink(path)
+            shutil.copy(UNSEEN + place, UNSEEN + path)
+
     def _read(self, path: str, place: str, name: str) -> None:
-        if not (found := _found(path)):
+        if not _found(path):
             self._miss(place, name)
-        elif _is_stand_in(path):
+        elif self._is_stand_in(place):
             self.refuse(place)
-        elif found.st_mtime_ns == UNTOUCHED[1]:
+        elif self.is_as_put(place):
             self._check(place)
             self._note(place, always=True)
 
@@ -180,10 +206,8 @@ class FrozenCopy:
 
     def _check_all(self) -> None:
         """Raises OSError if this machine's disk has spoilt a file."""
-        for place in self.frozen.files:
-            with suppress(FileNotFoundError):
-                if real_stat(self.root + place).st_mtime_ns == UNTOUCHED[1]:
-                    self._check(place)
+        for place in filter(self.is_as_put, self.frozen.files):
+            self._check(place)
 
     def is_unknown(self, place: str) -> bool:
         kinds = (self.frozen.folders.get(str(each)) for each in (place, *Path(place).parents))
@@ -234,7 +258,7 @@ class FrozenCopy:
             for call in calls:
                 self._judge(call)
             for place in self._stand_ins:
-                if _is_stand_in(copy := self.root + place) and real_stat(copy).st_atime_ns != UNTOUCHED[0]:
+                if self._is_stand_in(place) and real_stat(self.root + place).st_atime_ns != UNREAD:
                     self.refuse(place)
 
     def _judge(self, call: FileCall) -> None:
@@ -245,8 +269,10 @@ class FrozenCopy:
         if use == FOUND_FOLDER and (self.notes is None or self._is_sure(path)):
             return
         if place != path:
-            if _is_stand_in(path):
+            if (found := _found(path)) and stat.S_ISREG(found.st_mode) and found.st_mode & STAND_IN:
                 self.refuse(place)
+            elif use == READ and is_there:
+                self._note(place, always=True)
             elif use == LIST or not (is_there or _found(path) or (use == LOOK and place in self._written)):
                 self._miss(place, name)
         elif self._is_readable(path) or (use == LOOK and path in self._written):
@@ -287,11 +313,6 @@ class FrozenCopy:
         """For a file beside the plug-in that was written after the run was made."""
         lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
         return self._advice(lost[1], WRITTEN) if lost and _found(lost[1]) else ""
-
-
-def _is_stand_in(path: str) -> bool:
-    """Not once native code has written over it."""
-    return bool((found := _found(path)) and found.st_mode & STAND_IN and found.st_mtime_ns == UNTOUCHED[1])
 
 
 def _found(path: str) -> os.stat_result | None:

@@ -1,0 +1,132 @@
+/* In a check or a replay, a change to any path but Turncoat's own is made below the *shadow* folder instead.
+ *
+ * Landlock refuses whatever is missed here, so this only keeps a plug-in that saves its output from failing. */
+
+enum { MAX_HOPS = 40 };
+
+static const char *shadow; /* empty while steps are made */
+static const char *own;    /* the paths that may be changed, each ended by a zero byte */
+static int is_replay;
+
+/* It marks a file that a run does not hold. */
+static bool is_stand_in(const struct stat *found) {
+    return S_ISREG(found->st_mode) && found->st_mode & S_ISVTX;
+}
+
+/* Of a resolved path. A pipe or a file in memory lies in nobody's folder. */
+static bool is_own(const char *real) {
+    return *real && (*real != '/' || !strncmp(real, "/memfd:", 7) || is_among(real, own));
+}
+
+/* Where the last name of a path lies, even if that is a link or is absent. */
+static const char *landing(const char *path) {
+    static Path place;
+    Path folder;
+    const char *name = strrchr(path, '/');
+    if (!name) return path;
+    snprintf(folder, sizeof folder, "%.*s", (int)(name - path), path);
+    const char *real = resolved(folder);
+    if (!*real || !join(place, real, name, "")) return path;
+    return strcmp(name, "/..") ? place : resolved(place);
+}
+
+static void make_folders(Path path) {
+    for (char *end = path + strlen(shadow); (end = strchr(end + 1, '/')) && end[1]; *end = '/') {
+        *end = 0;
+        mkdir(path, 0700);
+    }
+}
+
+/* Put a likeness of what is at `real` in the place of `copy`. A file that may not be read becomes an empty one. */
+static int copy_up(const char *real, const char *copy, bool with_contents) {
+    struct stat found = {.st_mode = S_IFREG | 0600};
+    if (stat(real, &found) && !is_replay) return 0; /* a replay's disk may lack what the run's had */
+    unlink(copy);
+    if (S_ISDIR(found.st_mode)) return mkdir(copy, 0700) ? -errno : 0;
+    int to = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, (found.st_mode & 0777) | 0600);
+    if (to < 0) return -errno;
+    int from = with_contents && S_ISREG(found.st_mode) ? open(real, O_RDONLY | O_CLOEXEC) : -1;
+    ssize_t sent = 0;
+    while (from >= 0 && (sent = sendfile(to, from, NULL, 1 << 30)) > 0) {}
+    int result = sent < 0 ? -errno : 0;
+    if (result) unlink(copy);
+    close(from), close(to);
+    return result;
+}
+
+/* Whether the shadow has what the caller is to find at that path. It lacks the entries of a real folder. */
+static bool is_in_shadow(const char *path, Path kept, struct stat *found) {
+    return *shadow && join(kept, shadow, path, "") && !stat(kept, found) &&
+           !(S_ISDIR(found->st_mode) && !access(path, F_OK));
+}
+
+/* What means the caller's own process would mean this one here. */
+static bool name_caller(Path path) {
+    static const char *const SELVES[][2] = {{"/proc/self", ""}, {"/proc/thread-self", ""}, {"/dev/fd", "/fd"}};
+    char caller[32];
+    snprintf(caller, sizeof caller, "/proc/%u", asked.pid);
+    for (size_t at = 0; at < sizeof SELVES / sizeof *SELVES; at++)
+        if (is_within(path, SELVES[at][0])) return join(path, caller, SELVES[at][1], path + strlen(SELVES[at][0]));
+    return true;
+}
+
+enum { FOLLOWS = 1, NEEDS_FILE = 2, NEEDS_CONTENTS = 4 };
+
+/* Rewrite a path to where its change belongs. Returns GO_ON if the caller's own leads there, 0, or minus an errno. */
+static int move_aside(Path path, int needs) {
+    int answer = GO_ON;
+    Path other;
+    struct stat found;
+    if (!name_caller(path)) return -ENAMETOOLONG;
+    for (int hops = 0; hops < MAX_HOPS; hops++) {
+        if (needs & FOLLOWS && is_own(resolved(path))) return answer;
+        const char *place = landing(path);
+        if (!is_own(place)) {
+            join(other, is_among(path, own) ? place : path, "", "");
+            if (!join(path, shadow, other, "")) return -ENAMETOOLONG;
+            make_folders(path);
+            answer = needs & NEEDS_FILE && lstat(path, &found) ? copy_up(other, path, needs & NEEDS_CONTENTS) : 0;
+            if (answer) return answer;
+            continue;
+        }
+        if (!(needs & FOLLOWS) || !read_link(path, other)) return answer;
+        ssize_t root_length = strlen(place) - strlen(other);
+        if (*other == '/' && root_length > 0 && !strcmp(place + root_length, other)) /* a check's link */
+            return copy_up(other, path, needs & NEEDS_CONTENTS) ?: answer;
+        *(*other == '/' ? path : strrchr(path, '/') + 1) = 0;
+        if (!join(path, path, other, "")) return -ENAMETOOLONG;
+        answer = 0;
+    }
+    return -ELOOP;
+}
+
+static int needs_of_opening(int flags) {
+    if (flags & O_CREAT && flags & O_EXCL) return 0;
+    return FOLLOWS | NEEDS_FILE | (flags & O_TRUNC ? 0 : NEEDS_CONTENTS);
+}
+
+/* Make a call that changes a file. */
+static int divert(const Call *call, Path path) {
+    enum { ALL = FOLLOWS | NEEDS_FILE | NEEDS_CONTENTS };
+    __u64 given[6];
+    memcpy(given, asked.data.args, sizeof given);
+    int kind = call->kind, flags = given[call->name.path + 1];
+    int needs = kind == OPEN ? needs_of_opening(flags) : kind >= CUT ? ALL : 0;
+    bool was_there = !access(path, F_OK);
+    int answer = move_aside(path, needs), of_old = GO_ON;
+    Path old;
+    if (kind == MOVE || kind == LINK) {
+        of_old = get_path(call, call->old, old) ? move_aside(old, kind == MOVE ? ALL & ~FOLLOWS : ALL) : -ENOENT;
+        given[call->old.path] = (size_t)old;
+    } else if (kind == SYMLINK) {
+        of_old = get_text(0, old) ? GO_ON : -EFAULT;
+        given[0] = (size_t)old;
+    }
+    if (answer < 0 || of_old < 0) return answer < 0 ? answer : of_old;
+    if (answer == GO_ON && of_old == GO_ON) return GO_ON;
+    if (kind == OPEN) return hand_over(path, flags, given[call->name.path + 2]);
+    if (kind == LABEL) return access(path, F_OK) ? -errno : 0;
+    given[call->name.path] = (size_t)path;
+    if (!syscall(call->number, given[0], given[1], given[2], given[3], given[4])) return 0;
+    return kind == REMOVE && errno == ENOENT && (was_there || is_replay) ? 0 : -errno;
+}
