@@ -18,8 +18,10 @@ FLAGS = ["-O3", "-std=gnu11", "-ffp-contract=off", "-fno-math-errno", "-fno-stri
 
 def wrapper_of(name: str, module: str) -> Path:
     builder = FFI()
+    builder.cdef((SOURCES / "status.h").read_text())
     builder.cdef((SOURCES / f"{name}.h").read_text() + "\nextern int isa_limit;\nint best_isa(void);")
-    builder.set_source(module, f'#include "isa.h"\n#include "{name}.h"\n#include "{name}.c"')
+    included = "isa.h", "bounds.h", f"{name}.h", f"{name}.c"
+    builder.set_source(module, "".join(f'#include "{file}"\n' for file in included))
     GENERATED.mkdir(parents=True, exist_ok=True)
     wrapper = GENERATED / f"_{name}.c"
     builder.emit_c_code(str(wrapper))

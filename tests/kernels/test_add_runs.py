@@ -16,5 +16,5 @@ def test_runs_have_the_bits_of_adding_in_order(shape):
 
 @pytest.mark.parametrize("runs", [[range(0, 5)], [range(-1, 2)], [range(0, 0), range(0, 2)]])
 def test_runs_that_are_empty_or_outside_are_refused(runs):
-    with pytest.raises(ValueError, match="not empty, within 4"):
+    with pytest.raises(ValueError, match="beyond its arrays"):
         add_runs(np.ones((4, 2)), runs)

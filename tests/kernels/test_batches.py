@@ -18,5 +18,5 @@ def test_a_batch_is_the_rows_that_its_words_pick(x_type, y_type, scaled):
     rows = order[np.frombuffer(words, "<i8") % 7 + 20]
     assert np.array_equal(room.x, (x[rows] - mean) * gain if scaled and x_type == "u1" else x[rows])
     assert np.array_equal(room.y, y[rows])
-    with pytest.raises(ValueError, match="cannot draw"):
+    with pytest.raises(ValueError, match="beyond its arrays"):
         table.draw(84, 7, words, room)

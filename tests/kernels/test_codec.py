@@ -181,7 +181,7 @@ def test_nothing_is_read_past_the_end_of_a_part(each_isa):
 def test_buffers_of_the_wrong_size_or_kind_are_refused():
     layout = Layout(4, 256)
     out = np.zeros(layout.input_bytes, np.uint8)
-    with pytest.raises(ValueError, match="takes"):
+    with pytest.raises(ValueError, match="beyond its arrays"):
         examine(layout, out[:-1])
     with pytest.raises(ValueError, match="do not fit"):
         encode_input(layout, normal(8, 257), out, SEED)

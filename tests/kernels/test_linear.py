@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from turncoat.kernels import isa, linear
-from turncoat.kernels.linear import NULL, pointer
+from turncoat.kernels.buffers import NO_SPAN, span
 
 SHAPES = [(1, 1, 1), (8, 784, 64), (3, 17, 5), (9, 33, 31), (64, 15, 10), (5, 128, 1), (12, 100, 47)]
 
@@ -14,7 +14,7 @@ def same_everywhere(shape, fill):
     for name in isa.available():
         guarded = np.full(np.prod(shape) + 32, 7, np.float32)
         with isa.forced(name):
-            fill(pointer(guarded[16:-16]))
+            fill(span(guarded[16:-16]))
         assert (guarded[:16] == 7).all() and (guarded[-16:] == 7).all()
         results.append(guarded[16:-16].reshape(shape))
     assert len({result.tobytes() for result in results}) == 1
@@ -31,7 +31,7 @@ def normals(*shapes):
 def test_forward(shape, full):
     rows, inputs, outputs = shape
     x, weight, bias = normals((rows, inputs), (outputs, inputs), outputs)
-    arguments = pointer(x), pointer(weight), pointer(bias) if full else NULL
+    arguments = span(x), span(weight), span(bias) if full else NO_SPAN
     y = same_everywhere((rows, outputs), lambda out: linear.forward(*arguments, out, shape, relu=full))
     product = x.astype(float) @ weight.T
     np.testing.assert_allclose(y, np.maximum(product + bias, 0) if full else product, atol=1e-4)
@@ -44,9 +44,9 @@ def test_backward(shape, masked):
     dy, weight, below = normals((rows, outputs), (outputs, inputs), (rows, inputs))
     dy[:, 1::3] = 0
     below = np.maximum(below, 0)
-    mask = pointer(below) if masked else NULL
+    mask = span(below) if masked else NO_SPAN
     dx = same_everywhere(
-        (rows, inputs), lambda out: linear.backward(pointer(dy), pointer(weight), out, shape, mask)
+        (rows, inputs), lambda out: linear.backward(span(dy), span(weight), out, shape, mask)
     )
     np.testing.assert_allclose(dx, dy.astype(float) @ weight * (below > 0 if masked else 1), atol=1e-4)
 
@@ -56,7 +56,7 @@ def cross_entropy(logits, labels):
     classes = logits.shape[1]
     layer = linear.Layer(classes, 0, None, *np.empty((3, *logits.shape), np.float32))
     model = np.eye(classes, dtype=np.float32).ravel()
-    return linear.Layers([layer], logits, labels, len(model)).differentiate(model), layer.dy
+    return linear.Layers([layer], logits, labels).differentiate(model), layer.dy
 
 
 @pytest.mark.parametrize("spread", [0, 1, 30, 1e30])

@@ -8,7 +8,8 @@ import math
 import numpy as np
 
 from turncoat.defenses.rounding import Rounding
-from turncoat.kernels.combine import Array, Block, Doubles, _input, _pointer, finish_moments, finish_sum
+from turncoat.kernels.buffers import call, input_span, span
+from turncoat.kernels.combine import Array, Block, Doubles, finish_moments, finish_sum
 from turncoat.kernels.isa import native
 from turncoat.spec.layout import Floats
 
@@ -44,15 +45,14 @@ def _sums(block: Block, sets: list[Doubles], rounding: Rounding) -> tuple[Array,
     integers = np.empty((len(sets), *shape), np.int32 if on_grid else np.int16)
     units = np.array([_grid(weights, rounding, index) for index, weights in enumerate(sets)])
     for index, weights in enumerate(sets):
-        given = _input(weights, np.float64, *shape), *shape, 128 ** (index + 1)
-        (lib.quantise_for_grid if on_grid else lib.quantise)(
-            *given, *map(_pointer, (integers[index], units[index]))
-        )
+        given = *input_span(weights, np.float64, *shape), *shape, 128 ** (index + 1)
+        quantise = lib.quantise_for_grid if on_grid else lib.quantise
+        call(quantise, *given, *span(integers[index]), *span(units[index]))
     if on_grid and "biased_grid" not in rounding.flaws:
         integers &= ~1
     sums = np.zeros((1, block.slices, len(sets), block.width), np.uint32)
-    arguments = _input(integers, np.int32, *integers.shape), block.slices, len(sets), on_grid, _pointer(sums)
-    block._run(lib.old_sums, *arguments, long=True, module=ffi)
+    arguments = *input_span(integers, np.int32, *integers.shape), block.slices, len(sets), on_grid
+    block._run(lib.old_sums, *arguments, *span(sums), long=True, module=ffi)
     return sums.view(np.int32), units
 
 

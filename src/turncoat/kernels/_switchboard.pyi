@@ -65,3 +65,8 @@ def collect(board: object, bell: int, answer: Callable[..., T], /) -> list[tuple
 
 def address_of(array: Any, /) -> int:
     """Of a contiguous array."""
+
+def pack_answer(
+    number: int, result: bytes, signature: bytes, loss: float, finite: bool, error: bytes, /
+) -> bytes:
+    """A child process's frame. The result and the signature are cut, or filled with zeros, to their sizes."""

@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from turncoat.kernels.buffers import Span, byte_span, call, span
 from turncoat.kernels.isa import native
 from turncoat.spec.layout import Floats
 
@@ -19,7 +20,7 @@ class BatchArrays:
 
     def __init__(self, x: Array, y: Array) -> None:
         self.x, self.y = x, y
-        self.x_pointer, self.y_pointer = (ffi.from_buffer("char[]", array, True) for array in (x, y))
+        self.spans = *byte_span(x, writable=True), *byte_span(y, writable=True)
 
 
 class ExampleTable:
@@ -28,18 +29,20 @@ class ExampleTable:
     def __init__(
         self, x: Array, y: Array, order: NDArray[np.int64] | None, scaling: tuple[Floats, Floats] | None
     ) -> None:
-        self._buffers: list[Any] = []
+        self._buffers: list[Span] = []
         self._table = table = ffi.new("Table *")
         self._describe(table.x, x)
         self._describe(table.y, y)
-        self._places = len(x if order is None else order)
         if len(x) != len(y) or (order is not None and not np.all((order >= 0) & (order < len(x)))):
             raise ValueError("the examples, their labels and their order do not fit together")
         if order is not None:
-            table.order = self._hold("int64_t[]", order.astype(np.int64, copy=False))
+            table.order, table.order_end = self._hold(span(order.astype(np.int64, copy=False)))
         if scaling is not None and x.dtype == np.uint8:
-            rows = (np.broadcast_to(part, (1, *x.shape[1:])).astype(np.float32, "C") for part in scaling)
-            table.x.mean, table.x.gain = (self._hold("float[]", row) for row in rows)
+            mean, gain = (
+                np.broadcast_to(part, (1, *x.shape[1:])).astype(np.float32, "C") for part in scaling
+            )
+            table.x.mean, table.x.mean_end = self._hold(span(mean))
+            table.x.gain, table.x.gain_end = self._hold(span(gain))
         self._shapes = x.shape[1:], y.shape[1:]
         self._dtypes = [
             np.float32 if each.mean or each.is_float32 else np.int64 for each in (table.x, table.y)
@@ -51,18 +54,16 @@ class ExampleTable:
 
     def draw(self, first: int, count: int, words: bytes, room: BatchArrays) -> None:
         """Fill a room of this table's making with one of the `count` rows from `first` on, for each word."""
-        size = len(room.x)
-        if not 0 <= first < first + count <= self._places or len(words) != WORD_BYTES * size:
-            raise ValueError(f"cannot draw {size} of {count} rows from row {first} on")
-        lib.draw(self._table, first, count, words, size, room.x_pointer, room.y_pointer)
+        call(lib.draw, self._table, first, count, len(room.x), *byte_span(words), *room.spans)
 
     def _describe(self, column: Any, array: Array) -> None:
         if array.dtype != np.float32 and array.dtype.kind not in "iu":
             raise ValueError(f"expected float32 values or whole numbers, not {array.dtype}")
-        column.values = self._hold("uint8_t[]", array.astype(array.dtype.newbyteorder("<"), copy=False))
+        little_endian = array.astype(array.dtype.newbyteorder("<"), copy=False)
+        column.values, column.values_end = self._hold(byte_span(little_endian))
         column.width, column.value_bytes = int(np.prod(array.shape[1:])), array.itemsize
         column.is_float32 = array.dtype == np.float32
 
-    def _hold(self, kind: str, array: Array) -> Any:
-        self._buffers.append(ffi.from_buffer(kind, array))
-        return self._buffers[-1]
+    def _hold(self, held: Span) -> Span:
+        self._buffers.append(held)
+        return held

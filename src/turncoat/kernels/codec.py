@@ -13,6 +13,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from turncoat.kernels.buffers import Span, byte_span, call, span, with_end
 from turncoat.kernels.isa import native
 from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout
 
@@ -38,10 +39,10 @@ class Parts:
     """A vector as consecutive parts. It refers to their arrays, so it follows changes to them."""
 
     def __init__(self, parts: Sequence[Part]) -> None:
-        self._buffers: list[Any] = []
-        self.table = ffi.new("Part[]", len(parts))
-        self.size = 0
-        for entry, part in zip(self.table, parts, strict=True):
+        self._buffers: list[Span] = []
+        table = ffi.new("Part[]", len(parts))
+        self.arguments, self.size = (*with_end(table), len(parts)), 0
+        for entry, part in zip(table, parts, strict=True):
             if isinstance(part, int):
                 entry.size = part
             elif isinstance(part, Factors):
@@ -49,15 +50,16 @@ class Parts:
                     raise ValueError(f"factors need equally many rows, at most {MAX_FACTOR_ROWS}")
                 entry.rows, entry.columns = part.right.shape
                 entry.size = part.left.shape[1] * entry.columns
-                entry.left, entry.right = self._hold(part.left), self._hold(part.right)
+                entry.left, entry.left_end = self._hold(part.left)
+                entry.right, entry.right_end = self._hold(part.right)
             else:
-                entry.size, entry.values = part.size, self._hold(part)
+                entry.size, (entry.values, entry.values_end) = part.size, self._hold(part)
             self.size += entry.size
 
-    def _hold(self, array: Floats) -> Any:
+    def _hold(self, array: Floats) -> Span:
         if array.dtype != np.float32:
             raise ValueError(f"expected float32 values, not {array.dtype}")
-        self._buffers.append(ffi.from_buffer("float[]", array))
+        self._buffers.append(span(array))
         return self._buffers[-1]
 
 
@@ -76,8 +78,7 @@ def encode(
         return
     job = _job(slices, width, pieces_out.dtype == np.float32, seed)
     job.first_slice = first_slice
-    job.out.scales = ffi.from_buffer("float[]", scales_out, True)
-    job.out.pieces = ffi.from_buffer("char[]", pieces_out, True)
+    job.out = _encoded(byte_span(scales_out, writable=True), byte_span(pieces_out, writable=True))
     _run(job, Parts([np.ascontiguousarray(values, np.float32)]))
 
 
@@ -103,11 +104,12 @@ def encode_and_hash(
 ) -> tuple[bytes, float]:
     """As `encode_parts`, and return the digest and the norm, or 0 for it, that `examine` would find."""
     job, digest = _input_job(layout, parts, out, seed, parent, momentum, None), ffi.new("uint8_t[32]")
-    job.digest, job.is_dropped, squares = digest, need == "digest", ffi.new("double *")
+    job.digest, job.digest_end = with_end(digest)
+    job.is_dropped, squares = need == "digest", ffi.new("double[1]")
     if need == "norm":
         if job.is_float32:
             raise ValueError("only 8-bit inputs are measured as they are encoded")
-        job.squares = squares
+        job.squares, job.squares_end = with_end(squares)
     _run(job, parts)
     return bytes(ffi.buffer(digest)), math.sqrt(squares[0])
 
@@ -116,11 +118,10 @@ def encode_varied(
     layout: Layout, source: Bytes, noise: Floats, starts: NDArray[np.uint16], out: Bytes, seed: bytes
 ) -> None:
     """Encode an input again, with each piece multiplied by the `noise` from its one of the `starts` on."""
-    if starts.shape != (layout.slices,) or int(starts.max()) + layout.width > len(noise):
-        raise ValueError(f"expected {layout.slices} runs of {layout.width} values of noise")
     parts = Parts([])
     job = _input_job(layout, parts, out, seed, source, 1.0, None)
-    job.noise, job.noise_starts = ffi.from_buffer("float[]", noise), ffi.from_buffer("uint16_t[]", starts)
+    job.noise, job.noise_end = span(noise)
+    job.noise_starts, job.noise_starts_end = span(starts)
     job.size = layout.size
     _run(job, parts)
 
@@ -139,12 +140,9 @@ def _input_job(
         raise ValueError(f"{parts.size} values do not fit slices {first} to {end} of {layout}")
     job = _job(end - first, layout.width, layout.encoding == "float32", seed)
     job.first_slice, job.keep, job.share = first, momentum, 1 - momentum
-    pieces_at = layout.scales_bytes + first * layout.width * layout.dtype.itemsize
-    target = _input(layout, out, writable=True)
-    job.out = (ffi.cast("float *", target) + first, target + pieces_at)
+    job.out = _input(layout, out, first, writable=True)
     if parent is not None and momentum:
-        source = _input(layout, parent)
-        job.parent = (ffi.cast("float *", source) + first, source + pieces_at)
+        job.parent = _input(layout, parent, first)
     if gap := layout.extras_at - 4 * layout.slices:  # after the scales, and the digest covers it
         out[4 * layout.slices :][:gap] = 0
     return job
@@ -156,11 +154,16 @@ def encode_input(layout: Layout, vector: Floats, out: Bytes, seed: bytes) -> Non
     encode_parts(layout, Parts([np.ascontiguousarray(vector, np.float32)]), out, seed)
 
 
-def _input(layout: Layout, buffer: Bytes, writable: bool = False) -> Any:
-    pointer = ffi.from_buffer("uint8_t[]", buffer, writable)
-    if len(pointer) < layout.input_bytes:
-        raise ValueError(f"an input takes {layout.input_bytes} bytes, not {len(pointer)}")
-    return pointer
+def _input(layout: Layout, buffer: Bytes, first_slice: int, writable: bool = False) -> tuple[Any, ...]:
+    start, end = byte_span(buffer, writable)
+    if len(start) < layout.input_bytes:
+        raise ValueError(f"an input takes {layout.input_bytes} bytes, not {len(start)}")
+    pieces, skipped = start + layout.scales_bytes, first_slice * layout.width * layout.dtype.itemsize
+    return _encoded((start + 4 * first_slice, pieces), (pieces + skipped, end))
+
+
+def _encoded(scales: Span, pieces: Span) -> tuple[Any, ...]:
+    return ffi.cast("float *", scales[0]), ffi.cast("float *", scales[1]), *pieces
 
 
 def _job(slices: int, width: int, is_float32: bool, seed: bytes) -> Any:
@@ -171,5 +174,4 @@ def _job(slices: int, width: int, is_float32: bool, seed: bytes) -> Any:
 
 
 def _run(job: Any, parts: Parts) -> None:
-    if lib.encode(job, parts.table, len(parts.table)):
-        raise MemoryError("no memory to encode an input")
+    call(lib.encode, job, *parts.arguments)

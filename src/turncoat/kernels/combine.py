@@ -1,20 +1,29 @@
 """Typed access to the kernels that defenses are made of (c/combine.c, order.c and pairs.c).
 
 A `Block` points at pieces where they lie. Its methods spread slices over the thread pool, and a
-slice's result never depends on which others are computed with it. Shapes are checked here, because
-the kernels trust them.
+slice's result never depends on which others are computed with it.
 """
 
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
+from turncoat.kernels.buffers import (
+    NO_SPAN,
+    Span,
+    byte_span,
+    call,
+    fields,
+    input_span,
+    output_span,
+    span,
+    strided_span,
+)
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads, parallel
 from turncoat.spec.layout import ALIGN, Floats
-from turncoat.spec.schema import MAX_WORKERS
 
 Array = NDArray[Any]
 Doubles = NDArray[np.float64]
@@ -27,43 +36,6 @@ ffi, lib = native("combine")
 lend_threads(ffi, lib)
 order_ffi, order_lib = native("order")
 pairs_ffi, pairs_lib = native("pairs")
-_POINTER_TYPES = {
-    np.dtype(dtype): ffi.typeof(f"{name}[]")
-    for dtype, name in [
-        (np.float32, "float"),
-        (np.float64, "double"),
-        (np.int8, "int8_t"),
-        (np.int16, "int16_t"),
-        (np.int32, "int32_t"),
-        (np.int64, "int64_t"),
-        (np.uint32, "uint32_t"),
-        (np.uint64, "uint64_t"),
-        (np.bool_, "uint8_t"),
-    ]
-}
-
-
-def _pointer(array: Array) -> Any:
-    return ffi.from_buffer(_POINTER_TYPES[array.dtype], array)
-
-
-def _input(array: Array | None, dtype: DTypeLike, *shape: int) -> Any:
-    if array is None:
-        return ffi.NULL
-    if array.shape != shape:
-        raise ValueError(f"expected an array of shape {shape}, not {array.shape}")
-    return _pointer(np.ascontiguousarray(array, dtype))
-
-
-def _output(array: Array, dtype: DTypeLike, *shape: int) -> Any:
-    if (array.shape, array.dtype) != (shape, dtype):
-        raise ValueError(f"expected {shape} values of {np.dtype(dtype)}, not {array.shape} of {array.dtype}")
-    return _pointer(array)
-
-
-def _call(kernel: Callable[..., int | None], *arguments: Any) -> None:
-    if kernel(*arguments):
-        raise MemoryError("a defense's kernel could not allocate its working space")
 
 
 class Block:
@@ -78,13 +50,13 @@ class Block:
         self.width: int = values.shape[2]
         self.is_float: bool = values.dtype == np.float32
         self._check()
-        last = values if tail is None else tail
+        last = (ffi.NULL,) * 3 if tail is None else strided_span(tail)
         self._struct = ffi.new(
             "struct block *",
             (
-                *(ffi.cast("char *", values.ctypes.data), *values.strides[:2]),
-                *(ffi.cast("char *", last.ctypes.data), len(values), *last.strides[:2]),
-                *(_pointer(self.slots), _input(self.scales, np.float64, self.slices, self.rows)),
+                *(*strided_span(values), *values.strides[:2]),
+                *(*last, len(values), *((0, 0) if tail is None else tail.strides[:2])),
+                *(*span(self.slots), *input_span(self.scales, np.float64, self.slices, self.rows)),
                 *(self.rows, self.width, self.is_float),
             ),
         )
@@ -97,8 +69,8 @@ class Block:
                 raise ValueError(f"each piece must be a contiguous multiple of {ALIGN} values")
         if not self.is_float and values.dtype != np.int8:
             raise ValueError(f"pieces are int8 or float32, not {values.dtype}")
-        if self.rows > MAX_WORKERS or (self.rows and self.slots.view(np.uint64).max() >= values.shape[1]):
-            raise ValueError(f"expected at most {MAX_WORKERS} slots, each below {values.shape[1]}")
+        if self.rows and self.slots.view(np.uint64).max() >= values.shape[1]:
+            raise ValueError(f"expected slots below {values.shape[1]}")
 
     def part(self, index: int, count: int) -> "Block":
         """Up to `count` of the slices."""
@@ -111,17 +83,14 @@ class Block:
         return module.cast("struct block *", self._struct)
 
     def _run(
-        self, kernel: Callable[..., int | None], *arguments: Any, long: bool = False, module: Any = ffi
+        self, kernel: Callable[..., int], *arguments: Any, long: bool = False, module: Any = ffi
     ) -> None:
         block = self._seen_by(module)
 
         def work(first: int, end: int) -> None:
-            _call(kernel, block, first, end, *arguments)
+            call(kernel, block, first, end, *arguments)
 
         parallel(work, self.slices, self.slices * self.rows * self.width, long or self.is_float)
-
-    def _per_row(self, array: Array, dtype: DTypeLike) -> Any:
-        return _input(array, dtype, self.slices, self.rows)
 
     def _vector(self) -> Floats:
         return np.empty((self.slices, self.width), np.float32)
@@ -133,39 +102,35 @@ class Block:
     def decode(self, index: int, take: Callable[..., Floats] = np.empty) -> Floats:
         """(rows, width): the values of one slice."""
         out = take((self.rows, self.width), np.float32)
-        lib.decode(self._struct, range(self.slices)[index], _pointer(out))
+        call(lib.decode, self._struct, range(self.slices)[index], *span(out))
         return out
 
-    def _pass(self, **arrays: Any) -> None:
+    def _pass(self, **spans: Span) -> None:
         """Fill the fields of `struct pass` with these, and run it."""
-        _call(
-            lib.run_pass, ffi.new("struct pass *", {"block": self._struct, "slices": self.slices, **arrays})
-        )
-
-    def _point(self, point: Floats | None) -> Any:
-        return _input(point, np.float32, self.slices, self.width)
+        given = {"block": self._struct, "slices": self.slices, **fields(**spans)}
+        call(lib.run_pass, ffi.new("struct pass *", given))
 
     def distances(self, point: Floats | None) -> Doubles:
         out = np.empty((self.slices, self.rows))
-        self._pass(point=self._point(point), distances=_pointer(out))
+        self._pass(point=input_span(point, np.float32, self.slices, self.width), distances=span(out))
         return out
 
     def float_sum(self, weights: Doubles, point: Floats | None, keep: Doubles | None) -> Floats:
         self._expect(is_float=True)
         out = self._vector()
-        spread = self._per_row(np.broadcast_to(weights, self.scales.shape), np.float64)
-        self._pass(float_weights=spread, float_sum=_pointer(out), **_kept(point, keep, *out.shape))
+        spread = input_span(np.broadcast_to(weights, self.scales.shape), np.float64, self.slices, self.rows)
+        self._pass(float_weights=spread, float_sum=span(out), **_kept(point, keep, *out.shape))
         return out
 
     def float_moments(self) -> tuple[Floats, Floats]:
         self._expect(is_float=True)
         mean, deviation = self._vector(), self._vector()
-        self._pass(mean=_pointer(mean), deviation=_pointer(deviation))
+        self._pass(mean=span(mean), deviation=span(deviation))
         return mean, deviation
 
     def extremes(self) -> tuple[Floats, Floats]:
         lowest, highest = self._vector(), self._vector()
-        self._run(order_lib.extremes, _pointer(lowest), _pointer(highest), module=order_ffi)
+        self._run(order_lib.extremes, *span(lowest), *span(highest), module=order_ffi)
         return lowest, highest
 
     def middle_mean(self, keep: int, by_value: bool, subsets: NDArray[np.uint32] | None = None) -> Floats:
@@ -177,7 +142,7 @@ class Block:
         if not 1 <= keep <= rows:
             raise ValueError(f"cannot keep {keep} of {rows} rows")
         out = self._vector()
-        arguments = *self._subsets(subsets), keep, by_value, _pointer(out)
+        arguments = *self._subsets(subsets), keep, by_value, *span(out)
         self._run(order_lib.middle_mean, *arguments, long=True, module=order_ffi)
         return out
 
@@ -188,49 +153,50 @@ class Block:
         """
         run = range(self.slices)[indexes.start : indexes.stop]
         pairs = np.empty(self.rows * (self.rows - 1) // 2)
-        _call(pairs_lib.pair_distances, self._seen_by(pairs_ffi), run.start, run.stop, fine, _pointer(pairs))
+        call(pairs_lib.pair_distances, self._seen_by(pairs_ffi), run.start, run.stop, fine, *span(pairs))
         return pairs
 
     def subset_means(self, subsets: NDArray[np.uint32], out: Floats) -> None:
         """(slices, count, width) means of the subsets that `pack_subsets` made, per slice or for all."""
         if out.shape != (self.slices, subsets.shape[2], self.width):
             raise ValueError(f"these means do not fill an array of shape {out.shape}")
-        self._run(order_lib.subset_means, *self._subsets(subsets), _pointer(out), long=True, module=order_ffi)
+        self._run(order_lib.subset_means, *self._subsets(subsets), *span(out), long=True, module=order_ffi)
 
-    def _subsets(self, subsets: NDArray[np.uint32] | None) -> tuple[Any, int, int]:
-        """The words, their stride from slice to slice, and the number of subsets."""
+    def _subsets(self, subsets: NDArray[np.uint32] | None) -> tuple[Any, Any, int, int]:
+        """The span of the words, their stride from slice to slice, and the number of subsets."""
         if subsets is None:
-            return ffi.NULL, 0, 0
+            return *NO_SPAN, 0, 0
         count, shared = subsets.shape[2], len(subsets) == 1
-        if count > MAX_WORKERS:
-            raise ValueError(f"expected at most {MAX_WORKERS} subsets")
-        words = _input(subsets, np.uint32, 1 if shared else self.slices, -(-self.rows // WORD_BITS), count)
-        return words, 0 if shared else subsets[0].size, count
+        words = input_span(
+            subsets, np.uint32, 1 if shared else self.slices, -(-self.rows // WORD_BITS), count
+        )
+        return *words, 0 if shared else subsets[0].size, count
 
 
-def _kept(point: Floats | None, keep: Doubles | None, slices: int, width: int) -> dict[str, Any]:
+def _kept(point: Floats | None, keep: Doubles | None, slices: int, width: int) -> dict[str, Span]:
     if point is None or keep is None:
         return {}
     each = keep if len(keep) == slices else keep.repeat(slices)
-    return {"point": _input(point, np.float32, slices, width), "keep": _input(each, np.float64, slices)}
+    return {
+        "point": input_span(point, np.float32, slices, width),
+        "keep": input_span(each, np.float64, slices),
+    }
 
 
 def add_runs(values: Doubles, runs: Sequence[range]) -> Doubles:
     """For each of consecutive runs along the first axis, its entries added from first to last."""
     borders = np.array([*(run.start for run in runs), runs[-1].stop], np.int64)
-    if borders[0] < 0 or borders[-1] > len(values) or (np.diff(borders) < 1).any():
-        raise ValueError(f"expected runs that are not empty, within {len(values)} entries")
     out = np.empty((len(runs), *values.shape[1:]))
-    given = _input(values, np.float64, *values.shape)
-    lib.add_runs(given, out[0].size, _pointer(borders), len(runs), _pointer(out))
+    given = input_span(values, np.float64, *values.shape)
+    call(lib.add_runs, *given, out[0].size, *span(borders), len(runs), *span(out))
     return out
 
 
 def scale_and_add(factor: float, values: Floats, addends: Floats, out: Floats | None = None) -> Floats:
     """`factor * values + addends` with NumPy's bits, in one pass on all threads."""
     out = np.empty_like(values) if out is None else out
-    given = (_input(each, np.float32, len(values)) for each in (values, addends))
-    lib.scale_and_add(factor, *given, _output(out, np.float32, len(values)), len(values))
+    given = *input_span(values, np.float32, len(values)), *input_span(addends, np.float32, len(values))
+    call(lib.scale_and_add, factor, *given, *output_span(out, np.float32, len(values)), len(values))
     return out
 
 
@@ -238,15 +204,18 @@ def copy(source: Array, out: Array) -> None:
     """Between contiguous arrays, on all threads."""
     if (source.shape, source.dtype) != (out.shape, out.dtype):
         raise ValueError(f"{source.shape} of {source.dtype} do not fill {out.shape} of {out.dtype}")
-    lib.copy(ffi.from_buffer(source), ffi.from_buffer(out, require_writable=True), out.nbytes)
+    call(lib.copy, *byte_span(source), *byte_span(out, writable=True), out.nbytes)
 
 
-def _finish(parts: NDArray[np.int32], sets: int, units: Doubles, **fields: Any) -> Floats:
+def _finish(
+    parts: NDArray[np.int32], sets: int, units: Doubles, spans: dict[str, Span], **counts: int
+) -> Floats:
     count, slices, _, width = parts.shape
     out = np.empty((slices, width), np.float32)
-    fields |= {"sums": _input(parts, np.int32, count, slices, sets, width), "out": _pointer(out)}
-    fields |= {"parts": count, "slices": slices, "width": width, "units": _input(units, np.float64, slices)}
-    lib.finish(ffi.new("struct finish *", fields))
+    sums = input_span(parts, np.int32, count, slices, sets, width)
+    given = fields(sums=sums, units=input_span(units, np.float64, slices), out=span(out), **spans)
+    given |= {"parts": count, "slices": slices, "width": width, **counts}
+    call(lib.finish, ffi.new("struct finish *", given))
     return out
 
 
@@ -271,12 +240,12 @@ def finish_sum(
     With `AT_RANDOM` it is rounded to 16 bits, up or down, and with minus a power of two likewise to that.
     """
     shape = parts.shape[1::2]
-    fields = _kept(point, keep, *shape) | {"least_units": _input(least_units, np.float64, len(units))}
+    spans = _kept(point, keep, *shape) | {"least_units": input_span(least_units, np.float64, len(units))}
+    count = len(terms.values) if terms else 0
     if terms:
-        fields["terms"] = count = len(terms.values)
-        fields["term_values"] = _input(terms.values, np.int8, count, *shape)
-        fields["term_factors"] = _input(terms.factors, np.float64, count, len(units))
-    return _finish(parts, 1, units, **fields)
+        spans["term_values"] = input_span(terms.values, np.int8, count, *shape)
+        spans["term_factors"] = input_span(terms.factors, np.float64, count, len(units))
+    return _finish(parts, 1, units, spans, terms=count)
 
 
 def finish_moments(
@@ -284,9 +253,8 @@ def finish_moments(
 ) -> tuple[Floats, Floats]:
     """The mean and sample deviation from (parts, S, 2, width) sums, and the units of both sets."""
     deviation = np.empty(parts.shape[1::2], np.float32)
-    square_units = _input(squares, np.float64, len(deviation))
-    mean = _finish(parts, 2, units, square_units=square_units, rows=rows, deviation=_pointer(deviation))
-    return mean, deviation
+    spans = {"square_units": input_span(squares, np.float64, len(deviation)), "deviation": span(deviation)}
+    return _finish(parts, 2, units, spans, rows=rows), deviation
 
 
 class Addition(NamedTuple):
@@ -312,21 +280,21 @@ class SliceAdder:
     """Repeats a chain of `finish_sum` for one slice, at the cost of one native call for each."""
 
     def __init__(self, memory: memoryview, width: int) -> None:
-        self._base, self._width = ffi.from_buffer("char[]", memory), width
+        self._base, self._width = byte_span(memory), width
         self._result = np.zeros(width, np.float32)
-        self._out = _pointer(self._result)
+        self._out = span(self._result)
 
     def add(self, position: int, additions: Sequence[Addition]) -> Floats:
         """The result holds until the next call."""
         for addition in additions:
-            lib.finish_slice(self._base, position, self._width, self._out, *addition)
+            call(lib.finish_slice, *self._base, position, self._width, *self._out, *addition)
         return self._result
 
 
 def unfold(pairs: Doubles, rows: int) -> Doubles:
     """The symmetric matrix whose lower triangle is `pairs`."""
     matrix = np.empty((rows, rows))
-    pairs_lib.unfold(_input(pairs, np.float64, rows * (rows - 1) // 2), rows, _pointer(matrix))
+    call(pairs_lib.unfold, *input_span(pairs, np.float64, rows * (rows - 1) // 2), rows, *span(matrix))
     return matrix
 
 
@@ -336,9 +304,8 @@ def nearest(matrix: Doubles, count: int) -> tuple[Marks, Doubles]:
     if not 1 <= count <= rows:
         raise ValueError(f"cannot mark {count} of {rows} rows")
     marks, sums = np.empty((rows, rows), np.bool_), np.empty(rows)
-    pairs_lib.mark_nearest(
-        _input(matrix, np.float64, rows, rows), rows, count, _pointer(marks), _pointer(sums)
-    )
+    given = input_span(matrix, np.float64, rows, rows)
+    call(pairs_lib.mark_nearest, *given, rows, count, *span(marks), *span(sums))
     return marks, sums
 
 
@@ -348,8 +315,8 @@ def select_in_turn(matrix: Doubles, neighbours: int, count: int) -> Marks:
     if not (0 <= neighbours < rows and count <= rows):
         raise ValueError(f"cannot choose {count} of {rows} rows by {neighbours} neighbours")
     chosen = np.empty(rows, np.bool_)
-    given = _input(matrix, np.float64, rows, rows), _input(np.argsort(matrix), np.int64, rows, rows)
-    _call(pairs_lib.select_in_turn, *given, rows, neighbours, count, _pointer(chosen))
+    given = *input_span(matrix, np.float64, rows, rows), *input_span(np.argsort(matrix), np.int64, rows, rows)
+    call(pairs_lib.select_in_turn, *given, rows, neighbours, count, *span(chosen))
     return chosen
 
 

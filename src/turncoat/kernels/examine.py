@@ -4,6 +4,7 @@ from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
 
+from turncoat.kernels.buffers import NO_SPAN, byte_span, call
 from turncoat.kernels.isa import native
 from turncoat.kernels.notebook import Notebook
 from turncoat.kernels.parallel import lend_threads
@@ -30,16 +31,17 @@ def examine(
 ) -> Examined:
     """With `copy`, everything is judged from that, so the source may change meanwhile."""
     shape = _shape(layout, notebook)
-    check = ffi.new("Check *", (shape, *_inputs(layout, source, copy)))
-    _expect_memory(lib.examine(check))
+    target = NO_SPAN if copy is None else byte_span(copy, writable=True)
+    check = ffi.new("Check *", (shape, *byte_span(source), *target))
+    call(lib.examine, check)
     return Examined(source if copy is None else copy, bytes(ffi.buffer(check.digest)), check.norm)
 
 
 def hash_rows(rows: NDArray[Any]) -> list[bytes]:
     """BLAKE3 of each entry along the first axis of a contiguous array, on all threads."""
     digests = bytearray(DIGEST_BYTES * len(rows))
-    given = ffi.from_buffer("uint8_t[]", rows), len(rows), rows.nbytes // max(1, len(rows))
-    _expect_memory(lib.hash_rows(*given, ffi.from_buffer("uint8_t[]", digests)))
+    given = *byte_span(rows), len(rows), rows.nbytes // max(1, len(rows))
+    call(lib.hash_rows, *given, *byte_span(digests))
     return [bytes(digests[at : at + DIGEST_BYTES]) for at in range(0, len(digests), DIGEST_BYTES)]
 
 
@@ -53,18 +55,3 @@ def _shape(layout: Layout, notebook: Notebook | None) -> Any:
     return ffi.new(
         "Shape *", (*sizes, layout.encoding == "float32", notebook.struct if notebook else ffi.NULL)
     )
-
-
-def _inputs(layout: Layout, source: Bytes | None, copy: Bytes | None) -> tuple[Any, Any]:
-    for each in source, copy:
-        if each is not None and each.nbytes < layout.input_bytes:
-            raise ValueError(f"an input takes {layout.input_bytes} bytes, not {each.nbytes}")
-    return (
-        ffi.NULL if source is None else ffi.from_buffer("uint8_t[]", source),
-        ffi.NULL if copy is None else ffi.from_buffer("uint8_t[]", copy, True),
-    )
-
-
-def _expect_memory(status: int) -> None:
-    if status:
-        raise MemoryError("no memory to examine an input")

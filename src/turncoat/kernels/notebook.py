@@ -11,7 +11,8 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from turncoat.kernels.combine import Doubles, Marks, _input, _pointer
+from turncoat.kernels.buffers import byte_span, call, input_span, span, with_end
+from turncoat.kernels.combine import Doubles, Marks
 from turncoat.kernels.sums import Ids, ffi, lib
 from turncoat.spec.layout import Bytes, Floats, Layout
 
@@ -44,27 +45,29 @@ class Notebook:
         layout, self._array = pages.layout, pages.array
         self.pages, self.point, self.has_squares, self._tag = pages, point, has_squares, next(pages.tags)
         slices = 0 if point is None else layout.slices
-        rounded = np.empty((slices, layout.width), np.int16), np.empty(slices), np.empty(slices, np.int64)
+        rounded, units = np.empty((slices, layout.width), np.int16), np.empty(slices)
         self._fields = (
-            *(ffi.cast("uint8_t *", pages.inputs.ctypes.data), ffi.cast("char *", self._array.ctypes.data)),
+            *(*byte_span(pages.inputs), *byte_span(self._array)),
             *(layout.input_bytes, self._array.itemsize, layout.scales_bytes),
             *(layout.slices, layout.width, layout.stripes, self._tag),
-            *(lib.KEYS if has_squares else lib.SUM_KEYS, ffi.cast("struct keys *", pages.keys.ctypes.data)),
-            *(_input(point, np.float32, slices, layout.width), *(_pointer(each) for each in rounded)),
+            lib.KEYS if has_squares else lib.SUM_KEYS,
+            *with_end(ffi.from_buffer("struct keys[]", pages.keys)),
+            *input_span(point, np.float32, slices, layout.width),
+            *(*span(rounded), *span(units), *span(np.empty(slices, np.int64))),
         )
         self.struct = ffi.new("struct notebook *", self._fields)
         if point is not None:
-            lib.round_for_notes(self.struct)
+            call(lib.round_for_notes, self.struct)
 
     def complete(self, slots: Ids) -> None:
         """Note those that were not examined for this notebook."""
         for slot in set(slots[self._array["tag"][slots] != self._tag].tolist()):
-            lib.fill_page(self.struct, slot)
+            call(lib.fill_page, self.struct, slot)
 
     def changed_slices(self, slot: int) -> Marks:
         """Where an input no longer has the fingerprints that were noted."""
         noted = self._array["prints"][slot, :, : lib.SUM_KEYS].copy()
-        lib.fill_page(self.struct, slot)
+        call(lib.fill_page, self.struct, slot)
         return np.asarray((noted != self._array["prints"][slot, :, : lib.SUM_KEYS]).any(axis=1))
 
     def distances(self, slots: Ids) -> Doubles:
@@ -74,5 +77,5 @@ class Notebook:
     def spoilt_slices(self) -> Marks:
         """Where the point that both kernels have used is not what rounding gives now."""
         out = np.empty(self.pages.layout.slices, np.bool_)
-        lib.check_rounded(self.struct, _pointer(out))
+        call(lib.check_rounded, self.struct, *span(out))
         return out

@@ -4,11 +4,13 @@ Partial sums seldom need their 32 bits, nor inputs their 8. Of floats, only roun
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from turncoat.kernels.buffers import Malformed, byte_span, call, span, strided_span, with_end
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads
 from turncoat.spec.layout import Bytes
@@ -18,7 +20,6 @@ Array = NDArray[Any]
 ffi, lib = native("packing")
 lend_threads(ffi, lib)
 _KINDS = {np.dtype(np.int8): lib.BYTES, np.dtype(np.int32): lib.INTEGERS, np.dtype(np.float32): lib.FLOATS}
-MAX_ROW_BYTES = 1 << 31
 
 
 class Like(NamedTuple):
@@ -33,9 +34,9 @@ def pack_rows(values: Array, like: Like | None = None) -> tuple[Bytes, NDArray[n
     job, rows = _job(values, like), len(values)
     room = lib.row_room(job)
     offsets = np.empty(rows + 1, np.int64)
-    given = rows, _bytes(np.empty(rows * room, np.uint8)), room, ffi.from_buffer("int64_t[]", offsets)
-    lib.pack_rows(job, *given)
-    lib.join_rows(*given, _bytes(out := np.empty(offsets[-1], np.uint8)))
+    given = rows, *byte_span(np.empty(rows * room, np.uint8)), room, *span(offsets)
+    call(lib.pack_rows, job, *given)
+    call(lib.join_rows, *given, *byte_span(out := np.empty(offsets[-1], np.uint8)))
     return out, offsets
 
 
@@ -43,15 +44,12 @@ def unpack_rows(
     buffers: Sequence[Bytes], places: Sequence[range], targets: Sequence[tuple[Array, Like | None]]
 ) -> None:
     """Each buffer has the rows at its place for each of the targets in turn, and nothing else."""
-    starts = [_bytes(each) for each in buffers]
-    ends = [start + len(start) for start in starts]
-    cursors, rows = ffi.new("uint8_t *[]", starts), max((place.stop for place in places), default=0)
-    given = ends, [place.start for place in places], [len(place) for place in places]
-    for out, like in targets:
-        if len(out) < rows or lib.unpack_rows(_job(out, like), len(places), cursors, *given):
-            break
-    else:
-        if list(cursors) == ends:
+    given = [(*byte_span(each), place.start, place.stop) for each, place in zip(buffers, places, strict=True)]
+    cursors = ffi.new("struct packed[]", given)
+    with suppress(Malformed):
+        for out, like in targets:
+            call(lib.unpack_rows, _job(out, like), *with_end(cursors), len(cursors))
+        if all(each.bytes == each.bytes_end for each in cursors):
             return
     raise ValueError(f"{sum(map(len, buffers))} bytes are not a packed array of the expected shape")
 
@@ -59,7 +57,7 @@ def unpack_rows(
 def pack(array: Array) -> Array:
     """Bytes for a contiguous array, or the array itself if they would be no fewer."""
     rows = array.reshape(-1, array.shape[-1])
-    packed = pack_rows(rows)[0] if rows[:1].nbytes <= MAX_ROW_BYTES else array
+    packed = pack_rows(rows)[0] if rows[:1].nbytes <= lib.MOST_ROW_BYTES else array
     return packed if packed.nbytes < array.nbytes else array
 
 
@@ -72,22 +70,16 @@ def unpack(packed: Bytes | Array, out: Array) -> None:
         unpack_rows([packed], [range(len(rows))], [(rows, None)])
 
 
-def _bytes(array: Array) -> Any:
-    return ffi.from_buffer("uint8_t[]", array)
-
-
-def _rows(array: Array) -> tuple[Any, int, int]:
-    is_whole = array.strides[1] == array.itemsize and not array.shape[1] % lib.PACKED_RUN
-    if array.dtype not in _KINDS or not is_whole or array[:1].nbytes > MAX_ROW_BYTES:
-        raise ValueError(f"expected int8, int32 or float32 rows of a multiple of {lib.PACKED_RUN} values")
-    return ffi.cast("char *", array.ctypes.data), _KINDS[array.dtype], array.strides[0]
+def _rows(array: Array) -> tuple[Any, ...]:
+    if array.dtype not in _KINDS or (array.size and array.strides[1] != array.itemsize):
+        raise ValueError("expected contiguous rows of int8, int32 or float32")
+    return *strided_span(array), _KINDS[array.dtype], array.strides[0]
 
 
 def _job(values: Array, like: Like | None) -> Any:
     fields: tuple[Any, ...] = *_rows(values), values.shape[1]
     if like is not None:
-        fits = (len(like.rows), like.values.shape[1]) == values.shape and like.values.itemsize == 4
-        if not fits or like.rows.view(np.uint64).max() >= len(like.values):
-            raise ValueError(f"expected a like row of 32-bit values for each of {values.shape}")
-        fields += *_rows(like.values), ffi.from_buffer("int64_t[]", like.rows)
+        if (len(like.rows), like.values.shape[1]) != values.shape:
+            raise ValueError(f"expected a like row for each of {values.shape}")
+        fields += *_rows(like.values), *span(like.rows)
     return ffi.new("struct packing *", fields)

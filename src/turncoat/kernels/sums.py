@@ -13,11 +13,11 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from turncoat.kernels.combine import Array, Doubles, Marks, _call, _input, _output, _pointer
+from turncoat.kernels.buffers import call, input_span, output_span, span, strided_span, with_end
+from turncoat.kernels.combine import Array, Doubles, Marks
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads
 from turncoat.spec.layout import ALIGN, Floats
-from turncoat.spec.schema import MAX_WORKERS
 
 Checksums = NDArray[np.uint64]  # they add up as their values do, modulo 2^64
 Ids = NDArray[np.int64]
@@ -39,23 +39,23 @@ class Rows:
         if len(scales) != self.slices or scales.dtype not in (np.float32, np.float64):
             raise ValueError(f"expected scales for {self.slices} slices")
         for places, array in (slots, values), (scale_slots, scales):
-            if self.count > MAX_WORKERS or (places.view(np.uint64) >= array.shape[1]).any():
-                raise ValueError(f"expected at most {MAX_WORKERS} slots, each below {array.shape[1]}")
-        pointers = _input(slots, np.int64, self.count), _input(scale_slots, np.int64, self.count)
-        self._holds, self._scales = (values, pointers), (scales, scale_slots)
+            if (places.view(np.uint64) >= array.shape[1]).any():
+                raise ValueError(f"expected slots below {array.shape[1]}")
+        spans = input_span(slots, np.int64, self.count), input_span(scale_slots, np.int64, self.count)
+        self._holds, self._scales = (values, spans), (scales, scale_slots)
         self.struct = ffi.new(
             "struct rows *",
             (
-                *(ffi.cast("char *", values.ctypes.data), *values.strides[:2], pointers[0]),
-                *(ffi.cast("char *", scales.ctypes.data), *scales.strides, pointers[1]),
+                *(*strided_span(values), *values.strides[:2], *spans[0]),
+                *(*strided_span(scales), *scales.strides, *spans[1]),
                 *(scales.dtype == np.float64, self.slices, self.count, self.width),
             ),
         )
 
     def copy_slice(self, index: int, out: Array) -> None:
         """Fill (count, width + SCALE_ROOM) with each piece of a slice, and then its float32 scale."""
-        _output(out.view(np.int32), np.int32, self.count, (self.width + SCALE_ROOM) // 4)
-        lib.copy_slice(self.struct, range(self.slices)[index], ffi.from_buffer("int8_t[]", out))
+        room = output_span(out.view(np.int8), np.int8, self.count, self.width + SCALE_ROOM)
+        call(lib.copy_slice, self.struct, range(self.slices)[index], *room)
 
     def scales(self) -> Array:
         """(slices, count), as a copy."""
@@ -64,17 +64,15 @@ class Rows:
     def summarise_scales(self) -> Integers:
         """(2, slices): the bits of the largest scale as a float32, and the total of all scales' upper 16."""
         out = np.zeros((2, self.slices), np.int32)
-        lib.summarise_scales(self.struct, _pointer(out))
+        call(lib.summarise_scales, self.struct, *span(out))
         return out
 
     def distances(self, point: Floats | None, runs: Sequence[range] | None = None) -> Doubles:
         """(2, runs, count): `Block.distances` by two kernels, added over runs of slices if any are given."""
         borders = np.array([*(run.start for run in runs), runs[-1].stop] if runs else range(self.slices + 1))
-        if borders[0] < 0 or borders.max() > self.slices:
-            raise ValueError(f"expected runs within {self.slices} slices")
         out = np.zeros((2, len(borders) - 1, self.count))
-        given = _input(point, np.float32, self.slices, self.width), _pointer(borders), len(borders) - 1
-        _call(lib.measure_twice, self.struct, *given, _pointer(out))
+        given = *input_span(point, np.float32, self.slices, self.width), *span(borders), len(borders) - 1
+        call(lib.measure_twice, self.struct, *given, *span(out))
         return out
 
 
@@ -83,19 +81,20 @@ class Adding:
 
     def __init__(self, rows: Rows, groups: Ids, weights: Doubles, sets: int, inputs: int) -> None:
         """A group's rows are consecutive. `inputs` counts those on other machines too."""
-        self.rows, self._groups, self._shape = rows, _input(groups, np.int64, rows.count), (sets, rows.slices)
+        self.rows, self._shape = rows, (sets, rows.slices)
+        self._groups = input_span(groups, np.int64, rows.count)
         fields = {
             "rows": rows.struct,
-            "groups": self._groups,
             "inputs": inputs,
             "sets": range(1, 3)[sets - 1],
         }
         self._job = ffi.new("struct adding *", fields)
+        self._job.groups, self._job.groups_end = self._groups
         self.weigh(weights)
 
     def weigh(self, weights: Doubles) -> None:
         rows, is_shared = self.rows, len(weights) == 1
-        self._job.weights = self._held = _input(
+        self._job.weights, self._job.weights_end = self._held = input_span(
             weights, np.float64, 1 if is_shared else rows.slices, rows.count
         )
         self._job.weight_stride, self.weights = 0 if is_shared else rows.count, weights
@@ -103,8 +102,8 @@ class Adding:
     def largest(self) -> Doubles:
         """(sets, slices): the largest weight times its scale, or times the square of that."""
         out = np.zeros(self._shape)
-        self._job.largest = _pointer(out)
-        lib.find_largest(self._job)
+        self._job.largest, self._job.largest_end = self._largest = span(out)
+        call(lib.find_largest, self._job)
         return out
 
     def aim(self, largest: Doubles, coarsest: Doubles, out: Integers, leading: int = 0) -> Doubles:
@@ -114,9 +113,11 @@ class Adding:
         the `largest` overflow nothing.
         """
         job, (sets, slices), units = self._job, self._shape, np.empty(self._shape)
-        self._limits = [_input(each, np.float64, sets, slices) for each in (largest, coarsest, units)]
-        job.largest, job.coarsest, job.units = self._limits
-        job.sums, job.leading = _output(out, np.int32, slices, sets, self.rows.width), leading % slices
+        self._limits = [input_span(each, np.float64, sets, slices) for each in (largest, coarsest, units)]
+        (job.largest, job.largest_end), (job.coarsest, job.coarsest_end) = self._limits[:2]
+        job.units, job.units_end = self._limits[2]
+        job.sums, job.sums_end = output_span(out, np.int32, slices, sets, self.rows.width)
+        job.leading = leading % slices
         return units
 
     def check_with(self, notebook: Any) -> tuple[Checksums, Marks]:
@@ -125,15 +126,15 @@ class Adding:
         self._found = np.zeros(slices, np.uint64), np.zeros(slices, np.bool_)
         self._keys = keys(sets * self.rows.width)
         job.notebook = notebook
-        job.checksum_keys, job.checksums, job.is_wrong = map(_pointer, (self._keys, *self._found))
+        job.checksum_keys, job.checksum_keys_end = span(self._keys)
+        (job.checksums, job.checksums_end), (job.is_wrong, job.is_wrong_end) = map(span, self._found)
         return self._found
 
 
 def add_up(addings: Sequence[Adding], places: range) -> None:
     """Make the sums at these places of each one's `out`, in one reading of the rows that they share."""
-    if not 0 <= places.start <= places.stop <= addings[0].rows.slices:
-        raise ValueError(f"there are no sums at {places}")
-    lib.add_up([each._job for each in addings], len(addings), places.start, len(places))
+    jobs = ffi.new("struct adding *[]", [each._job for each in addings])
+    call(lib.add_up, *with_end(jobs), len(jobs), places.start, places.stop)
 
 
 @lru_cache(maxsize=16)
@@ -146,6 +147,6 @@ def checksums(rows: Array, with_keys: Checksums | None = None) -> Checksums:
     """Of the bits of each row, with one key for each 32."""
     count, words = rows.shape[0], np.ascontiguousarray(rows).view(np.int32)
     out, width = np.empty(count, np.uint64), words.shape[1]
-    given = _input(keys(width) if with_keys is None else with_keys, np.uint64, width)
-    lib.checksums(_input(words, np.int32, count, width), count, width, given, _pointer(out))
+    given = input_span(keys(width) if with_keys is None else with_keys, np.uint64, width)
+    call(lib.checksums, *input_span(words, np.int32, count, width), count, width, *given, *span(out))
     return out

@@ -15,6 +15,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 from turncoat.kernels import linear
+from turncoat.kernels.buffers import NO_SPAN, Span
 from turncoat.kernels.codec import MAX_FACTOR_ROWS
 from turncoat.training.node_hooks import is_hooked
 from turncoat.training.recognition import has_hooks
@@ -151,8 +152,12 @@ def _is_plain(tensor: Tensor) -> bool:
     )
 
 
-def _pointer(tensor: Tensor | None) -> linear.Pointer:
-    return linear.NULL if tensor is None else linear.pointer_at(tensor.data_ptr())
+def _span(tensor: Tensor | None) -> Span:
+    """One that is not contiguous float32 counts as empty, and so is refused."""
+    if tensor is None:
+        return NO_SPAN
+    is_readable = tensor.dtype is torch.float32 and tensor.is_contiguous()
+    return linear.span_at(tensor.data_ptr(), tensor.numel() if is_readable else 0)
 
 
 class NativeProduct(torch.autograd.Function):
@@ -167,11 +172,9 @@ class NativeProduct(torch.autograd.Function):
         ctx.factors = notes.factors[id(weight)]
         y = x.new_empty((*x.shape[:-1], outputs))
         if not by_columns:
-            linear.forward(
-                _pointer(x), _pointer(weight), _pointer(bias), _pointer(y), (rows, inputs, outputs)
-            )
+            linear.forward(_span(x), _span(weight), _span(bias), _span(y), (rows, inputs, outputs))
             return y
-        linear.backward(_pointer(x), _pointer(weight), _pointer(y), (rows, outputs, inputs))
+        linear.backward(_span(x), _span(weight), _span(y), (rows, outputs, inputs))
         return y if bias is None else y.add_(bias)
 
     @staticmethod
@@ -193,11 +196,9 @@ class NativeProduct(torch.autograd.Function):
                 return None, None, bias_gradient, None
             dx = x.new_empty(x.shape)
             if by_columns:
-                linear.forward(
-                    _pointer(dy), _pointer(weight), linear.NULL, _pointer(dx), (rows, outputs, inputs)
-                )
+                linear.forward(_span(dy), _span(weight), NO_SPAN, _span(dx), (rows, outputs, inputs))
             else:
-                linear.backward(_pointer(dy), _pointer(weight), _pointer(dx), (rows, inputs, outputs))
+                linear.backward(_span(dy), _span(weight), _span(dx), (rows, inputs, outputs))
             return dx, None, bias_gradient, None
 
 

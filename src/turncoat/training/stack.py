@@ -40,7 +40,7 @@ class Stack:
                 parts[bias_offset] = bias_gradient
             x = y
         self._parts = Parts(list(parts.values()))
-        self._layers = linear.Layers(layers, self.batch.x, self.batch.y, network.size)
+        self._layers = linear.Layers(layers, self.batch.x, self.batch.y)
 
     def take(self, x: Array, y: Array) -> bool:
         """Make this the batch, if it has the right shape."""

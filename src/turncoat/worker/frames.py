@@ -5,11 +5,11 @@ host rebuilds the statement from its own copy, so an answer can be about nothing
 """
 
 import math
-import struct
 
 import msgspec
 from msgspec import Struct
 
+from turncoat.kernels._switchboard import pack_answer
 from turncoat.kernels.combine import Addition
 from turncoat.protocol.statements import Hash, Signature, Statement
 from turncoat.spec.schema import Spec
@@ -112,7 +112,6 @@ class Answer(Struct, gc=False):
 
 encode = msgspec.msgpack.Encoder().encode
 decode_order = msgspec.msgpack.Decoder(Order).decode
-_ANSWER = struct.Struct("=Q32s64sd?H")  # as c/switchboard_lines.h reads it. The error follows
 
 
 def encode_answer(
@@ -124,4 +123,4 @@ def encode_answer(
     error: str = "",
 ) -> bytes:
     text = error[-MAX_ERROR_CHARS:].encode(errors="replace") if error else b""
-    return _ANSWER.pack(number, result, signature, loss, finite, len(text)) + text
+    return pack_answer(number, bytes(result), bytes(signature), loss, finite, text)

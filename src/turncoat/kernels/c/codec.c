@@ -115,7 +115,31 @@ static void add_piece(Window *window, const Encoding *job, size_t bytes) {
 #define KERNELS "codec_kernels.h"
 #include "each_isa.h"
 
-int encode(const Encoding *job, const Part *parts, size_t count) {
+static int part_fits(const Part *part) {
+    if (!IS_NULL_OR_HOLDS(part->values, part->size)) return 0;
+    if (!part->left || !part->size) return 1;
+    return part->rows <= MAX_FACTOR_ROWS && part->columns && part->size % part->columns == 0 &&
+           HOLDS(part->left, part->rows, part->size / part->columns) && HOLDS(part->right, part->rows, part->columns);
+}
+
+static int encoded_fits(const Encoding *job, Encoded input) {
+    return HOLDS(input.scales, job->slices) && HOLDS(input.pieces, job->width, job->is_float32 ? sizeof(float) : 1, job->slices);
+}
+
+static int job_fits(const Encoding *job) {
+    const Encoded out = job->out;
+    if (job->width % ROUNDED_AT_ONCE || !encoded_fits(job, out) || (job->parent.pieces && !encoded_fits(job, job->parent))) return 0;
+    if (job->noise && !HOLDS(job->noise_starts, job->slices)) return 0;
+    for (size_t slice = 0; job->noise && slice < job->slices; slice++)
+        if (!HOLDS(job->noise, job->noise_starts[slice] + job->width)) return 0;
+    int is_whole = job->slices && job->width && (End)out.scales_end == out.pieces;
+    return IS_NULL_OR_HOLDS(job->squares, 1) && (!job->digest || (is_whole && HOLDS(job->digest, sizeof(Value))));
+}
+
+Status encode(const Encoding *job, const Part *parts, End parts_end, size_t count) {
+    REQUIRE(job_fits(job) && HOLDS(parts, count));
+    for (size_t at = 0, left = job->slices * job->width; at < count; left -= parts[at++].size)
+        REQUIRE(parts[at].size <= left && part_fits(parts + at));
     const uint8_t *input = (uint8_t *)job->out.scales;
     size_t tile_bytes = (job->width / LANES + 1) * LINE_BYTES, window_bytes = 0, chunks = 0;
     Window window = {0};
@@ -130,7 +154,7 @@ int encode(const Encoding *job, const Part *parts, size_t count) {
     for (const Part *part = parts; part < parts + count; part++)
         if (bytes_of_factors(part) > factor_bytes) factor_bytes = bytes_of_factors(part);
     uint8_t *room = aligned_alloc(LINE_BYTES, tile_bytes + factor_bytes + window_bytes + (chunks + chunks % 2) * sizeof(Value));
-    if (!room) return -1;
+    if (!room) return NO_MEMORY;
     window.bytes = room + tile_bytes + factor_bytes, window.values = (Value *)(window.bytes + window_bytes);
     DISPATCH(encode)(job, parts, count, (float *)room, &(Factors){(float *)(room + tile_bytes)}, job->digest ? &window : NULL);
     if (job->digest) {
@@ -139,5 +163,5 @@ int encode(const Encoding *job, const Part *parts, size_t count) {
         memcpy(job->digest, window.values, sizeof(Value));
     }
     free(room);
-    return 0;
+    return DONE;
 }

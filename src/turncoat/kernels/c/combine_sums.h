@@ -1,12 +1,13 @@
 /* Sums and moments down the columns of float32 pieces, in doubles, and the finish of integer sums. */
 
 #define FLOAT_ROWS_AT_ONCE 4
+#define LISTED_ROWS 512 /* at once, on the stack */
 
-/* Adds up `count` columns of all parts, the first of which starts at `sums`. */
+/* Adds up `count` columns of all parts, the first of which starts at `sums`. Only wrong parts make it wrap. */
 INLINE void PER_ISA(add_parts)(const int32_t *sums, int64_t parts, int64_t stride, int count, int32_t *restrict total) {
     for (int k = 0; k < count; k++) total[k] = sums[k];
     for (int64_t part = 1; part < parts; part++)
-        for (int k = 0; k < count; k++) total[k] += sums[part * stride + k];
+        for (int k = 0; k < count; k++) total[k] += (uint32_t)sums[part * stride + k];
 }
 
 /* `point` and `out` are the slice's own, and may be the same. */
@@ -65,19 +66,21 @@ INLINE void PER_ISA(add_floats)(const float **values, const double *weights, con
 /* Sets `sums` to the weighted sum of `count` columns. Without `weights`, it is their mean. */
 static void PER_ISA(sum_floats)(const struct block *block, int64_t slice, int64_t column, int count,
                                 const double *weights, double *restrict sums) {
-    const float *values[block->rows + FLOAT_ROWS_AT_ONCE];
-    double factors[block->rows + FLOAT_ROWS_AT_ONCE];
-    int64_t used = 0, row;
-    for (row = 0; row < block->rows; row++) {
-        factors[used] = (weights ? weights[row] : 1.0 / block->rows) * scale_at(block, slice, row);
-        values[used] = piece_at(block, slice, row, column);
-        used += factors[used] != 0;
-    }
-    for (row = used; used && row < used + FLOAT_ROWS_AT_ONCE; row++) values[row] = values[used - 1];
+    const float *values[LISTED_ROWS + FLOAT_ROWS_AT_ONCE];
+    double factors[LISTED_ROWS];
     memset(sums, 0, count * sizeof *sums);
-    for (row = 0; row + FLOAT_ROWS_AT_ONCE <= used; row += FLOAT_ROWS_AT_ONCE)
-        PER_ISA(add_floats)(values + row, factors + row, FLOAT_ROWS_AT_ONCE, count, sums);
-    for (; row < used; row++) PER_ISA(add_floats)(values + row, factors + row, 1, count, sums);
+    for (int64_t first = 0; first < block->rows; first += LISTED_ROWS) {
+        int64_t used = 0, row;
+        for (row = first; row < LEAST(first + LISTED_ROWS, block->rows); row++) {
+            factors[used] = (weights ? weights[row] : 1.0 / block->rows) * scale_at(block, slice, row);
+            values[used] = piece_at(block, slice, row, column);
+            used += factors[used] != 0;
+        }
+        for (row = used; used && row < used + FLOAT_ROWS_AT_ONCE; row++) values[row] = values[used - 1];
+        for (row = 0; row + FLOAT_ROWS_AT_ONCE <= used; row += FLOAT_ROWS_AT_ONCE)
+            PER_ISA(add_floats)(values + row, factors + row, FLOAT_ROWS_AT_ONCE, count, sums);
+        for (; row < used; row++) PER_ISA(add_floats)(values + row, factors + row, 1, count, sums);
+    }
 }
 
 static void PER_ISA(float_sum)(const struct block *block, int64_t first, int64_t end, const double *weights,

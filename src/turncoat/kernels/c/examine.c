@@ -10,6 +10,7 @@
 #include "scales.h"
 #include "sums.h"
 #include "notes.h"
+#include "examine_bounds.h"
 
 #define RUN_BYTES 4096 /* its int8 squares fit 32 bits */
 #define TILE_BYTES (CHUNKS_AT_ONCE * CHUNK_BYTES)
@@ -40,19 +41,20 @@ static void hash_window(Window *window, const Check *check, size_t bytes) {
 #define KERNELS "examine_kernels.h"
 #include "each_isa.h"
 
-int examine(Check *check) {
+Status examine(Check *check) {
+    REQUIRE(check_fits(check));
     const Shape *shape = check->shape;
     size_t bytes = shape->scales_bytes + shape->slices * shape->piece_bytes, chunks = chunks_in(bytes);
     Window window;
     window.offset = window.filled = 0, window.hashing = begin_hashing(bytes, NULL);
     window.values = malloc(chunks * sizeof(Value) + shape->scales_bytes);
-    if (!window.values) return -1;
+    if (!window.values) return NO_MEMORY;
     check->norm = DISPATCH(judge)(&window, check, shape, (float *)(window.values + chunks));
     hash_window(&window, check, window.filled);
     merge_values(&window.hashing, window.values, chunks, 1);
     memcpy(check->digest, window.values, sizeof check->digest);
     free(window.values);
-    return 0;
+    return DONE;
 }
 
 typedef struct {
@@ -74,14 +76,15 @@ static void hash_spans(void *job, int64_t first, int64_t end) {
     }
 }
 
-int hash_rows(const uint8_t *data, size_t count, size_t bytes, uint8_t *digests) {
+Status hash_rows(const uint8_t *data, End data_end, size_t count, size_t bytes, uint8_t *digests, End digests_end) {
+    REQUIRE(HOLDS(data, count, bytes) && HOLDS(digests, count, sizeof(Value)));
     Rows rows = {data, begin_hashing(bytes, NULL), bytes ? (bytes + SPAN_BYTES - 1) / SPAN_BYTES : 1, NULL};
-    if (!(rows.values = malloc((count * rows.spans + 1) * sizeof(Value)))) return -1;
+    if (!(rows.values = malloc((count * rows.spans + 1) * sizeof(Value)))) return NO_MEMORY;
     spread(hash_spans, &rows, count * rows.spans, 2 + SPAN_BYTES / (bytes + 1));
     for (size_t row = 0; row < count; row++) {
         merge_values(&rows.hashing, rows.values + row * rows.spans, rows.spans, 1);
         memcpy(digests + row * sizeof(Value), rows.values + row * rows.spans, sizeof(Value));
     }
     free(rows.values);
-    return 0;
+    return DONE;
 }

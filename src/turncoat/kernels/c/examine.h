@@ -10,15 +10,15 @@ typedef struct {
 
 typedef struct {
     const Shape *shape;
-    const uint8_t *source; /* an input, or null */
-    uint8_t *copy;         /* or null */
+    const uint8_t *source, *source_end; /* an input */
+    uint8_t *copy, *copy_end;           /* or null */
 
     double norm; /* NaN for a malformed input */
     uint8_t digest[32];
 } Check;
 
-/* Sets the norm and the digest. Like the others, it returns -1 if memory ran out. */
-int examine(Check *check);
+/* Sets the norm and the digest. */
+Status examine(Check *check);
 
-/* The digest of each of `rows` messages that lie one after another. */
-int hash_rows(const uint8_t *data, size_t rows, size_t bytes, uint8_t *digests);
+/* The digest of each of `count` messages that lie one after another. */
+Status hash_rows(const uint8_t *data, End data_end, size_t count, size_t bytes, uint8_t *digests, End digests_end);

@@ -19,6 +19,7 @@
 
 enum { MAIN, LARGE, BACKGROUND, INCOMING, LANES_PER_PEER = 2 * INCOMING }; /* parts of a lane's index */
 #define MAIN_THREADS 2 /* one for each direction, so that nothing small waits for what is large */
+#define MAX_PEERS (INT_MAX / (2 * LANES_PER_PEER)) /* so that an int can number their sockets */
 #define MAX_EVENTS 64
 #define LOOK_US 2000 /* between looks at the lanes whose bytes are unacknowledged or held */
 #define CALM_LOOK_US 15000 /* likewise, while neither a repeat nor the background waits for the next */
@@ -238,7 +239,8 @@ static int start_thread(Lanes *lanes, Thread *thread) {
 static PyObject *lanes_start(PyObject *module, PyObject *arguments) {
     int peers, large_threads;
     if (!PyArg_ParseTuple(arguments, "ii", &peers, &large_threads)) return NULL;
-    if (peers < 0 || large_threads < 1) return PyErr_Format(PyExc_ValueError, "too few peers or threads");
+    if (peers < 0 || peers > MAX_PEERS || large_threads < 1 || large_threads > MAX_PEERS)
+        return PyErr_Format(PyExc_ValueError, "too few or too many peers or threads");
     Lanes *lanes = calloc(1, sizeof(Lanes));
     if (!lanes || !(lanes->each = calloc(peers * LANES_PER_PEER + 1, sizeof(Lane))) ||
         !(lanes->threads = calloc(MAIN_THREADS + large_threads, sizeof(Thread))))
@@ -266,7 +268,8 @@ static PyObject *lanes_attach(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "Oi|i(ii)y#", &capsule, &lane, &machine, &socket, &twin, &key, &key_bytes))
         return NULL;
     if (!(lanes = lanes_with(capsule, lane))) return NULL;
-    if (socket >= 0 && key_bytes != sizeof(Value)) return PyErr_Format(PyExc_ValueError, "a key has 32 bytes");
+    if (socket >= 0 && (twin < 0 || key_bytes != sizeof(Value)))
+        return PyErr_Format(PyExc_ValueError, "a lane has two sockets and a key of 32 bytes");
     Item *item = new_item(ATTACH, 0);
     item->lane = lane, item->machine = machine, item->connection = ++lanes->connections;
     item->sockets[0] = socket, item->sockets[1] = twin;

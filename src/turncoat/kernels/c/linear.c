@@ -21,21 +21,24 @@ static float *zeroed_groups(size_t rows, size_t columns) {
     return groups ? memset(groups, 0, bytes) : NULL;
 }
 
-int forward(const float *x, const float *weight, const float *bias, float *y, size_t rows, size_t inputs,
-            size_t outputs, int relu) {
+Status forward(const float *x, End x_end, const float *weight, End weight_end, const float *bias, End bias_end,
+               float *y, End y_end, size_t rows, size_t inputs, size_t outputs, int relu) {
+    REQUIRE(HOLDS(x, rows, inputs) && HOLDS(weight, outputs, inputs) && IS_NULL_OR_HOLDS(bias, outputs) && HOLDS(y, rows, outputs));
     float *groups = zeroed_groups(rows, inputs);
-    if (!groups) return -1;
+    if (!groups) return NO_MEMORY;
     DISPATCH(forward)(x, weight, bias, y, rows, inputs, outputs, relu, groups);
     free(groups);
-    return 0;
+    return DONE;
 }
 
-int backward(const float *dy, const float *weight, const float *relu_output, float *dx, size_t rows,
-             size_t inputs, size_t outputs) {
+Status backward(const float *dy, End dy_end, const float *weight, End weight_end, const float *relu_output,
+                End relu_output_end, float *dx, End dx_end, size_t rows, size_t inputs, size_t outputs) {
+    REQUIRE(HOLDS(dy, rows, outputs) && HOLDS(weight, outputs, inputs));
+    REQUIRE(IS_NULL_OR_HOLDS(relu_output, rows, inputs) && HOLDS(dx, rows, inputs));
     float *groups = zeroed_groups(rows, inputs);
     size_t *live = malloc(outputs * sizeof *live);
-    int status = groups && live ? 0 : -1;
-    if (status == 0) DISPATCH(backward)(dy, weight, relu_output, dx, rows, inputs, outputs, groups, live);
+    Status status = groups && live ? DONE : NO_MEMORY;
+    if (status == DONE) DISPATCH(backward)(dy, weight, relu_output, dx, rows, inputs, outputs, groups, live);
     free(groups);
     free(live);
     return status;
@@ -80,19 +83,32 @@ static double cross_entropy(const float *logits, const int64_t *labels, float *g
     return loss / rows;
 }
 
-int differentiate_stack(const Layer *layers, size_t count, const float *model, const float *x, const int64_t *labels,
-                        size_t rows, double *loss) {
+static int layer_fits(const Layer *layer, const float *model, End model_end, size_t rows) {
+    return HOLDS(model, layer->weight) && (layer->bias < 0 || HOLDS(model, layer->bias)) &&
+           HOLDS(layer->dy, rows, layer->outputs) && HOLDS(layer->bias_gradient, layer->outputs);
+}
+
+/* `forward` and `backward` require the rest. */
+Status differentiate_stack(const Layer *layers, End layers_end, size_t count, const float *model, End model_end,
+                           const float *x, End x_end, const int64_t *labels, End labels_end, size_t rows,
+                           double *loss, End loss_end) {
+    REQUIRE(count && HOLDS(layers, count) && HOLDS(labels, rows) && HOLDS(loss, 1));
+    for (size_t at = 0; at < count; at++)
+        REQUIRE(layer_fits(layers + at, model, model_end, rows) && (!at || layers[at].inputs == layers[at - 1].outputs));
     const Layer *last = layers + count - 1;
-    for (size_t row = 0; row < rows; row++)
-        if ((uint64_t)labels[row] >= last->outputs) return -2;
-    for (const Layer *at = layers; at <= last; x = at++->y) {
+    if (!are_indexes(labels, rows, last->outputs)) return MALFORMED;
+    for (const Layer *at = layers; at <= last; x = at->y, x_end = at->y_end, at++) {
         const float *bias = at->bias < 0 ? NULL : model + at->bias;
-        if (forward(x, model + at->weight, bias, at->y, rows, at->inputs, at->outputs, at != last)) return -1;
+        Status status = forward(x, x_end, model + at->weight, model_end, bias, model_end, at->y, at->y_end, rows, at->inputs,
+                                at->outputs, at != last);
+        if (status) return status;
     }
     *loss = cross_entropy(last->y, labels, last->dy, rows, last->outputs);
     for (const Layer *at = last;; at--) {
         sum_rows(at->dy, at->bias_gradient, rows, at->outputs);
-        if (at == layers) return 0;
-        if (backward(at->dy, model + at->weight, at[-1].y, at[-1].dy, rows, at->inputs, at->outputs)) return -1;
+        if (at == layers) return DONE;
+        Status status = backward(at->dy, at->dy_end, model + at->weight, model_end, at[-1].y, at[-1].y_end, at[-1].dy,
+                                 at[-1].dy_end, rows, at->inputs, at->outputs);
+        if (status) return status;
     }
 }

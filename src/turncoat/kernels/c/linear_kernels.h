@@ -60,7 +60,7 @@ static void PER_ISA(forward)(const float *x, const float *weight, const float *b
         Vector vector;
         Register registers[REGISTERS];
     } Split;
-    Register(*passes)[(inputs + LANES - 1) / LANES][TILE_ROWS] = (void *)groups;
+    Register(*passes)[(inputs + LANES - 1) / LANES ?: 1][TILE_ROWS] = (void *)groups;
     for (size_t row = 0; row < rows; row++)
         for (size_t column = 0; column < inputs; column += LANES) {
             Split values = {v_load(x + row * inputs + column, MIN(LANES, inputs - column))};

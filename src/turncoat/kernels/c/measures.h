@@ -3,12 +3,14 @@
 struct block;
 
 /* (slices, rows) inner products with a point. */
-void products(const struct block *block, int64_t first, int64_t end, const float *point, double *out);
+Status products(const struct block *block, int64_t first, int64_t end, const float *point, End point_end,
+                double *out, End out_end);
 /* (slices, rows, 2): how many values are positive, and how many negative. */
-void count_signs(const struct block *block, int64_t first, int64_t end, double *out);
+Status count_signs(const struct block *block, int64_t first, int64_t end, double *out, End out_end);
 /* (rows, count) values at columns that are counted across the slices. `first` and `end` are rows here. */
-void pick_columns(const struct block *block, int64_t first, int64_t end, const int64_t *columns, int64_t count,
-                  float *out);
+Status pick_columns(const struct block *block, int64_t first, int64_t end, const int64_t *columns, End columns_end,
+                    int64_t count, float *out, End out_end);
 
 /* (rows, others): the inner product of each row of one matrix with each of another, both `depth` wide. */
-void multiply(const double *one, int64_t rows, const double *other, int64_t others, int64_t depth, double *out);
+Status multiply(const double *one, End one_end, int64_t rows, const double *other, End other_end, int64_t others,
+                int64_t depth, double *out, End out_end);

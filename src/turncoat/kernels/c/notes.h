@@ -5,6 +5,7 @@
  */
 #include "combine.h"
 #include "block.h"
+#include "notes_bounds.h"
 
 #define PRIME ((1ll << 61) - 1)
 

@@ -19,34 +19,41 @@ static double finest_inverse(const double *weights, int64_t rows, int64_t larges
     return largest > 1e-300 ? LEAST(INT16_MAX / largest, budget / sum) : 0;
 }
 
+/* As x86 converts it, also where a run has diverged. */
+static int32_t truncated(double value) { return fabs(value) < 0x1p31 ? (int32_t)value : INT32_MIN; }
+
 /* Rounds each slice's weights to multiples of about the finest unit, which keeps their total size. */
-void quantise(const double *weights, int64_t slices, int64_t rows, int64_t largest_value, int16_t *out,
-              double *units) {
+Status quantise(const double *weights, End weights_end, int64_t slices, int64_t rows, int64_t largest_value,
+                int16_t *out, End out_end, double *units, End units_end) {
+    REQUIRE(rows <= MOST_ROWS && largest_value > 0 && HOLDS(weights, slices, rows) && HOLDS(out, slices, rows) && HOLDS(units, slices));
     for (int64_t slice = 0; slice < slices; slice++, weights += rows, out += rows) {
         double total, inverse = finest_inverse(weights, rows, largest_value, &total);
         int64_t rounded_total = 0;
         for (int64_t row = 0; row < rows; row++) {
-            out[row] = (int16_t)(weights[row] * inverse + copysign(0.5, weights[row]));
+            out[row] = (int16_t)truncated(weights[row] * inverse + copysign(0.5, weights[row]));
             rounded_total += abs(out[row]);
         }
         units[slice] = rounded_total ? total / rounded_total : 0;
     }
+    return DONE;
 }
 
 /* Gives each slice's weights in its unit, with a fraction. `units` come in as wanted, and are raised to the finest.
  * An odd weight makes no ties, which would all be rounded upwards.
  */
-void quantise_for_grid(const double *weights, int64_t slices, int64_t rows, int64_t largest_value, int32_t *out,
-                       double *units) {
+Status quantise_for_grid(const double *weights, End weights_end, int64_t slices, int64_t rows, int64_t largest_value,
+                         int32_t *out, End out_end, double *units, End units_end) {
+    REQUIRE(rows <= MOST_ROWS && largest_value > 0 && HOLDS(weights, slices, rows) && HOLDS(out, slices, rows) && HOLDS(units, slices));
     for (int64_t slice = 0; slice < slices; slice++, weights += rows, out += rows) {
         double total, inverse = finest_inverse(weights, rows, largest_value, &total);
         if (units[slice] * inverse > 1) inverse = 1 / units[slice];
         for (int64_t row = 0; row < rows; row++) {
-            int32_t size = (int32_t)(fabs(weights[row]) * inverse * (1 << FRACTION_BITS)) | (weights[row] != 0);
+            int32_t size = truncated(fabs(weights[row]) * inverse * (1 << FRACTION_BITS)) | (weights[row] != 0);
             out[row] = weights[row] < 0 ? -size : size;
         }
         units[slice] = inverse ? 1 / inverse : 0;
     }
+    return DONE;
 }
 
 INLINE uint32_t dither_of(const int8_t *values, int count, uint32_t weight) {
@@ -69,8 +76,10 @@ INLINE void add_terms(const int8_t *restrict values, int count, int is_squared, 
 #if defined(__x86_64__)
 __attribute__((target_clones("avx2", "default")))
 #endif
-void old_sums(const struct block *block, int64_t first, int64_t end, const int32_t *weights, int64_t slices, int sets,
-              int has_fractions, uint32_t *out) {
+Status old_sums(const struct block *block, int64_t first, int64_t end, const int32_t *weights, End weights_end,
+                int64_t slices, int sets, int has_fractions, uint32_t *out, End out_end) {
+    REQUIRE(block_fits(block, first, end) && !block->is_float && end <= slices);
+    REQUIRE(HOLDS(weights, sets, slices, block->rows) && HOLDS(out, slices, sets, block->width));
     for (int64_t slice = first; slice < end; slice++)
         for (int64_t column = 0; column < block->width; column += CHUNK)
             for (int64_t row = 0; row < block->rows; row++) {
@@ -87,4 +96,5 @@ void old_sums(const struct block *block, int64_t first, int64_t end, const int32
                                   weight & 1 ? 1u << 31 : random, weight & 1 ? 0 : GOLDEN >> 32, sums);
                 }
             }
+    return DONE;
 }

@@ -3,11 +3,12 @@
 struct block;
 
 /* Each column's lowest and highest value. */
-void extremes(const struct block *block, int64_t first, int64_t end, float *lowest, float *highest);
+Status extremes(const struct block *block, int64_t first, int64_t end, float *lowest, End lowest_end, float *highest,
+                End highest_end);
 
 /* `count` subsets of the rows, as (slices, words, count) bits. A `stride` of 0 gives all slices the same. */
-int subset_means(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets,
-                 int64_t stride, int64_t count, float *out);
+Status subset_means(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets, End subsets_end,
+                    int64_t stride, int64_t count, float *out, End out_end);
 /* Of the block's rows, or of the means of `subsets` if they are given. */
-int middle_mean(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets,
-                int64_t stride, int64_t count, int64_t keep, int by_value, float *out);
+Status middle_mean(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets, End subsets_end,
+                   int64_t stride, int64_t count, int64_t keep, int by_value, float *out, End out_end);

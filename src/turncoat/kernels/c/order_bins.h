@@ -73,6 +73,7 @@ static int open_bins(struct bins *bins, const struct block *block, int64_t slice
 #endif
 
 typedef int8_t PER_ISA(bytes) __attribute__((vector_size(BYTE_LANES)));
+typedef uint8_t PER_ISA(wrapping_bytes) __attribute__((vector_size(BYTE_LANES)));
 
 /* In each column: the bin that holds a rank, and how many values lie below it and up to its end. */
 struct PER_ISA(edge) {
@@ -115,8 +116,7 @@ INLINE PER_ISA(bytes) PER_ISA(count_below)(PER_ISA(bytes) count, PER_ISA(bytes) 
     __asm__("vpaddb %2, %0, %0%{%1%}" : "+v"(count) : "Yk"(is_below), "v"(_mm512_set1_epi8(1)));
     return count;
 #else
-    typedef uint8_t wrapping __attribute__((vector_size(BYTE_LANES)));
-    return (PER_ISA(bytes))((wrapping)count - (wrapping)(keys < limit));
+    return (PER_ISA(bytes))((PER_ISA(wrapping_bytes))count - (PER_ISA(wrapping_bytes))(keys < limit));
 #endif
 }
 
@@ -164,8 +164,8 @@ INLINE void PER_ISA(count_keys_below)(const struct bins *bins, PER_ISA(bytes) li
         int64_t end = LEAST(row + COUNTED_AT_ONCE, bins->singles);
         for (; row + 4 <= end; row += 4) UNROLLED(k, 4) parts[k] = PER_ISA(count_below)(parts[k], keys[row + k], limit);
         for (; row < end; row++) parts[0] = PER_ISA(count_below)(parts[0], keys[row], limit);
-        PER_ISA(integers) sum = {0}; /* no byte carries */
-        UNROLLED(k, 4) sum += (PER_ISA(integers))parts[k];
+        PER_ISA(wrapping_bytes) sum = {0};
+        UNROLLED(k, 4) sum += (PER_ISA(wrapping_bytes))parts[k];
         EACH_LANE(k, BYTE_LANES) counts[k] += ((const uint8_t *)&sum)[k];
     }
 }
@@ -243,7 +243,7 @@ STAGE void PER_ISA(list_edges)(const struct bins *given, const PER_ISA(bytes) *v
         PER_ISA(bytes) hits = {0}; /* a bit for each of eight rows, for which there is room beyond the last */
         UNROLLED(k, 8) hits |= ((keys[k] == lows) | (keys[k] == highs)) & (values[k] != 0) & (int8_t)(1 << k);
         hits &= (int8_t)((1 << LEAST(8, bins.singles - first)) - 1);
-        for (uint64_t lanes; (lanes = PER_ISA(nonzero_lanes)(hits)); hits &= hits - 1) {
+        for (uint64_t lanes; (lanes = PER_ISA(nonzero_lanes)(hits)); hits &= (PER_ISA(bytes))((PER_ISA(wrapping_bytes))hits - 1)) {
             _Alignas(LINE_BYTES) uint8_t bits[BYTE_LANES];
             for (memcpy(bits, &hits, sizeof bits); lanes; lanes &= lanes - 1) {
                 size_t column = (unsigned)__builtin_ctzll(lanes), row = (unsigned)__builtin_ctz(bits[column]);

@@ -20,6 +20,7 @@ typedef uint16_t place;
 #define PLACE_BITS 16
 #define PLACE_BYTES 8
 #define PLACE_OF(index) ((place)((index) * (LANES * sizeof(float) / PLACE_BYTES)))
+_Static_assert(PLACE_OF(MOST_ROWS - 1) / PLACE_OF(1) == MOST_ROWS - 1, "each subset has a place");
 
 struct subsets {
     const uint32_t *words; /* (slices, words, count) */

@@ -27,6 +27,7 @@ typedef struct {
 typedef struct {
     const uint8_t *from;
     int64_t row;
+    Head head; /* as it was checked */
 } Place;
 
 typedef struct {
@@ -34,12 +35,25 @@ typedef struct {
     uint8_t *apart, *out;
     int64_t room, *offsets;
     const Place *places;
-    int status;
+    Status status;
 } Work;
 
-static int64_t longest_row(const struct packing *job) {
-    return sizeof(Head) + job->width * (job->kind == BYTES ? 1 : 4) + job->width / PACKED_RUN;
+static int value_bytes(int64_t kind) { return kind == BYTES ? 1 : 4; }
+
+static int rows_fit(const struct packing *job, int64_t first, int64_t end) {
+    int64_t width = job->width, size = value_bytes(job->kind);
+    Axis one = along(0, 1, 0);
+    if (!is_range(BYTES, job->kind, FLOATS) || !is_range(0, width, MOST_ROW_BYTES / size) || width % PACKED_RUN) return 0;
+    if (!is_range(first, end, INT32_MAX) || !REACHES(job->values, along(first, end, job->stride), one, width * size)) return 0;
+    return !job->like || (is_range(INTEGERS, job->like_kind, FLOATS) && HOLDS(job->like_rows, end) &&
+                          REACHES(job->like, picked(job->like_rows + first, end - first, job->like_stride), one, 4 * width));
 }
+
+static int64_t longest_row(const struct packing *job) {
+    return sizeof(Head) + (uint64_t)job->width * value_bytes(job->kind) + job->width / PACKED_RUN;
+}
+
+static int64_t grain(const struct packing *job) { return 1 + VALUES_PER_RUN / (job->width ?: 1); }
 
 int64_t row_room(const struct packing *job) { return longest_row(job) + ROW_SLACK; }
 
@@ -57,10 +71,13 @@ static int levels_pay(void) {
 #define KERNELS "packing_rows.h"
 #include "each_isa.h"
 
-void pack_rows(const struct packing *job, int64_t rows, uint8_t *apart, int64_t room, int64_t *offsets) {
-    spread(DISPATCH(pack_rows), &(Work){job, apart, NULL, room, offsets}, rows, 1 + VALUES_PER_RUN / job->width);
+Status pack_rows(const struct packing *job, int64_t rows, uint8_t *apart, End apart_end, int64_t room,
+                 int64_t *offsets, End offsets_end) {
+    REQUIRE(rows_fit(job, 0, rows) && room >= row_room(job) && HOLDS(apart, rows, room) && HOLDS(offsets, rows + 1));
+    spread(DISPATCH(pack_rows), &(Work){job, apart, NULL, room, offsets}, rows, grain(job));
     offsets[0] = 0;
     for (int64_t row = 0; row < rows; row++) offsets[row + 1] += offsets[row];
+    return DONE;
 }
 
 static void copy_rows(void *given, int64_t first, int64_t end) {
@@ -69,25 +86,32 @@ static void copy_rows(void *given, int64_t first, int64_t end) {
         memcpy(work->out + work->offsets[row], work->apart + row * work->room, work->offsets[row + 1] - work->offsets[row]);
 }
 
-void join_rows(int64_t rows, uint8_t *apart, int64_t room, int64_t *offsets, uint8_t *out) {
+Status join_rows(int64_t rows, uint8_t *apart, End apart_end, int64_t room,
+                 int64_t *offsets, End offsets_end, uint8_t *out, End out_end) {
+    REQUIRE(room > 0 && HOLDS(apart, rows, room) && HOLDS(offsets, rows + 1) && HOLDS(out, offsets[rows]));
+    for (int64_t row = 0; row < rows; row++)
+        REQUIRE(is_range(offsets[row], offsets[row + 1], INT64_MAX) && offsets[row + 1] - offsets[row] <= room);
     spread(copy_rows, &(Work){NULL, apart, out, room, offsets}, rows, 1 + 128 * VALUES_PER_RUN / room);
+    return DONE;
 }
 
-int unpack_rows(const struct packing *job, int64_t buffers, uint8_t **from, uint8_t **ends, const int64_t *firsts,
-                const int64_t *counts) {
+Status unpack_rows(const struct packing *job, struct packed *buffers, End buffers_end, int64_t count) {
+    REQUIRE(HOLDS(buffers, count) && rows_fit(job, 0, 0));
     int64_t rows = 0, found = 0;
-    for (int64_t at = 0; at < buffers; at++) rows += counts[at];
+    for (const struct packed *at = buffers; at < buffers + count; rows += at->end - at->first, at++)
+        REQUIRE(rows_fit(job, at->first, at->end));
     Place *places = malloc((rows + 1) * sizeof *places);
-    for (int64_t at = 0; places && at < buffers; at++)
-        for (int64_t row = firsts[at]; row < firsts[at] + counts[at] && ends[at] - from[at] >= (int64_t)sizeof(Head); row++) {
+    if (!places) return NO_MEMORY;
+    for (struct packed *at = buffers; at < buffers + count; at++)
+        for (int64_t row = at->first; row < at->end && HOLDS(at->bytes, sizeof(Head)); row++) {
             Head head;
-            memcpy(&head, from[at], sizeof head);
-            if (head.size < sizeof head || head.size > ends[at] - from[at]) break;
-            places[found++] = (Place){from[at], row};
-            from[at] += head.size;
+            memcpy(&head, at->bytes, sizeof head);
+            if (head.size < sizeof head || !HOLDS(at->bytes, head.size)) break;
+            places[found++] = (Place){at->bytes, row, head};
+            at->bytes += head.size;
         }
-    Work work = {job, .places = places, .status = found < rows ? -1 : 0};
-    if (!work.status) spread(DISPATCH(unpack_rows), &work, rows, 1 + VALUES_PER_RUN / job->width);
+    Work work = {job, .places = places, .status = found < rows ? MALFORMED : DONE};
+    if (!work.status) spread(DISPATCH(unpack_rows), &work, rows, grain(job));
     free(places);
     return work.status;
 }

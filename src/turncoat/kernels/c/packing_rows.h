@@ -102,8 +102,7 @@ static void PER_ISA(pack_rows)(void *given, int64_t first, int64_t end) {
 }
 
 INLINE int PER_ISA(unpack_row)(const struct packing *job, Place place) {
-    Head head;
-    memcpy(&head, place.from, sizeof head);
+    Head head = place.head;
     const uint8_t *from = place.from + sizeof head, *end = place.from + head.size;
     if (head.exponent == AS_THEY_ARE) {
         if (job->kind != FLOATS || end - from != job->width * (int64_t)sizeof(float)) return -1;
@@ -129,5 +128,5 @@ static void PER_ISA(unpack_rows)(void *given, int64_t first, int64_t end) {
     Work *work = given;
     const struct packing job = *work->job;
     for (int64_t at = first; at < end; at++)
-        if (PER_ISA(unpack_row)(&job, work->places[at])) work->status = -1;
+        if (PER_ISA(unpack_row)(&job, work->places[at])) work->status = MALFORMED;
 }

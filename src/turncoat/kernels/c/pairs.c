@@ -23,17 +23,22 @@ static void spread_pairs(const int64_t *among, int64_t rows, double *pairs) {
         }
 }
 
-int pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs) {
+Status pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs, End pairs_end) {
+    REQUIRE(block_fits(block, first, end) && HOLDS(pairs, pair_index(block->rows, 0)));
+    if (first == end) return memset(pairs, 0, pair_index(block->rows, 0) * sizeof *pairs), DONE;
     struct distinct distinct = find_distinct(block, first, end);
-    if (!distinct.among) return -1;
+    if (!distinct.among) return NO_MEMORY;
     memset(pairs, 0, pair_index(distinct.block.rows, 0) * sizeof *pairs);
     int failed = DISPATCH(add_pair_distances)(&distinct.block, first, end, pairs);
     if (!failed && fine && block->is_float) failed = DISPATCH(redo_far_pairs)(&distinct.block, first, end, pairs);
     if (distinct.block.rows < block->rows) spread_pairs(distinct.among, block->rows, pairs);
     free(distinct.among);
-    return failed;
+    return failed ? NO_MEMORY : DONE;
 }
 
-void mark_nearest(const double *matrix, int64_t rows, int64_t count, uint8_t *marks, double *sums) {
+Status mark_nearest(const double *matrix, End matrix_end, int64_t rows, int64_t count, uint8_t *marks, End marks_end,
+                    double *sums, End sums_end) {
+    REQUIRE(count > 0 && count <= rows && HOLDS(matrix, rows, rows) && HOLDS(marks, rows, rows) && HOLDS(sums, rows));
     DISPATCH(mark_nearest)(matrix, rows, count, marks, sums);
+    return DONE;
 }

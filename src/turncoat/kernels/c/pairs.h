@@ -2,8 +2,9 @@
 
 struct block;
 
-int pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs);
-void unfold(const double *pairs, int64_t rows, double *matrix);
-void mark_nearest(const double *matrix, int64_t rows, int64_t count, uint8_t *marks, double *sums);
-int select_in_turn(const double *matrix, const int64_t *order, int64_t rows, int64_t neighbours,
-                   int64_t count, uint8_t *chosen);
+Status pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs, End pairs_end);
+Status unfold(const double *pairs, End pairs_end, int64_t rows, double *matrix, End matrix_end);
+Status mark_nearest(const double *matrix, End matrix_end, int64_t rows, int64_t count, uint8_t *marks, End marks_end,
+                    double *sums, End sums_end);
+Status select_in_turn(const double *matrix, End matrix_end, const int64_t *order, End order_end, int64_t rows,
+                      int64_t neighbours, int64_t count, uint8_t *chosen, End chosen_end);

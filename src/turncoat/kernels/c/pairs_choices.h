@@ -1,11 +1,13 @@
 /* The small decisions on a matrix of squared distances. They need no vector instructions. */
 
-void unfold(const double *pairs, int64_t rows, double *matrix) {
+Status unfold(const double *pairs, End pairs_end, int64_t rows, double *matrix, End matrix_end) {
+    REQUIRE(HOLDS(matrix, rows, rows) && HOLDS(pairs, pair_index(rows, 0)));
     for (int64_t i = 0; i < rows; i++) {
         memcpy(matrix + i * rows, pairs + pair_index(i, 0), i * sizeof(double));
         matrix[i * rows + i] = 0;
         for (int64_t j = i + 1; j < rows; j++) matrix[i * rows + j] = pairs[pair_index(j, i)];
     }
+    return DONE;
 }
 
 /* A row's window is the start of its distances in order, less the rows already chosen. Its score is
@@ -35,13 +37,24 @@ static void shrink(struct window *window, int64_t rank, double distance, const u
     window->score -= distance;
 }
 
+static int is_permutation(const int64_t *order, int64_t rows) {
+    uint8_t is_seen[MOST_ROWS];
+    memset(is_seen, 0, rows);
+    for (int64_t rank = 0; rank < rows; rank++)
+        if (!is_index(order[rank], rows) || is_seen[order[rank]]++) return 0;
+    return 1;
+}
+
 /* Chooses `count` rows, each Krum's winner among those left, with one neighbour fewer each time.
  * `order` sorts each row of `matrix`. How it breaks ties makes no difference.
  */
-int select_in_turn(const double *matrix, const int64_t *order, int64_t rows, int64_t neighbours,
-                   int64_t count, uint8_t *chosen) {
+Status select_in_turn(const double *matrix, End matrix_end, const int64_t *order, End order_end, int64_t rows,
+                      int64_t neighbours, int64_t count, uint8_t *chosen, End chosen_end) {
+    REQUIRE(rows <= MOST_ROWS && is_index(neighbours, rows) && count <= rows && HOLDS(chosen, rows));
+    REQUIRE(HOLDS(matrix, rows, rows) && HOLDS(order, rows, rows));
+    for (int64_t i = 0; i < rows; i++) REQUIRE(is_permutation(order + i * rows, rows));
     struct window *windows = allocate(rows * (sizeof *windows + rows * sizeof(uint16_t)));
-    if (!windows) return -1;
+    if (!windows) return NO_MEMORY;
     uint16_t *ranks = (uint16_t *)(windows + rows);
     for (int64_t i = 0; i < rows; i++) chosen[i] = 0;
     for (int64_t i = 0; i < rows; i++) {
@@ -63,5 +76,5 @@ int select_in_turn(const double *matrix, const int64_t *order, int64_t rows, int
         }
     }
     free(windows);
-    return 0;
+    return DONE;
 }

@@ -10,7 +10,7 @@ static int64_t PER_ISA(smallest_key)(const int64_t *keys, int64_t size, int64_t 
             int64_t is_within = keys[k] <= middle, candidate = keys[k] & -is_within;
             within += is_within;
             below = candidate > below ? candidate : below;
-            gap_above = LEAST(gap_above, (uint64_t)(keys[k] - middle - 1)); /* wraps for those within */
+            gap_above = LEAST(gap_above, (uint64_t)keys[k] - middle - 1); /* wraps for those within */
         }
         if (within == count) return below;
         if (within > count) high = below;
@@ -26,8 +26,9 @@ static void PER_ISA(mark_nearest)(const double *matrix, int64_t rows, int64_t co
         int64_t farthest = PER_ISA(smallest_key)(keys, rows, count);
         int marked = 0;
         for (int64_t j = 0; j < rows; j++) marked += marks[j] = keys[j] <= farthest;
-        for (int64_t j = rows - 1; marked > count; j--)
+        for (int64_t j = rows - 1; marked > count && j >= 0; j--)
             if (keys[j] == farthest) marks[j] = 0, marked--;
+        for (int64_t j = rows - 1; marked > count; j--) marked -= marks[j], marks[j] = 0; /* those with a sign, as a NaN may have */
         double sum = 0;
         for (int64_t j = 0; j < rows; j++) {
             int64_t bits = keys[j] & -(int64_t)marks[j];

@@ -18,6 +18,7 @@ static inline double PER_ISA(round_point)(const float *point, int64_t width, int
     }
     float largest;
     memcpy(&largest, &largest_bits, sizeof largest);
+    if (!isfinite(largest)) return memset(rounded, 0, width * sizeof *rounded), *squares = 0, largest; /* no distance is a number */
     double inverse = largest > 0 ? INT16_MAX / (double)largest : 0;
     int64_t sum = 0;
     for (int64_t k = 0; k < width; k++) {

@@ -8,6 +8,7 @@
 #define DITHER_STRIDE 0x9e3779b9u
 #define GROUP_STRIDE 0x6a09e667u
 #define MOST_SHIFT 16
+#define MOST_INPUTS (1 << 19) /* whose total that shift still brings into 32 bits */
 #define LOW_BITS 8 /* of a weight, which is multiplied in two parts */
 
 void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
@@ -98,7 +99,8 @@ struct summary {
 
 struct addings {
     struct adding **jobs;
-    int64_t count, first;
+    int64_t count, first, most_rows;
+    Status status;
 };
 
 struct measuring {
@@ -107,7 +109,7 @@ struct measuring {
     const int64_t *borders;
     int64_t runs;
     double *out;
-    int status;
+    Status status;
 };
 
 struct page_work {
@@ -129,20 +131,66 @@ struct checksumming {
 
 static int64_t grain(int64_t values) { return 1 + VALUES_PER_RUN / (values + 1); }
 
-void find_largest(struct adding *job) {
+static int rows_fit(const struct rows *rows) {
+    int64_t count = rows->count, slices = rows->slices;
+    if (slices < 0 || count > MOST_ROWS || rows->width < 0 || rows->width % LINE_BYTES) return 0;
+    return HOLDS(rows->slots, count) && HOLDS(rows->scale_slots, count) &&
+           REACHES(rows->values, along(0, slices, rows->slice_stride), picked(rows->slots, count, rows->slot_stride), rows->width) &&
+           REACHES(rows->scales, along(0, slices, rows->scale_slice_stride), picked(rows->scale_slots, count, rows->scale_slot_stride),
+                   rows->has_double_scales ? sizeof(double) : sizeof(float));
+}
+
+static int weights_fit(const struct adding *job) {
+    int64_t count = job->rows->count, slices = job->rows->slices;
+    return (job->sets == 1 || job->sets == 2) && (!job->weight_stride || job->weight_stride == count) &&
+           HOLDS(job->weights, job->weight_stride ? slices : 1, count) && HOLDS(job->largest, job->sets, slices);
+}
+
+static int checks_fit(const struct adding *job) {
+    const struct rows *rows = job->rows;
+    const struct notebook *book = job->notebook;
+    return notebook_fits(book) && book->slices == rows->slices &&
+           (!rows->count || has_page(book, picked(rows->slots, rows->count, 0).highest)) &&
+           HOLDS(job->checksum_keys, job->sets, rows->width) && HOLDS(job->checksums, rows->slices) && HOLDS(job->is_wrong, rows->slices);
+}
+
+static int adding_fits(const struct adding *job) {
+    int64_t sets = job->sets, slices = job->rows->slices;
+    return rows_fit(job->rows) && weights_fit(job) && HOLDS(job->groups, job->rows->count) &&
+           is_range(0, job->inputs, MOST_INPUTS) && is_range(0, job->leading, slices) &&
+           HOLDS(job->coarsest, sets, slices) && HOLDS(job->units, sets, slices) &&
+           HOLDS(job->sums, slices, sets, job->rows->width) && (!job->notebook || checks_fit(job));
+}
+
+Status find_largest(struct adding *job) {
+    REQUIRE(rows_fit(job->rows) && weights_fit(job));
     spread(DISPATCH(find_largest), job, job->rows->slices, LANES * grain(128 * LANES * job->rows->count));
+    return DONE;
 }
 
-void summarise_scales(const struct rows *rows, int32_t *out) {
+Status summarise_scales(const struct rows *rows, int32_t *out, End out_end) {
+    REQUIRE(rows_fit(rows) && HOLDS(out, 2, rows->slices));
     spread(DISPATCH(summarise_scales), &(struct summary){rows, out}, rows->slices, LANES * grain(128 * LANES * rows->count));
+    return DONE;
 }
 
-void add_up(struct adding **jobs, int64_t job_count, int64_t first, int64_t count) {
+Status add_up(struct adding **jobs, End jobs_end, int64_t job_count, int64_t first, int64_t end) {
+    REQUIRE(job_count > 0 && HOLDS(jobs, job_count));
+    for (int64_t at = 0; at < job_count; at++) REQUIRE(adding_fits(jobs[at]) && is_range(first, end, jobs[at]->rows->slices));
     const struct rows *rows = jobs[0]->rows;
-    spread(DISPATCH(add_up), &(struct addings){jobs, job_count, first}, count, grain((rows->count + 8) * rows->width));
+    struct addings all = {jobs, job_count, first};
+    for (int64_t at = 0; at < job_count; at++)
+        if (jobs[at]->rows->count > all.most_rows) all.most_rows = jobs[at]->rows->count;
+    spread(DISPATCH(add_up), &all, end - first, grain((rows->count + 8) * rows->width));
+    return all.status;
 }
 
-int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out) {
+Status measure_twice(const struct rows *rows, const float *point, End point_end, const int64_t *borders, End borders_end,
+                     int64_t runs, double *out, End out_end) {
+    REQUIRE(rows_fit(rows) && IS_NULL_OR_HOLDS(point, rows->slices, rows->width) && HOLDS(out, 2, runs, rows->count));
+    REQUIRE(HOLDS(borders, runs + 1));
+    for (int64_t run = 0; run < runs; run++) REQUIRE(is_range(borders[run], borders[run + 1], rows->slices));
+    if (!runs) return DONE;
     struct measuring job = {rows, point, borders, runs, out};
     spread(DISPATCH(measure_twice), &job, runs, grain((rows->count + 8) * rows->width * rows->slices / runs));
     return job.status;
@@ -163,27 +211,40 @@ static void copy_pieces(void *given, int64_t first, int64_t end) {
     }
 }
 
-void copy_slice(const struct rows *rows, int64_t slice, int8_t *out) {
+Status copy_slice(const struct rows *rows, int64_t slice, int8_t *out, End out_end) {
+    REQUIRE(rows_fit(rows) && is_index(slice, rows->slices) && HOLDS(out, rows->count, rows->width + SCALE_ROOM));
     spread(copy_pieces, &(struct copying){rows, slice, out}, rows->count, grain(2 * rows->width));
+    return DONE;
 }
 
-void round_for_notes(const struct notebook *book) {
+Status round_for_notes(const struct notebook *book) {
+    REQUIRE(notebook_fits(book) && book->point);
     spread(DISPATCH(round_for_notes), &(struct page_work){book}, book->slices, grain(8 * book->width));
+    return DONE;
 }
 
-void check_rounded(const struct notebook *book, uint8_t *is_wrong) {
+Status check_rounded(const struct notebook *book, uint8_t *is_wrong, End is_wrong_end) {
+    REQUIRE(notebook_fits(book) && book->point && HOLDS(is_wrong, book->slices));
     spread(DISPATCH(check_rounded), &(struct page_work){book, .is_wrong = is_wrong}, book->slices, grain(8 * book->width));
+    return DONE;
 }
 
-void fill_page(const struct notebook *book, int64_t slot) {
-    double by_stripe[MOST_STRIPES][2];
+Status fill_page(const struct notebook *book, int64_t slot) {
+    REQUIRE(notebook_fits(book) && has_page(book, slot));
+    double (*by_stripe)[2] = malloc(book->stripes * sizeof *by_stripe);
+    if (!by_stripe) return NO_MEMORY;
     struct page_work job = {book, slot, by_stripe};
     spread(DISPATCH(fill_stripes), &job, book->stripes, grain(2 * book->input_bytes / book->stripes));
     Noting noting = {book, page_of(book, slot)};
     for (int64_t stripe = 0; stripe < book->stripes; stripe++) UNROLLED(way, 2) noting.distances[way] += by_stripe[stripe][way];
     close_page(&noting);
+    free(by_stripe);
+    return DONE;
 }
 
-void checksums(const int32_t *values, int64_t rows, int64_t width, const uint64_t *keys, uint64_t *out) {
+Status checksums(const int32_t *values, End values_end, int64_t rows, int64_t width, const uint64_t *keys, End keys_end,
+                 uint64_t *out, End out_end) {
+    REQUIRE(HOLDS(values, rows, width) && HOLDS(keys, width) && HOLDS(out, rows));
     spread(DISPATCH(checksums), &(struct checksumming){values, width, keys, out}, rows, grain(4 * width));
+    return DONE;
 }

@@ -3,7 +3,6 @@
 extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64_t);
 
 #define LARGEST_GROUP 8
-#define MOST_STRIPES 256
 #define SCALE_ROOM 64
 #define SPAN 1024 /* columns that share the keys */
 #define SUM_KEYS 2
@@ -11,12 +10,12 @@ extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64
 
 /* Strides count bytes. */
 struct rows {
-    const char *values;
+    const char *values, *values_end, *values_start;
     int64_t slice_stride, slot_stride;
-    const int64_t *slots;
-    const char *scales;
+    const int64_t *slots, *slots_end;
+    const char *scales, *scales_end, *scales_start;
     int64_t scale_slice_stride, scale_slot_stride;
-    const int64_t *scale_slots;
+    const int64_t *scale_slots, *scale_slots_end;
     int has_double_scales;
     int64_t slices, count, width;
 };
@@ -34,51 +33,53 @@ struct page {
 
 /* A page for each slot of the inputs, and what to write there. */
 struct notebook {
-    const uint8_t *inputs;
-    char *pages;
+    const uint8_t *inputs, *inputs_end;
+    uint8_t *pages, *pages_end;
     int64_t input_bytes, page_bytes, scales_bytes, slices, width, stripes, tag;
     int key_count;
-    const struct keys *keys;
-    const float *point; /* or null for no distances */
-    int16_t *rounded;
-    double *units;
-    int64_t *squares;
+    const struct keys *keys, *keys_end;
+    const float *point, *point_end; /* or null for no distances */
+    int16_t *rounded, *rounded_end;
+    double *units, *units_end;
+    int64_t *squares, *squares_end;
 };
 
 struct adding {
     const struct rows *rows;
-    const int64_t *groups;
-    const double *weights;
+    const int64_t *groups, *groups_end;
+    const double *weights, *weights_end;
     int64_t weight_stride; /* from slice to slice, in weights */
     int64_t inputs;        /* on all machines */
     int sets;              /* the second is of squares. The next three are (sets, slices) */
-    double *largest;
-    const double *coarsest;
-    double *units;
-    int32_t *sums;
+    double *largest, *largest_end;
+    const double *coarsest, *coarsest_end;
+    double *units, *units_end;
+    int32_t *sums, *sums_end;
     int64_t leading; /* the slice whose sums come first. Those before it follow the last */
 
     const struct notebook *notebook; /* or null for no check */
-    const uint64_t *checksum_keys;
-    uint64_t *checksums;
-    uint8_t *is_wrong;
+    const uint64_t *checksum_keys, *checksum_keys_end;
+    uint64_t *checksums, *checksums_end;
+    uint8_t *is_wrong, *is_wrong_end;
 };
 
 /* (2, slices): the bits of the largest scale as a float32, and the total of all scales' upper 16. */
-void summarise_scales(const struct rows *rows, int32_t *out);
-void find_largest(struct adding *job);
+Status summarise_scales(const struct rows *rows, int32_t *out, End out_end);
+Status find_largest(struct adding *job);
 /* Jobs on the same rows, in one reading of those. Only `count` of their sums are made, from the `first` on. */
-void add_up(struct adding **jobs, int64_t job_count, int64_t first, int64_t count);
-/* (2, runs, count): the squared distances over each run of slices, by two kernels. -1 if it cannot allocate. */
-int measure_twice(const struct rows *rows, const float *point, const int64_t *borders, int64_t runs, double *out);
+Status add_up(struct adding **jobs, End jobs_end, int64_t job_count, int64_t first, int64_t end);
+/* (2, runs, count): the squared distances over each run of slices, by two kernels. */
+Status measure_twice(const struct rows *rows, const float *point, End point_end, const int64_t *borders, End borders_end,
+                     int64_t runs, double *out, End out_end);
 
 /* Each piece of a slice to a row of `out`, which has SCALE_ROOM more bytes for its float scale. */
-void copy_slice(const struct rows *rows, int64_t slice, int8_t *out);
+Status copy_slice(const struct rows *rows, int64_t slice, int8_t *out, End out_end);
 
-void round_for_notes(const struct notebook *book);
+Status round_for_notes(const struct notebook *book);
 /* Rounds the point again, and marks the slices that differ. */
-void check_rounded(const struct notebook *book, uint8_t *is_wrong);
-void fill_page(const struct notebook *book, int64_t slot);
+Status check_rounded(const struct notebook *book, uint8_t *is_wrong, End is_wrong_end);
+Status fill_page(const struct notebook *book, int64_t slot);
 
 /* For each of `rows` rows, the sum of its `width` values times the keys, modulo 2^64. */
-void checksums(const int32_t *values, int64_t rows, int64_t width, const uint64_t *keys, uint64_t *out);
+Status checksums(const int32_t *values, End values_end, int64_t rows, int64_t width, const uint64_t *keys, End keys_end,
+                 uint64_t *out, End out_end);

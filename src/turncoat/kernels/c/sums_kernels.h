@@ -138,12 +138,12 @@ __attribute__((noinline)) static void PER_ISA(check_prints)(const struct adding 
     for (int key = 0; key < KEYS; key++) job->is_wrong[slice] |= prints[key] % PRIME != 0;
 }
 
-INLINE void PER_ISA(add_slice)(const struct adding *job, int sets, int64_t slice) {
+/* `groups` has room for one for each row. */
+INLINE void PER_ISA(add_slice)(const struct adding *job, int sets, int64_t slice, Terms *restrict groups) {
     const struct rows *rows = job->rows;
     _Alignas(LINE_BYTES) int32_t rounded[2][TILE], rests[2][TILE], ordered[TILE];
     Grid grids[2] = {{0}};
     UNROLLED(set, sets) job->units[set * rows->slices + slice] = (grids[set] = grid_of(job, set, slice)).unit;
-    Terms groups[rows->count + 1];
     int64_t used = 0, width = rows->width, place = (slice + rows->slices - job->leading) % rows->slices;
     for (int64_t row = 0; row < rows->count; used += groups[used].pairs > 0) groups[used] = terms_of(job, grids, slice, &row);
 
@@ -167,13 +167,16 @@ INLINE void PER_ISA(add_slice)(const struct adding *job, int sets, int64_t slice
 }
 
 static void PER_ISA(add_up)(void *given, int64_t first, int64_t end) {
-    const struct addings *all = given;
+    struct addings *all = given;
+    Terms *groups = allocate(all->most_rows * sizeof *groups);
+    if (!groups) return (void)(all->status = NO_MEMORY);
     for (int64_t place = first; place < end; place++)
         for (int64_t at = 0; at < all->count; at++) {
             const struct adding *job = all->jobs[at];
             int64_t slice = (job->leading + all->first + place) % job->rows->slices;
-            job->sets == 1 ? PER_ISA(add_slice)(job, 1, slice) : PER_ISA(add_slice)(job, 2, slice);
+            job->sets == 1 ? PER_ISA(add_slice)(job, 1, slice, groups) : PER_ISA(add_slice)(job, 2, slice, groups);
         }
+    free(groups);
 }
 
 static void PER_ISA(measure_twice)(void *given, int64_t first, int64_t end) {
@@ -182,7 +185,7 @@ static void PER_ISA(measure_twice)(void *given, int64_t first, int64_t end) {
     int64_t width = rows->width, squares[2] = {0};
     int16_t *rounded = allocate(2 * width * sizeof *rounded);
     double units[2] = {0};
-    if (!rounded) return (void)(job->status = -1);
+    if (!rounded) return (void)(job->status = NO_MEMORY);
     memset(rounded, 0, 2 * width * sizeof *rounded);
     for (int64_t run = first; run < end; run++)
         for (int64_t slice = job->borders[run]; slice < job->borders[run + 1]; slice++) {

@@ -17,14 +17,13 @@ static Line *line_at(Board *board, int index) {
 }
 
 /* The memory of an array, which stays where it is while the array lives. None gives null. */
-static int find_memory(PyObject *array, int flags, size_t bytes, void *pointer) {
+static int find_memory(PyObject *array, int flags, void *pointer, void *end) {
     Py_buffer view;
     if (array == Py_None) return 1;
     if (PyObject_GetBuffer(array, &view, flags)) return 0;
-    *(void **)pointer = view.buf;
-    if ((size_t)view.len < bytes) PyErr_Format(PyExc_ValueError, "an array has %zd bytes, not %zu", view.len, bytes);
+    *(char **)pointer = view.buf, *(char **)end = (char *)view.buf + view.len;
     PyBuffer_Release(&view);
-    return !PyErr_Occurred();
+    return 1;
 }
 
 static void release(Call *call) {
@@ -91,13 +90,14 @@ static PyObject *board_ask(PyObject *module, PyObject *arguments) {
         return NULL;
     if (given.claim && (given.claim_bytes < HASH_BYTES || given.claim_bytes > MAX_CLAIM_BYTES || (unsigned)given.kind >= KINDS))
         return PyErr_Format(PyExc_ValueError, "not a claim");
-    if (!find_memory(shape, PyBUF_SIMPLE, sizeof(Shape), &given.check.shape)) return NULL;
-    if (given.check.shape) {
-        size_t bytes = given.check.shape->scales_bytes + given.check.shape->slices * given.check.shape->piece_bytes;
-        if (!find_memory(source, PyBUF_SIMPLE, bytes, &given.check.source) ||
-            !find_memory(copy, PyBUF_WRITABLE, bytes, &given.check.copy))
-            return NULL;
-    }
+    Check *check = &given.check;
+    End shape_end = NULL;
+    if (!find_memory(shape, PyBUF_SIMPLE, &check->shape, &shape_end) ||
+        !find_memory(source, PyBUF_SIMPLE, &check->source, &check->source_end) ||
+        !find_memory(copy, PyBUF_WRITABLE, &check->copy, &check->copy_end))
+        return NULL;
+    if (check->source && !(check->shape && check->shape + 1 == shape_end && check_fits(check)))
+        return PyErr_Format(PyExc_ValueError, "an input's bytes, or those for its copy, are not what its shape needs");
     given.arguments = Py_NewRef(arguments);
     pthread_mutex_lock(&line->lock);
     Call **end = &line->calls;
@@ -200,8 +200,26 @@ static PyObject *board_collect(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *address_of(PyObject *module, PyObject *array) {
-    void *address = NULL;
-    return find_memory(array, PyBUF_SIMPLE, 0, &address) ? PyLong_FromVoidPtr(address) : NULL;
+    void *address = NULL, *end;
+    return find_memory(array, PyBUF_SIMPLE, &address, &end) ? PyLong_FromVoidPtr(address) : NULL;
+}
+
+static PyObject *pack_answer(PyObject *module, PyObject *arguments) {
+    unsigned long long number;
+    const char *result, *signature, *error;
+    Py_ssize_t result_bytes, signature_bytes, error_bytes;
+    double loss;
+    int is_finite;
+    if (!PyArg_ParseTuple(arguments, "Ky#y#dpy#", &number, &result, &result_bytes, &signature, &signature_bytes, &loss,
+                          &is_finite, &error, &error_bytes))
+        return NULL;
+    if (sizeof(Answer) + error_bytes > MAX_ANSWER_BYTES) return PyErr_Format(PyExc_ValueError, "an answer's error is too long");
+    Answer head = {number, .loss = loss, .is_finite = is_finite, .error_bytes = error_bytes};
+    memcpy(head.result, result, Py_MIN(result_bytes, HASH_BYTES));
+    memcpy(head.signature, signature, Py_MIN(signature_bytes, SIGNATURE_BYTES));
+    char frame[MAX_ANSWER_BYTES];
+    memcpy(mempcpy(frame, &head, sizeof head), error, error_bytes);
+    return PyBytes_FromStringAndSize(frame, sizeof head + error_bytes);
 }
 
 static PyMethodDef functions[] = {
@@ -215,6 +233,7 @@ static PyMethodDef functions[] = {
     {"withdraw", board_withdraw, METH_VARARGS},
     {"collect", board_collect, METH_VARARGS},
     {"address_of", address_of, METH_O},
+    {"pack_answer", pack_answer, METH_VARARGS},
     {NULL},
 };
 

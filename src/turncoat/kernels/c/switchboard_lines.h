@@ -13,7 +13,10 @@
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 
+#include "bounds.h"
 #include "examine.h"
+#include "sums.h"
+#include "examine_bounds.h"
 
 #define HASH_BYTES 32
 #define SIGNATURE_BYTES 64
@@ -28,7 +31,7 @@
 #define SAVED_REQUESTS 3       /* whose share of them can be saved up, beside that of the open ones */
 #define JUNK_PAUSE_NS 1000000  /* so that junk is read in bulk */
 
-/* As `encode_answer` in worker/frames.py writes it. */
+/* A frame from a child process, which makes it with `pack_answer`. */
 typedef struct __attribute__((packed)) {
     uint64_t number;
     uint8_t result[HASH_BYTES], signature[SIGNATURE_BYTES];
@@ -70,7 +73,7 @@ typedef struct {
     _Atomic int64_t flood_frame_ns;
     const uint8_t *keys; /* one for each line */
     int (*open_signed)(uint8_t *, unsigned long long *, const uint8_t *, unsigned long long, const uint8_t *);
-    int (*examine)(Check *);
+    Status (*examine)(Check *);
 
     pthread_mutex_t lock;
     Line *asked, **asked_end; /* lines with something to send, until the next flush */
