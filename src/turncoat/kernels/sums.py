@@ -59,7 +59,8 @@ class Rows:
 
     def scales(self) -> Array:
         """(slices, count), as a copy."""
-        return np.take(*self._scales, axis=1)
+        scales, slots = self._scales
+        return np.ascontiguousarray(scales[:, slots])  # `np.take` would first copy those of all slots
 
     def summarise_scales(self) -> Integers:
         """(2, slices): the bits of the largest scale as a float32, and the total of all scales' upper 16."""
