@@ -33,7 +33,7 @@ def own_file(path):
     return path
 
 
-@pytest.mark.parametrize("name", ["runs/first", "logs/2026", "etcd/member"])
+@pytest.mark.parametrize("name", ["runs/first", "logs/2026", "etcd/member", "runs/1-20261130"])
 def test_a_node_refuses_a_folder_with_files_that_it_would_take_for_its_own(tmp_path, name):
     file, mine = write_local_cluster(tmp_path, 1), own_file(tmp_path / name / "notes")
     said = Lasting(tmp_path).turncoat("node", "--cluster", file, "--folder", tmp_path, code=2)
@@ -45,8 +45,9 @@ def test_a_node_leaves_alone_what_is_put_in_its_folder_later_and_up_leaves_the_n
     cluster, disk = Lasting(tmp_path), tmp_path / "disk"
     file = write_local_cluster(cluster.out, 1)
     before = file.read_bytes()
+    names = "runs/first", "logs/2026", "runs/1-20261130", "logs/17-9c41be07"
     with running_node(cluster, disk):
-        mine = [own_file(disk / name / "notes") for name in ("runs/first", "logs/2026")]
+        mine = [own_file(disk / name / "notes") for name in names]
         mine.append(own_file(disk / "runs/7-0123abcd/machines/notes"))
         stale = own_file(disk / "logs/7-0123abcd/host.log")
         try:

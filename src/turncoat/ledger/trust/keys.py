@@ -5,10 +5,11 @@ Every write is safe to interrupt: `write_keys` completes whatever it finds.
 
 import secrets
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
 from turncoat.ledger.errors import ClusterError
-from turncoat.system.files import make_folder, write_atomically
+from turncoat.system.files import PARTIAL_SUFFIX, make_folder, write_atomically
 
 KEYS_FOLDER = "keys"
 TOKEN_FILE = "admin.token"  # beside it, if `up` made the cluster
@@ -49,6 +50,13 @@ def write_keys(folder: Path, addresses: Collection[str]) -> bool:
     from turncoat.ledger.trust import certificates  # slow to import, and hosts never need it
 
     secret_file, https = folder / SECRET_NAME, folder / HTTPS_NAME
+    if not (secret_file.exists() or (folder / ROTATED_NAME).exists()) and any(
+        path.is_file() for path in folder.glob("[!.]*")
+    ):
+        raise ClusterError(
+            f"{folder} has files but no `{SECRET_NAME}`, so it may be another program's. "
+            "Move it away, or put the cluster's secret back"
+        )
     secret = read_secret(secret_file) if secret_file.exists() else write_secret(secret_file)
     folder.chmod(0o700)
     issued = certificates.for_machines(secret, addresses)
@@ -62,6 +70,16 @@ def write_keys(folder: Path, addresses: Collection[str]) -> bool:
     write_atomically(folder / BROWSERS_CA_NAME, issued.authority)
     write_atomically(https, issued.certificate + issued.key, mode=PRIVATE)
     return True
+
+
+def remove_keys(folder: Path) -> None:
+    """Only what `write_keys` wrote. The secret goes last, since it shows whose the others are."""
+    if (folder / SECRET_NAME).exists():
+        for name in (KEY_NAME, MACHINES_CA_NAME, CERT_NAME, BROWSERS_CA_NAME, HTTPS_NAME, SECRET_NAME):
+            for path in (*folder.glob(f".{name}.*{PARTIAL_SUFFIX}"), folder / name):
+                path.unlink(missing_ok=True)
+        with suppress(OSError):
+            folder.rmdir()
 
 
 def retire_secret(folder: Path) -> None:

@@ -20,6 +20,7 @@ from turncoat.ledger.trust.keys import (
     ROTATED_NAME,
     SECRET_NAME,
     read_secret,
+    remove_keys,
     retired_files,
     write_keys,
     write_secret,
@@ -27,7 +28,6 @@ from turncoat.ledger.trust.keys import (
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import Signer, key_seed
 from turncoat.spec.seeds import derive
-from turncoat.system.files import remove_folder
 from turncoat.system.installation import secrets_folders
 
 
@@ -71,7 +71,7 @@ def drop_keys(out: Path, manifest: Manifest) -> None:
     path = out / KEYS_FOLDER / SECRET_NAME
     if path.exists() and _signs(secret := read_secret(path), manifest):
         keep_secret(manifest.run, secret)
-    remove_folder(out / KEYS_FOLDER)
+    remove_keys(out / KEYS_FOLDER)
 
 
 @contextmanager
@@ -82,7 +82,7 @@ def passing_keys(out: Path) -> Iterator[None]:
         yield
     finally:
         with suppress(OSError):  # they are worth nothing any more
-            remove_folder(out / KEYS_FOLDER)
+            remove_keys(out / KEYS_FOLDER)
 
 
 def _own_files(run: str) -> Iterator[Path]:
