@@ -170,6 +170,21 @@ def test_a_job_whose_results_are_being_stored_cannot_be_deleted(cluster, tmp_pat
 
 
 @pytest.mark.cluster
+def test_a_cancelled_job_is_deleted_only_once_its_results_are_stored(cluster, tmp_path, flag):
+    (tmp_path / "model.py").write_text(SLOW_TO_SCORE.format(gate=str(flag)))
+    flag.touch()
+    model = f"model={{file={json.dumps(str(tmp_path / 'model.py'))}}}"
+    [job] = cluster.admin.submit(cluster.spec, [model, "steps=20000"])
+    cluster.await_job(job, lambda job: job.step)
+    cluster.admin.cancel(job)
+    status, text, _ = cluster.request("DELETE", f"/api/jobs/{job}", token=cluster.token)
+    flag.unlink()
+    assert status == 409 and "being stored" in text
+    cluster.admin.delete(job)
+    assert job not in [each.id for each in cluster.admin.queue()]
+
+
+@pytest.mark.cluster
 def test_a_fetch_that_is_ended_leaves_nothing_for_good(cluster, tmp_path):
     [job] = cluster.admin.submit(cluster.spec)
     cluster.admin.wait(job)

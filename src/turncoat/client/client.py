@@ -176,10 +176,17 @@ class Client:
         return [job for job in reversed(after) if job.id in live and job.state == "cancelled"]
 
     def delete(self, job_id: str) -> None:
-        """Delete an ended job and all that it stored."""
-        self.job(job_id)
+        """Delete an ended job and all that it stored. One that was just cancelled is waited for."""
+        is_cancelled, deadline = self.job(job_id).state == "cancelled", time.monotonic() + STORING_S
         with suppress(NotFound):  # an earlier try went through, and its answer was lost
-            self._connection.ask("DELETE", _path_of(job_id), dict)
+            while True:
+                try:
+                    self._connection.ask("DELETE", _path_of(job_id), dict)
+                    return
+                except WrongState:
+                    if not is_cancelled or time.monotonic() > deadline:
+                        raise
+                time.sleep(FOLLOW_WAIT_S / 2)
 
     def delete_all(self, job_id: str) -> Iterator[str]:
         """Delete the submission's jobs, if all have ended. This one goes last, for a repeat to find."""

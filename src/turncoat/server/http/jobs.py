@@ -14,12 +14,13 @@ from msgspec.structs import replace
 
 from turncoat.ledger.files.history import History
 from turncoat.protocol.record import decode_record
-from turncoat.queue.errors import Forbidden, NotFound, WrongState
+from turncoat.queue.errors import BEING_STORED, Forbidden, NotFound, WrongState
 from turncoat.queue.job import Job
+from turncoat.queue.policy.demand import is_full
 from turncoat.queue.table import KEYS_AT_ONCE
 from turncoat.results.files import StepLine
 from turncoat.results.summary import step_line
-from turncoat.server.http.context import CALLER, CONTEXT, GRANT
+from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer, read_query
 
 MAX_STEPS = 500
@@ -114,11 +115,19 @@ async def delete_job(request: web.Request) -> web.Response:
         if not (view := await context.view(job)).over:
             advice = f"It is {view.state}: {view.reason}" if job.outcome else "Cancel it first."
             raise WrongState(f"job {job.id} has not ended. {advice}")
+        if job.live and job.started and job.bundle and _has_room_to_close(context):
+            raise WrongState(f"job {job.id} has not ended. It is cancelled, and its {BEING_STORED}")
         await asyncio.to_thread(context.table.change, job, request[GRANT], phase="deleting")
         try:
             job = context.job(job.id)
         except NotFound:
             return answer({})
+
+
+def _has_room_to_close(context: Context) -> bool:
+    """If not, deleting a cancelled job may be the only way to make any."""
+    up = context.table.up()
+    return sum(k in up and not is_full(up[k]) for k in context.cluster.keepers) >= context.cluster.majority
 
 
 def _own_job(request: web.Request, verb: str) -> Job:
