@@ -7,4 +7,4 @@
 - **Cost:** The first start after the upgrade reads and writes all of etcd once.
 - **Test:** tests/ledger/test_rot.py, `test_a_rotten_value_of_an_earlier_release_is_never_served` and the next.
 
-The expected failure wrote a bare value under a running keeper of this release, which no upgrade does. It now has the upgrade's start in between. Rot on a sole keeper before that start leaves nothing to compare with, so no fix can find it.
+The expected failure wrote a bare value under a running keeper of this release, which no upgrade does. It now has the upgrade's start in between. For rot on a sole keeper before that start, see [old-value-rots-on-a-sole-keeper](old-value-rots-on-a-sole-keeper.md).

@@ -25,7 +25,8 @@ from turncoat.ledger.files.store_reader import StoreReader, read_label
 from turncoat.ledger.gateway import Gateway
 from turncoat.ledger.keyspace import RunKeys, Tombstone, pack
 from turncoat.ledger.quorum import old_values
-from turncoat.ledger.quorum.database import read_database
+from turncoat.ledger.quorum.database import Stored, read_database
+from turncoat.ledger.quorum.logged_values import LoggedValues
 from turncoat.ledger.quorum.wal import read_disk
 from turncoat.ledger.replication import health, scrubbing
 from turncoat.ledger.replication.health import problems_now, survey
@@ -118,6 +119,24 @@ def test_a_rotten_value_of_an_earlier_release_is_never_served(rig):
     assert eventually(lambda: Etcd(rig.cluster).get("next")).value == LATER
     with pytest.raises(Unavailable):
         Etcd(rig.cluster).get("job")
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("rig", [1], indirect=True)
+def test_the_only_keepers_log_shows_a_value_that_was_rotten_before_the_upgrade(rig):
+    stop_as_an_earlier_release(rig)
+    rot(rig, 0)
+    rig.start()
+    report = eventually(
+        lambda: (r := survey(rig.cluster).get(0)) and (r.ready or "corrupt" in r.reason) and r
+    )
+    assert "value of job is corrupt" in report.reason and not report.ready
+    assert Etcd(rig.cluster).get(old_values.DONE) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left to compare it with")
+def test_the_only_keeper_finds_a_rotten_value_that_is_older_than_its_log(tmp_path):
+    assert LoggedValues(tmp_path).contradict(Stored(b"job", ROTTEN, 1, 5))
 
 
 @pytest.mark.cluster

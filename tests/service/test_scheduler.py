@@ -8,11 +8,16 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from tests.service.test_job_files import ended_job
+from tests.service.test_job_files import blob_of, ended_job
 from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
+from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.network.calls import Keepers
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.stalls import AWAITS_SCORER
+from turncoat.queue.errors import NotNow
+from turncoat.queue.files import peers
+from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import Board, Health, Pace
 from turncoat.queue.machine import fitness
 from turncoat.queue.machine.fitness import Fitness
@@ -75,7 +80,6 @@ def test_a_machine_finds_out_that_it_cannot_write_or_reaches_too_few_keepers(clu
         assert not keeper.problem
         keeper.try_disk()
         plain.try_disk()
-        plain.try_links(has_stalled_job=False)
     assert "cannot write" in keeper.problem and not plain.problem
     (tmp_path / "gone").mkdir()
     keeper.try_disk()
@@ -84,6 +88,38 @@ def test_a_machine_finds_out_that_it_cannot_write_or_reaches_too_few_keepers(clu
         keeper.try_links(has_stalled_job=False)
         plain.try_links(has_stalled_job=True)
     assert "too few keepers" in keeper.problem and "too few keepers" in plain.host_problem
+
+
+def test_an_idle_machine_tries_its_links_too_and_with_large_packets(cluster, tmp_path, monkeypatch):
+    def call(_keepers, _keeper, _request, *parts, **_):
+        if sum(map(len, parts)) > 9000:
+            raise Unavailable("dropped")
+        return Mock(), b""
+
+    monkeypatch.setattr(Keepers, "call", call)
+    monkeypatch.setattr(fitness, "SELDOM_S", 0, raising=False)
+    plain = Fitness(cluster, 3, tmp_path)
+    for _ in range(fitness.TRIES):
+        plain.try_links(has_stalled_job=False)
+    assert "too few keepers" in plain.host_problem
+
+
+@pytest.mark.parametrize("error", [TimeoutError, ConnectionRefusedError])
+def test_a_keeper_whose_files_do_not_get_through_is_unfit_for_the_office(
+    cluster, tmp_path, monkeypatch, error
+):
+    def request(method, *_, **__):
+        if method == "PUT":
+            raise error
+
+    monkeypatch.setattr(
+        peers, "NodeLink", lambda *_: Mock(request=request, getresponse=lambda: Mock(status=404))
+    )
+    files, keeper = JobFiles(cluster, 0, tmp_path), Fitness(cluster, 0, tmp_path)
+    with pytest.raises(NotNow):
+        files.share([blob_of(files.blobs, b"a bundle")])
+    keeper.try_links(False, files.stuck_at)
+    assert bool(keeper.problem) == (error is TimeoutError)
 
 
 @pytest.mark.parametrize(("cut_off", "moves"), [([3], [(0,)]), ([3, 1, 2], [(0,)]), ([3, 0], []), ([], [])])

@@ -3,19 +3,22 @@
 import os
 import shutil
 import sys
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from tests.support import alive, eventually
+from turncoat.launch import resolver_files
 from turncoat.launch.machine import Machine, copy_bundle
 from turncoat.launch.sandboxes import show_cluster_file
-from turncoat.process.supervised import Supervised
+from turncoat.process.supervised import StartTerms, Supervised
 from turncoat.protocol.lead import Lead, Status
 from turncoat.results.files import write_status
 from turncoat.results.follow import SILENCE_S, START_S, Heard, judge
 from turncoat.results.status import read_status
 from turncoat.system.files import lock_folder
+from turncoat.system.sandbox import Sandbox
 
 
 @pytest.fixture
@@ -77,6 +80,38 @@ def test_a_child_that_ignores_the_request_to_stop_is_killed(supervise):
     child.stop(grace_s=0.1)
     child.join()
     assert child.pid is None
+
+
+def test_an_unforeseen_error_before_a_start_is_shown_and_tried_again(tmp_path):
+    child = Supervised(["true"], tmp_path / "child.log", lambda: 1 / 0)
+    child.start()
+    assert "ZeroDivisionError" in eventually(lambda: child.trouble or (child.done and "done"))
+    child.stop(0.0)
+
+
+def test_a_sandboxed_process_starts_again_when_a_file_that_names_machines_is_replaced(tmp_path, monkeypatch):
+    def prepare():
+        return StartTerms(sandbox, b"", are_outdated=resolver_files.watch_resolver(at("rack1"), sandbox))
+
+    def at(address):
+        return SimpleNamespace(machines=[SimpleNamespace(address=address)])
+
+    (etc := tmp_path / "etc").mkdir()
+    hosts, sandbox = etc / "hosts", Sandbox([etc / "turncoat/keys"])
+    monkeypatch.setattr(resolver_files, "RESOLVER_FILES", [hosts])
+    assert resolver_files.watch_resolver(at("10.0.0.1"), sandbox) is None
+    hosts.write_text("old")
+    code = f"import signal; print(open({str(hosts)!r}).read(), flush=True); signal.pause()"
+    child = Supervised([sys.executable, "-c", code], tmp_path / "child.log", prepare)
+    child.start()
+    try:
+        eventually(lambda: child.last_logged() == "old")
+        (etc / "new").write_text("new")
+        (etc / "new").replace(hosts)
+        eventually(lambda: child.last_logged() == "new")
+    finally:
+        child.stop(0.0)
+        child.join()
 
 
 def test_a_damaged_copy_of_the_bundle_is_repaired(tmp_path):

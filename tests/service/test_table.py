@@ -176,6 +176,17 @@ def test_a_run_that_ends_just_before_its_cancel_keeps_its_own_ending(cluster, st
     assert writer.ledger.read().status == Status("finished")
 
 
+@pytest.mark.parametrize("change", [{"machines": (1,)}, {"phase": "paused"}])
+def test_a_host_that_its_node_fails_to_stop_cannot_lead_a_job_that_has_left_it(cluster, store, change):
+    (writer := Writer(cluster, f"new-{min(change)}")).write(1)
+    ledger, [job] = writer.ledger, running_in(copy := QueueTable(store), writer.run)
+    assert copy.change(job, machines=(0,)) and copy.change(copy.jobs["1"], **change)
+    lead, acks = ledger.read(), {0: store.get(incarnation_key(0)).version}
+    assert not ledger.commit(lead.epoch, 2, lead.record_hash, bytes(32), acks)
+    assert not ledger.beat(lead.epoch, Status("running")) and not ledger.take_over(lead, 0)
+    assert copy.start(copy.jobs["1"], (0,)) and ledger.take_over(lead, 0)
+
+
 def test_submissions_through_many_nodes_at_once_keep_a_researchers_limit(cluster, store, monkeypatch):
     monkeypatch.setattr(table, "MAX_LIVE_JOBS_EACH", 20)
 

@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 import uvloop
 
 from turncoat.exchange.threads import CRASHED, Latest
-from turncoat.host.health.crash_loop import ENDED, FORK_SERVER_DIED, TURNED_AWAY
+from turncoat.host.health.crash_loop import ENDED, FAILED_HERE, FORK_SERVER_DIED, TURNED_AWAY
 from turncoat.host.real_ports import Config, RealPorts
 from turncoat.kernels.parallel import set_threads
 from turncoat.protocol.lead import Lead
@@ -168,7 +168,7 @@ class HostDaemon:
                 os.kill(os.getpid(), signal.SIGKILL)
             self._exit(CRASHED)
         write_atomically(self._config.folder / REFUSAL_FILE, refusal.encode())
-        self._exit(TURNED_AWAY)
+        self._exit(FAILED_HERE if self._node.host_workers.pids else TURNED_AWAY)
 
     def _exit(self, code: int) -> NoReturn:
         self._node.phases.flush()

@@ -24,12 +24,13 @@ import msgspec
 
 from turncoat.faults.script import STRIKES_FILE, Strike
 from turncoat.faults.strikes import Strikes
-from turncoat.host.health.crash_loop import CRASH_FILE, ENDED, TURNED_AWAY
+from turncoat.host.health.crash_loop import CRASH_FILE, ENDED, FAILED_HERE, TURNED_AWAY
 from turncoat.host.health.passing_errors import may_pass
 from turncoat.host.health.troubles import read_trouble
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
+from turncoat.launch.resolver_files import watch_resolver
 from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file
 from turncoat.launch.standby import Standby
 from turncoat.ledger.cluster import Machine as Listed
@@ -70,6 +71,7 @@ class SupervisedHost:
     memory_kills: int = field(default_factory=memory_kills)  # of this computer, as of its last end
     outcome: Literal["ended", "refused"] | None = None
     refusal: str = ""
+    is_unsuited: bool = False
     standby: Standby | None = None
     pause_s: float = math.inf  # after which it is replaced
     paused: Stopwatch | None = None
@@ -188,6 +190,10 @@ class Machine:
     def refusal(self, run_id: str) -> str:
         """Why the host was turned away, if it was."""
         return host.refusal if (host := self._hosts.get(run_id)) else ""
+
+    def is_unsuited(self, run_id: str) -> bool:
+        """Whether that was before it got to work."""
+        return (host := self._hosts.get(run_id)) is not None and host.is_unsuited
 
     def is_host_awake(self, run_id: str) -> bool:
         """Whether it runs or is about to, and neither a fault nor a crash loop keeps it down."""
@@ -308,18 +314,21 @@ class Machine:
             briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
         except (ClusterError, FormatError) as error:
             raise OSError(str(error)) from error
-        return StartTerms(sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws, *host.standby or ())
+        terms = StartTerms(
+            sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws, *host.standby or ()
+        )
+        return terms._replace(are_outdated=watch_resolver(cluster, sandbox))
 
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]
         before, host.memory_kills = host.memory_kills, memory_kills()
         if code == ENDED:
             host.outcome = "ended"
-        elif code == TURNED_AWAY:
+        elif code in (TURNED_AWAY, FAILED_HERE):
             with suppress(OSError):  # then the disk was at fault, and not the machine
                 refusal = (host.folder / REFUSAL_FILE).read_text(errors="replace").strip()
                 if not copy_bundle(host.bundle, host.folder / "bundle"):
-                    host.outcome, host.refusal = "refused", refusal
+                    host.outcome, host.refusal, host.is_unsuited = "refused", refusal, code == TURNED_AWAY
                     self._notify(Event(kind="exit", machine=self.index, text=f"turned away: {refusal}"))
         elif code == -signal.SIGKILL and host.memory_kills > before:
             host.crashes.append(Crash(time.monotonic(), "was killed as its machine ran out of memory"))

@@ -77,6 +77,7 @@ class Ledger:
         self._keepers = Keepers(cluster, machine)
         self._recent: dict[int, Commit] | None = None  # kept up with each read, once a history wants it
         self._clock: RunClock | None = None  # since this caller last took over
+        self._is_placed: list[Condition] = []  # likewise
         self._beats = itertools.count()
         self.phase_totals = StoredTotals(self._etcd, self._keys)
         self._stored_leads_s: dict[int, float] = {}  # of that clock
@@ -156,6 +157,7 @@ class Ledger:
     def take_over(self, seen: Lead, machine: int) -> bool:
         """Raise the epoch by one, if the run has not ended and nothing has changed since `seen`."""
         keys, claim = self._keys, pack((machine, secrets.token_bytes(8)))
+        self._is_placed = [etcd.version_is(keys.barred(machine), 0)]
         unchanged = [
             *self._leading(seen.epoch),
             etcd.value_is(keys.head, pack(Head(seen.step, seen.record_hash))),
@@ -325,7 +327,7 @@ class Ledger:
         return [etcd.exists(self._keys.setup), etcd.version_is(self._keys.end, 0)]
 
     def _leading(self, epoch: int) -> list[Condition]:
-        return [*self._under_way(), etcd.version_is(self._keys.epoch, epoch)]
+        return [*self._under_way(), *self._is_placed, etcd.version_is(self._keys.epoch, epoch)]
 
     def _txn(self, when: list[Condition], then: list[Operation], or_else: Any = ()) -> TransactionResult:
         return self._leader_etcd.txn(when, then, or_else, repeatable=True)

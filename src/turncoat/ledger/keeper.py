@@ -9,6 +9,7 @@ can then remove uncommitted files. It exits with 2 if starting it again would no
 
 import argparse
 import contextlib
+import functools
 import logging
 import os
 import signal
@@ -37,10 +38,12 @@ from turncoat.ledger.network.messages import (
 )
 from turncoat.ledger.network.packed_aggregate import unpack_aggregate
 from turncoat.ledger.network.server import KeeperServer, split
+from turncoat.ledger.quorum.logged_values import LoggedValues
 from turncoat.ledger.quorum.old_values import add_checksums
 from turncoat.ledger.quorum.rejoin import EtcdMembership
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.ledger.replication.replicas import TROUBLES, Replicas
+from turncoat.ledger.stops import come_back
 from turncoat.spec import SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder
 from turncoat.system.heap import return_freed_memory
@@ -132,11 +135,13 @@ class Keeper:
 
     def _prepare(self) -> None:
         """What must be known before the first acknowledgement."""
+        log_of_etcd = functools.cache(lambda: LoggedValues(self._membership.process.data_folder))
         try:
-            add_checksums(self._cluster, self._etcd)
+            add_checksums(self._cluster, self._etcd, lambda stored: log_of_etcd().contradict(stored))
         except Unavailable as error:
             self._note_hindrance(str(error))
             raise
+        come_back(self._cluster, self._etcd, self._index)
         for reply, _ in self._peers.answers(messages.GetLogged(), {}):
             self._replicas.hear(reply.logged)
 

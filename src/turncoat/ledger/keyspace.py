@@ -107,6 +107,10 @@ class RunKeys:
         """Keepers look at a run when its head has a new revision."""
         return [put(key, pack(step)), touch(self.head)]
 
+    def barred(self, machine: int) -> str:
+        """Exists while a job is paused or has left that machine, whose host may then not lead."""
+        return f"{self.all}barred/{machine}"
+
     def ending(self, status: bytes) -> list[Operation]:
         """No step commits after these writes."""
         return [put(self.end, status), touch(self.head), delete_prefix(self.hosts)]

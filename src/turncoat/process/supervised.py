@@ -6,6 +6,7 @@ away from it, but stays in our session: with a session each, the kernel's automa
 would override the workers' low priority.
 """
 
+import logging
 import os
 import signal
 import socket
@@ -26,8 +27,11 @@ FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 5.0
 HOLD_LOOK_S = 0.1  # a hold may be lifted early
 LOOP_CRASHES = 3  # this many in a row are worth telling
+OUTDATED_LOOK_S, OUTDATED_GRACE_S = 0.5, 20.0
 MAX_LOG_BYTES = 64 << 20
 OUTSIDE_ENDS = (-signal.SIGKILL, -signal.SIGTERM, 128 + signal.SIGTERM)  # the last: a stop in good order
+
+log = logging.getLogger(__name__)
 
 
 class StartTerms(NamedTuple):
@@ -38,12 +42,13 @@ class StartTerms(NamedTuple):
     flaws: Collection[str] = ()  # of its run
     starter: socket.socket | None = None
     descriptors: Sequence[int] = ()
+    are_outdated: Callable[[], bool] | None = None  # then the process is stopped, and started on new ones
 
 
 class Supervised:
     """Runs `command` until it is stopped, or until `exited(code)` says that it is done.
 
-    `prepare` is called before each start. An OSError from it counts as a crash. Only a `warm` child
+    `prepare` is called before each start. An error from it counts as a crash. Only a `warm` child
     is forked from this process's starter, if there is one, and has the starter's fixed arithmetic either way.
     """
 
@@ -121,6 +126,11 @@ class Supervised:
             except OSError as error:
                 self._count_crash(str(error))
                 continue
+            except Exception as error:  # or this thread would end, and nothing would say why
+                if repr(error) != self._last_words:
+                    log.exception("%s could not be started", self._log.with_suffix(""))
+                self._count_crash(repr(error))
+                continue
             if code is None or self.stopping or self._exited(code):
                 return
             if code in OUTSIDE_ENDS:
@@ -151,9 +161,9 @@ class Supervised:
             return self._run(self._output, terms)
 
     def _append(self, data: bytes) -> None:
-        with self._log.open("ab") as log:
-            log.write(data)
-            if log.tell() > MAX_LOG_BYTES:
+        with self._log.open("ab") as file:
+            file.write(data)
+            if file.tell() > MAX_LOG_BYTES:
                 self._log.replace(self._log.with_suffix(".old.log"))
 
     def _run(self, output: Output, terms: StartTerms) -> int:
@@ -180,11 +190,25 @@ class Supervised:
         if self._cpus:
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(process.pid, self._cpus)
+        has_exited = threading.Event()
+        if terms.are_outdated:
+            threading.Thread(target=self._renew, args=(terms.are_outdated, has_exited), daemon=True).start()
         process.await_exit()
+        with self._lock:
+            has_exited.set()
         self.kill()  # whatever it left, while its pid still reserves the group
         with self._lock:
             self.pid = None
             return process.wait()
+
+    def _renew(self, is_outdated: Callable[[], bool], has_exited: threading.Event) -> None:
+        while not (is_outdated() or has_exited.wait(OUTDATED_LOOK_S)):
+            pass
+        for number in (signal.SIGTERM, signal.SIGKILL):
+            with self._lock, suppress(ProcessLookupError):
+                if self.pid is not None and not has_exited.is_set():
+                    os.kill(self.pid, number)
+            has_exited.wait(OUTDATED_GRACE_S)
 
     def last_logged(self) -> str:
         return self._output.last_line() if self._output else ""

@@ -35,6 +35,7 @@ class Status(Struct, frozen=True):
     lacking: tuple[int, ...] = ()  # the workers without a usable input, while a step cannot be sealed
     slow: tuple[Slow, ...] = ()
     convictions: tuple[Conviction, ...] = ()  # of the step that is stalled, which no record has yet
+    cannot_commit: bool = False  # the stalled step is ready, and etcd or most keepers do not take it
     cancelled: bool = False  # a job's end, which is `failed` to its hosts and `stopped` in its results
 
     @property

@@ -185,7 +185,8 @@ class Leader:
             lacking = () if sealed else stalls.lacking(case, self._input_deadline())
             state: State = "starting" if self._is_warming_up(now) else "stalled"
             reason, found = f"step {self._head + 1}: {self._why()}", stalls.convictions(case)
-            self._status = Status(state, reason, lacking, convictions=found)
+            is_blocked = sealed is not None and (self._acks is not None or sealed.is_refused())
+            self._status = Status(state, reason, lacking, convictions=found, cannot_commit=is_blocked)
         if now - self._progress_at > max(self._timing.probation_s, SLOW_STEPS * self._step_s):
             self._relief.forgive()
         self._ports.beat(self.epoch, replace(self._status, slow=() if self._ending else self._relief.slow))

@@ -50,6 +50,7 @@ class LeaderSeal:
         self._reports: dict[int, Report] = {}
         self._acks: dict[int, int] = {}
         self.refusals: dict[int, str] = {}
+        self._receiving: set[int] = set()  # those of them to which files are still moving
         self.at_work: set[int] = set()  # machines whose report has waited for the lab
         self.awaits_snapshot = False
         self.next_case: Case | None = None  # on top of its candidate
@@ -131,11 +132,17 @@ class LeaderSeal:
         if machine != self._servers[keeper] or keeper in self._acks:
             return {}
         self.refusals[keeper] = stored.reason
+        self._receiving.discard(keeper)
         if stored.moving:
+            self._receiving.add(keeper)
             return {}
         self._choice.on_refusal(keeper, now)
         self._servers[keeper] = heir = self._server_of(keeper)
         return {each: Serve(self._proposal(each)) for each in (machine, heir) if heir != machine}
+
+    def is_refused(self) -> bool:
+        """Whether most keepers failed to take the step, when they were last tried."""
+        return 2 * len(self.refusals.keys() - self._receiving) > len(self._keepers)
 
     def majority(self) -> dict[int, int] | None:
         """The incarnations of the keepers that hold the whole step, once they are a majority."""

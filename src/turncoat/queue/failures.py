@@ -6,11 +6,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.gateway import Refused
 from turncoat.queue.errors import NotNow
 from turncoat.queue.table import Replaced
 from turncoat.results.causes import without_folders
 
 LASTING_S = 10.0
+REST_S = 5.0
 MAX_LENGTH = 300
 
 log = logging.getLogger(__name__)
@@ -46,3 +48,44 @@ class Failures:
             for work, (kind, text, since) in self._last.copy().items()
             if time.monotonic() - since > LASTING_S and not issubclass(kind, Unavailable)
         ]
+
+
+class JobFailures:
+    """One job's error stays with that job. It is logged once, and shown until that work succeeds."""
+
+    def __init__(self) -> None:
+        self._last: dict[
+            tuple[str, str], tuple[type, str, float]
+        ] = {}  # by job and work. The time is the latest
+
+    @contextmanager
+    def noted(self, job_id: str, work: str) -> Iterator[None]:
+        """A lost quorum is passed on, or each job in turn would wait for it."""
+        try:
+            yield
+            self._last.pop((job_id, work), None)
+        except Exception as error:
+            if isinstance(error, Unavailable) and not isinstance(error, Refused):
+                raise
+            self.note(job_id, work, error)
+
+    def note(self, job_id: str, work: str, error: Exception) -> None:
+        if self._last.get((job_id, work), (None,))[0] is not type(error):
+            log.error("job %s: %s failed", job_id, work, exc_info=error)
+        text = f"{work} fails ({without_folders(repr(error))[:MAX_LENGTH]})"
+        self._last[job_id, work] = type(error), text, time.monotonic()
+
+    def resting(self, work: str) -> set[str]:
+        """The jobs for which it has just failed."""
+        since, last = time.monotonic() - REST_S, self._last.copy()
+        return {job_id for (job_id, failed), (_, _, at) in last.items() if failed == work and at > since}
+
+    def shown(self) -> dict[str, str]:
+        """By job. Work that is no longer tried is forgotten."""
+        shown = {}
+        for key, (_, text, at) in self._last.copy().items():
+            if time.monotonic() - at < LASTING_S:
+                shown[key[0]] = text
+            else:
+                self._last.pop(key, None)
+        return shown

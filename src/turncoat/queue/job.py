@@ -154,6 +154,7 @@ class Health(Struct, frozen=True, kw_only=True):
     jobs: list[str] = []  # that have a host here
     ended: list[str] = []  # jobs whose host here has seen their end
     refused: dict[str, str] = {}  # job: why its host was turned away
+    unsuited: list[str] = []  # those of them that did not get to work here, as for another arithmetic
     problem: str = ""  # of the machine itself
     job_problems: dict[str, str] = {}  # job: why its host cannot start here, or keeps failing
     listed: int = 0  # machines in its cluster file. Releases up to 0.4.0 do not say
@@ -195,3 +196,4 @@ class Board(Struct, frozen=True, kw_only=True):
     usage: dict[str, float] = {}
     paces: dict[str, Pace] = {}
     problems: dict[str, str] = {}  # job: what keeps the scheduler from getting on with it
+    shunned: list[int] = []  # machines that lately could not commit a job's step

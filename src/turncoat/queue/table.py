@@ -28,7 +28,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from turncoat.ledger import etcd
+from turncoat.ledger import etcd, stops
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
 from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation
@@ -297,14 +297,19 @@ class QueueTable:
         running = replace(
             job, phase="running", reason="", started=started, machines=machines, leaving=(), turns=turns
         )
-        when, writes = self._resume(job)
+        when, writes = stops.noting_resume(self._etcd, job.run) if job.started else ([], [])
         return self._swap(job, running, *writes, when=when)
 
-    def resume_if_stopped(self, cluster: Cluster) -> None:
-        """If most keepers were told to stop and none has reported since, the running jobs resume now.
+    def mark_stopped(self, keeper: int) -> None:
+        running = [job.run for job in self.kept.started if job.phase == "running"]
+        stops.mark_stopped(self._etcd, keeper, running)
 
-        A node calls this before it first reports or starts a host. After a crash nothing is noted.
+    def resume_if_stopped(self, cluster: Cluster) -> None:
+        """What `stops` does, after a stop under 0.6.0 or before, when only the keepers' healths said so.
+
+        A node calls this before it first reports or starts a host.
         """
+        unmarked = [etcd.version_is(stops.stop_key(keeper), 0) for keeper in cluster.keepers]
         with self._lock:
             stopped = [
                 etcd.revision_is(key := f"{HEALTH}{machine}", self._revisions[key])
@@ -314,8 +319,8 @@ class QueueTable:
         if len(stopped) >= cluster.majority:
             for job in self.jobs.values():
                 if job.phase == "running":
-                    when, writes = self._resume(job)
-                    self._etcd.txn([*stopped, *when], writes, repeatable=True)
+                    when, writes = stops.noting_resume(self._etcd, job.run)
+                    self._etcd.txn([*unmarked, *stopped, *when], writes, repeatable=True)
 
     def end(self, job: Job, outcome: Outcome, reason: str, step: int = 0, by: Grant | None = None) -> bool:
         """Settle how a job ends, unless it has changed. If its run has ended already, that ending holds."""
@@ -401,14 +406,6 @@ class QueueTable:
         entry = self._etcd.get(FENCE)
         return etcd.revision_is(FENCE, entry.mod_revision if entry else 0)
 
-    def _resume(self, job: Job) -> tuple[list[Condition], list[Operation]]:
-        """The part of a transaction that notes a resume after the job's last step, if it has one."""
-        keys = RunKeys(job.run)
-        entry = self._etcd.get(keys.head, READ_S) if job.started else None
-        if entry is None or not isinstance(head := unpack_head(entry), Head) or not head.step:
-            return [], []
-        return [etcd.value_is(keys.head, entry.value)], [etcd.put(keys.resume(head.step), pack(head.step))]
-
     def _swap(
         self,
         job: Job,
@@ -418,9 +415,10 @@ class QueueTable:
         by: Grant | None = None,
     ) -> bool:
         key, kept = JOBS + job.id, self.kept
-        return kept.jobs.get(job.id) == job and self._write(
-            [kept.unchanged(key), *when], [*writes_of({key: new}), *writes, *self._scored(job, new)], by
-        )
+        if kept.jobs.get(job.id) != job:
+            return False
+        in_ledger = [*writes, *self._scored(job, new), *_barred(job, new)]
+        return self._write([kept.unchanged(key), *when], [*writes_of({key: new}), *in_ledger], by)
 
     def _scored(self, job: Job, new: Job | None) -> list[Operation]:
         """The part of a change that tells the keepers what they may thin, and the leader how far to go."""
@@ -474,6 +472,19 @@ class QueueTable:
                     seen = self.heads.get(job.id, Sighting(head.step, now, moved=False))
                     heads[job.id] = seen.after(head.step, self._refreshed_at)
         self.heads, self.last_steps = heads, last_steps
+
+
+def _barred(job: Job, new: Job | None) -> list[Operation]:
+    """The part of a change that keeps a host from leading once it should stop. Its node may never hear."""
+    if new is None or new.bundle is None or new.outcome:
+        return []
+    before, after = (
+        {*each.machines, *each.leaving} if each.phase == "running" else set() for each in (job, new)
+    )
+    barred = RunKeys(new.run).barred
+    return [etcd.put(barred(m), b"") for m in before - after] + [
+        etcd.delete(barred(m)) for m in after - before
+    ]
 
 
 def _entry_in(found: etcd.Found) -> Entry:

@@ -185,6 +185,8 @@ class NodeDaemon:
         """While its etcd still runs, so that a majority of keepers can do so, in whatever order they stop."""
         if self._keeper and not self._replaced:
             with suppress(Unavailable, OSError):
+                if self._has_read.is_set():
+                    self._table.mark_stopped(self._index)
                 self._write_health(self._hosts.hosted())
 
     def _write_health(self, hosted: list[str]) -> None:
@@ -216,6 +218,7 @@ class NodeDaemon:
             jobs=hosted,
             ended=self._hosts.ended(),
             refused=self._crash_loops.given_up() | self._hosts.refused(),
+            unsuited=self._hosts.unsuited(),
             problem="; ".join(filter(None, problems)),
             job_problems=self._hosts.job_problems(),
             listed=len(self._cluster.machines),
@@ -248,7 +251,9 @@ class NodeDaemon:
     def _try_links(self) -> None:
         jobs, heads, now = self._table.jobs, self._table.heads, time.monotonic()
         hosted = [key for key in self._hosts.hosted() if key in jobs and key in heads]
-        self._fitness.try_links(any(heads[key].is_stalled(jobs[key], now) for key in hosted))
+        has_stalled_job = any(heads[key].is_stalled(jobs[key], now) for key in hosted)
+        if self._keeper or has_stalled_job or self._table.in_touch:  # or it counts as down anyway
+            self._fitness.try_links(has_stalled_job, self._job_files.stuck_at)
 
     def _wake_helpers(self) -> None:
         began_s = time.thread_time()

@@ -15,6 +15,7 @@ from turncoat.host.health.passing_errors import may_pass
 from turncoat.system.files import write_atomically
 
 ENDED, TURNED_AWAY = 96, 97  # a host's exit codes, which a library that calls exit() is unlikely to give
+FAILED_HERE = 98  # turned away too, but after the machine was found to suit the run
 CRASH_FILE = "crash.txt"  # how the last process ended, from its supervisor, unless it was killed
 NOTE_FILE = "crashes.json"
 MAX_CRASHES = 4

@@ -83,7 +83,8 @@ def _serve_one(channel: Channel, handle: Handler) -> None:
 
 def _answer(handle: Handler, header: bytes, payload: Any) -> tuple[KeeperReply, bytes]:
     try:
-        return handle(_REQUEST.decode(header), memoryview(payload))
+        reply, data = handle(request := _REQUEST.decode(header), memoryview(payload))
+        return reply, bytes(payload) if isinstance(request, GetReport) else data  # which tries the link
     except OSError as error:
         return KeeperReply(error=error.strerror or str(error)), b""
     except (Unavailable, ValueError) as error:

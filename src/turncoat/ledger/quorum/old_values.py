@@ -6,7 +6,7 @@ nothing and nodes read nothing until it is done. Any keeper may do it, stop anyw
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import islice
@@ -26,8 +26,8 @@ BATCH_BYTES = 500_000
 WAITING = "the keepers are checking the values in etcd"
 
 
-def add_checksums(cluster: Cluster, client: Etcd) -> None:
-    """Raises `Unavailable` until all have one."""
+def add_checksums(cluster: Cluster, client: Etcd, is_wrong: Callable[[Stored], bool]) -> None:
+    """Raises `Unavailable` until all have one. A sole keeper has no majority, and asks `is_wrong`."""
     if client.get(DONE):
         return
     keepers, start = cluster.keepers, b"\0"
@@ -46,6 +46,9 @@ def add_checksums(cluster: Cluster, client: Etcd) -> None:
             if count < cluster.majority:
                 raise Unavailable(f"{WAITING}, and no majority agrees about {key.decode(errors='replace')}")
             old += [entry] if entry and _is_old(entry) else []
+        if len(keepers) == 1 and (wrong := next(filter(is_wrong, old), None)):
+            name = wrong.key[:100].decode(errors="replace")
+            raise Unavailable(f"etcd's value of {name} is corrupt, as its log shows; restore a backup")
         if old:
             _write_again(client, old)
         else:

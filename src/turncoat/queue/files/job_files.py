@@ -12,6 +12,7 @@ closed job's blobs. Whoever is about to use a folder has its files hashed first.
 
 import http
 import logging
+import math
 import shutil
 import threading
 import time
@@ -28,7 +29,7 @@ from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_logs
 from turncoat.queue.files.blobs import Blobs, WrongBlob, has_name
 from turncoat.queue.files.download import Download
-from turncoat.queue.files.peers import Peers, Silent
+from turncoat.queue.files.peers import Peers, Silent, Stuck
 from turncoat.queue.job import Job
 from turncoat.results.files import BUNDLE
 
@@ -63,6 +64,7 @@ class JobFiles:
         self._copied_at: dict[str, float] = {}
         self.scoring: set[str] = set()  # runs whose logs are written here
         self.misled: set[str] = set()  # runs whose last scorer here may have read damaged files
+        self.stuck_at = -math.inf  # when files last failed to reach a majority of keepers that answered
         for path in (path for name in job_logs.LOGS for path in folder.glob(f"live/*/{name}")):
             with suppress(OSError):
                 job_logs.cut_zeros(path)
@@ -81,11 +83,13 @@ class JobFiles:
                 send.result()
                 lacking -= 1
             except Silent as error:
-                problems.append(str(error))
+                problems.append(error)
             if not lacking:
                 return
         if lacking:
-            raise NotNow(f"too few keepers can store the job's files ({'; '.join(problems)})")
+            if sum(isinstance(problem, Stuck) for problem in problems) >= lacking:
+                self.stuck_at = time.monotonic()
+            raise NotNow(f"too few keepers can store the job's files ({'; '.join(map(str, problems))})")
 
     def need(self, name: str, plain: Sequence[int] = ()) -> Path:
         """A blob's path, after getting it from other nodes if it is not here or is damaged."""

@@ -23,6 +23,10 @@ class Silent(Exception):
     """A node did not answer, or answered with an error."""
 
 
+class Stuck(Silent):
+    """A file did not get through."""
+
+
 class Peers:
     def __init__(self, cluster: Cluster, index: int) -> None:
         self._cluster = cluster
@@ -65,6 +69,7 @@ class Peers:
         file: Path | None = None,
         span: range | None = None,
         work_s: float = 0.0,
+        data: bytes | None = None,
     ) -> Iterator[http.client.HTTPResponse]:
         """The answer, unless it is a node's error. The block may read it, and must not do much else."""
         peer = self._cluster.current(machine)
@@ -76,7 +81,7 @@ class Peers:
             headers["Range"] = f"bytes={span[0]}-{span[-1]}"
         try:
             if file is None:
-                link.request(method, f"/peer/{path}", headers=headers)
+                link.request(method, f"/peer/{path}", data, headers)
             else:
                 with file.open("rb") as body:
                     length = {"Content-Length": str(file.stat().st_size)}
@@ -87,6 +92,7 @@ class Peers:
             yield answer
         except (OSError, http.client.HTTPException) as error:
             self._failed_at[machine] = time.monotonic()
-            raise Silent(f"machine {machine}: {error}") from error
+            kind = Stuck if file and isinstance(error, TimeoutError) else Silent
+            raise kind(f"machine {machine}: {error}") from error
         finally:
             link.close()

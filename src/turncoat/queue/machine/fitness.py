@@ -1,24 +1,31 @@
 """Whether this machine can do its work. That it still writes to etcd does not show it.
 
 etcd takes a write through any one member and needs no local disk. A host and a scheduler need their disk,
-and direct links to a majority of keepers. So the node tries both, and reports what it finds.
+and direct links to a majority of keepers. So the node tries both, and reports what it finds. A link may
+drop only large packets, so each try sends some of those both ways. Work that fails counts too.
 """
 
 import errno
+import math
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from turncoat.ledger.cluster import Cluster
-from turncoat.ledger.replication.health import survey
-from turncoat.queue.files.download import EMPTY
-from turncoat.queue.files.peers import Peers, Silent
+from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.network.calls import Keepers
+from turncoat.ledger.network.messages import GetReport
+from turncoat.queue.files.peers import ANSWER_S, Peers, Silent
 from turncoat.system.disk import FULL, add_block, sync_block
 from turncoat.system.stopwatch import Stopwatch
 
 PROBE_FILE = "probe"
 TRIES = 3  # in a row that must fail
 HUNG_S = 4.0  # for one small write
+FILLING = bytes(12_000)  # more than a jumbo frame holds
+SELDOM_S = 5.0  # between the tries of a machine that is no keeper and has no cause, as there may be many
+STUCK_S = 60.0  # for so long a keeper whose files did not get through leaves the office to others
 OWN_LIMITS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # which say nothing of the disk
 
 
@@ -31,6 +38,7 @@ class Fitness:
         self._is_hung = False
         self._disk_error = ""
         self._disk_failures = self._keeper_failures = self._node_failures = 0
+        self._tried_at = self._stuck_at = -math.inf
         self.is_full = False
 
     @property
@@ -53,7 +61,7 @@ class Fitness:
     @property
     def problem(self) -> str:
         """What would keep it from being the scheduler."""
-        is_alone = self._node_failures >= TRIES
+        is_alone = self._node_failures >= TRIES or time.monotonic() - self._stuck_at < STUCK_S
         return self.host_problem or (
             f"machine {self._index} reaches too few keepers' nodes" if is_alone else ""
         )
@@ -75,10 +83,11 @@ class Fitness:
         """Call it every `TICK_S`, on a thread that never touches the disk."""
         self._is_hung = (writing := self._writing) is not None and writing.read() > HUNG_S
 
-    def try_links(self, has_stalled_job: bool) -> None:
-        """A machine that is no keeper tries only with a cause, as there may be many."""
-        majority = self._cluster.majority
-        if self._keeper or has_stalled_job or self._keeper_failures:
+    def try_links(self, has_stalled_job: bool, stuck_at: float = -math.inf) -> None:
+        """`stuck_at` is as in `JobFiles`."""
+        majority, now, self._stuck_at = self._cluster.majority, time.monotonic(), stuck_at
+        if self._keeper or has_stalled_job or self._keeper_failures or now - self._tried_at >= SELDOM_S:
+            self._tried_at = now
             self._keeper_failures = 0 if self._count_keepers() >= majority else self._keeper_failures + 1
         if self._keeper:
             with ThreadPoolExecutor(len(self._cluster.keepers)) as pool:
@@ -86,11 +95,18 @@ class Fitness:
             self._node_failures = 0 if reached >= majority else self._node_failures + 1
 
     def _count_keepers(self) -> int:
-        with suppress(OSError):  # no open files are left
-            return len(survey(self._cluster))
-        return 0
+        keepers = self._cluster.keepers
+        with ThreadPoolExecutor(len(keepers)) as pool:
+            return sum(pool.map(self._reaches, keepers))
+
+    def _reaches(self, keeper: int) -> bool:
+        with suppress(Unavailable), closing(Keepers(self._cluster)) as keepers:
+            keepers.call(keeper, GetReport(), FILLING, patience_s=ANSWER_S)
+            return True
+        return False
 
     def _answers(self, keeper: int) -> bool:
-        with suppress(Silent, OSError), self._peers.ask(keeper, "HEAD", f"blobs/{EMPTY}"):
+        with suppress(Silent, OSError), self._peers.ask(keeper, "POST", "echo", data=FILLING) as answer:
+            answer.read()
             return True
         return False

@@ -22,6 +22,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.link_priority import precedence
 from turncoat.protocol.timing import Timing
 from turncoat.queue.errors import NotNow
+from turncoat.queue.failures import JobFailures
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.own_folders import is_of_a_job
 from turncoat.queue.job import Job
@@ -54,26 +55,20 @@ class Hosts:
         self._placed: dict[str, tuple[int, ...]] = {}  # by run, the machines that its host was started with
         self._ended_at: dict[str, float] = {}
         self._starting = threading.Lock()
+        self._failures, self._tending = JobFailures(), f"hosting it on machine {machine.index}"
         self.problems: dict[str, str] = {}
 
     def tick(self) -> None:
         self._chores = {run: chore for run, chore in self._chores.items() if not chore.done()}
         jobs = {job.run: job for job in self._table.live_jobs() if job.bundle and not job.outcome}
         for run in [run for run, job in jobs.items() if self._machine.index not in self._machines_of(job)]:
-            self._machine.stop_host(run, 0.0)
-            del jobs[run]
+            with self._failures.noted(jobs.pop(run).id, self._tending):
+                self._machine.stop_host(run, 0.0)
         self.problems = {run: problem for run, problem in self.problems.copy().items() if run in jobs}
         for run, job in jobs.items():
             self._ended_at.pop(run, None)
-            moved = self._machine.host_state(run) == "running" and self._placed[run] != self._machines_of(job)
-            if job.phase != "running" or moved:
-                self._machine.stop_host(run)
-            elif (last := max(self._machines_of(job))) >= len(self._cluster.machines):
-                self.problems[run] = f"the cluster file of machine {self._machine.index} lacks machine {last}"
-            elif not self._job_files.holds(job):
-                self._do(run, partial(self._get_files, job))
-            elif run not in self._chores:
-                self._start(job)
+            with self._failures.noted(job.id, self._tending):
+                self._tend(job)
         runs = set(self._ids)
         with suppress(OSError):  # hosts must end on a dead disk too
             runs.update(folder.name for folder in self._machine.folder.glob("runs/*") if is_of_a_job(folder))
@@ -102,17 +97,35 @@ class Hosts:
             if self._machine.host_state(run) == "refused"
         }
 
+    def unsuited(self) -> list[str]:
+        """Those of them whose host did not get to work."""
+        return [job_id for run, job_id in self._ids.copy().items() if self._machine.is_unsuited(run)]
+
     def job_problems(self) -> dict[str, str]:
         """Why the host of a job cannot start here, or keeps failing."""
         problems = self._machine.host_troubles() | self.problems
-        return {run.partition("-")[0]: text[-MAX_PROBLEM_LENGTH:] for run, text in problems.items()}
+        return self._failures.shown() | {
+            _id_of(run): text[-MAX_PROBLEM_LENGTH:] for run, text in problems.items()
+        }
 
     def drop_old_logs(self) -> None:
         before = time.time() - KEEP_LOGS_S
         for folder in filter(is_of_a_job, self._machine.folder.glob("logs/*")):
-            job = self._table.jobs.get(folder.name.partition("-")[0])
+            job = self._table.jobs.get(_id_of(folder.name))
             if folder.stat().st_mtime < before and (job is None or (job.ended or math.inf) < before):
                 shutil.rmtree(folder, ignore_errors=True)
+
+    def _tend(self, job: Job) -> None:
+        run, machines = job.run, self._machines_of(job)
+        moved = self._machine.host_state(run) == "running" and self._placed[run] != machines
+        if job.phase != "running" or moved:
+            self._machine.stop_host(run)
+        elif (last := max(machines)) >= len(self._cluster.machines):
+            self.problems[run] = f"the cluster file of machine {self._machine.index} lacks machine {last}"
+        elif not self._job_files.holds(job):
+            self._do(run, partial(self._get_files, job))
+        elif run not in self._chores:
+            self._start(job)
 
     def _get_files(self, job: Job) -> None:
         with precedence(self._machine.folder):
@@ -162,6 +175,11 @@ class Hosts:
             except (NotNow, OSError) as error:
                 self.problems[run] = f"run {run} cannot start here: {error}"
                 time.sleep(RETRY_S)
+            except Exception as error:
+                self._failures.note(
+                    _id_of(run), f"handling its files on machine {self._machine.index}", error
+                )
+                time.sleep(RETRY_S)
 
         if run not in self._chores:
             self._chores[run] = self._pool.submit(attempt)
@@ -184,3 +202,7 @@ class Hosts:
             self._ids.pop(run, None)
             self._placed.pop(run, None)
             self._ended_at.pop(run, None)
+
+
+def _id_of(run: str) -> str:
+    return run.partition("-")[0]

@@ -7,10 +7,11 @@ table as the scheduler does.
 import dataclasses
 import threading
 import time
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Hashable, Iterable, Mapping
-from functools import partial
-from typing import Any
+from collections.abc import Collection, Hashable, Iterable, Mapping
+from functools import cached_property, partial
+from typing import Any, NamedTuple
 
 from msgspec.structs import asdict, replace
 
@@ -18,7 +19,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.queue.access import url_of
 from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Measure, Pace
 from turncoat.queue.policy import fair
-from turncoat.queue.policy.demand import Experience, capacity_of, starts_with_memory, task_of
+from turncoat.queue.policy.demand import USABLE_MEMORY, Experience, capacity_of, starts_with_memory, task_of
 from turncoat.queue.policy.forecast import forecast
 from turncoat.queue.policy.pool import MachinePool, ScheduledJob
 from turncoat.queue.policy.spares import Swap
@@ -40,7 +41,8 @@ class Outlook:
     ) -> None:
         """`jobs` are the live ones, in their owners' order."""
         healths = table.up()
-        hosted = {job_id for health in healths.values() for job_id in health.jobs}
+        # A host cannot end while its disk hangs, and nothing waits for the room on such a machine.
+        hosted = {job_id for health in healths.values() if health.can_host for job_id in health.jobs}
         begun = [job for job in jobs if job.phase != "queued"]
         running = [job for job in begun if job.phase == "running"]
         leaving = [job for job in begun if job.phase == "paused" and job.id in hosted]
@@ -56,7 +58,9 @@ class Outlook:
         paused = [task(job, None) for job in begun if job.phase == "paused" and job.id not in hosted]
         set_aside = sum(each.need.disk_bytes for each in paused if each.machines)
         self.capacity = dataclasses.replace(
-            self.capacity, disk_bytes=max(0.0, self.capacity.disk_bytes - set_aside)
+            self.capacity,
+            disk_bytes=max(0.0, self.capacity.disk_bytes - set_aside),
+            ailing={*self.capacity.ailing, *table.board.shunned},
         )
         self._excesses: dict[Hashable, str] = {}
         self.front: list[Job] = []  # all jobs but the queued ones that cannot be next
@@ -94,11 +98,23 @@ class Outlook:
                 waits[job.id] = self._bar(job) or ahead
         return waits
 
-    def mend(self, swaps: Mapping[str, Swap]) -> dict[str, tuple[int, ...]]:
-        """The new machines of each running job that has lost some, if there is a spare for any."""
-        pool = MachinePool(self.capacity, [*self.running.values(), *self._leaving])
-        mended = [pool.mend(self.running[job_id], *swap) for job_id, swap in swaps.items() if swap.lost]
-        return {task.id: task.machines for task in mended if task != self.running[task.id]}
+    def mend(self, job_id: str, swap: Swap) -> tuple[int, ...] | None:
+        """The new machines of a running job that has lost some, if there is a spare for any."""
+        task = self.running[job_id]
+        return mended.machines if swap.lost and (mended := self._pool.mend(task, *swap)) != task else None
+
+    def could_replace(self, job_id: str, lost: Collection[int]) -> bool:
+        """Whether a machine that works could take the place of one of these, if nothing else ran there."""
+        task, sizes = self.running[job_id], self.capacity.memory_bytes
+        idle = {machine: USABLE_MEMORY * self._healths[machine].memory_bytes for machine in sizes}
+        return (
+            MachinePool(dataclasses.replace(self.capacity, memory_bytes=idle), [task]).mend(task, lost)
+            != task
+        )
+
+    @cached_property
+    def _pool(self) -> MachinePool:
+        return MachinePool(self.capacity, [*self.running.values(), *self._leaving])
 
     def waiting_ids(self) -> set[str]:
         return {job.id for job in self._jobs if job.waiting and job.id not in self._hosted}
@@ -119,6 +135,35 @@ class Outlook:
         if (kind := (job.need, job.width, job.exact, job.steps, job.step_s)) not in self._excesses:
             self._excesses[kind] = fair.why_too_large(self._task(job, None), self.capacity)
         return self._excesses[kind]
+
+
+class Planned(NamedTuple):
+    outlook: Outlook
+    decided: fair.Decisions
+    errors: dict[str, Exception]  # of the jobs that had to be left out
+
+
+def plan_around_errors(
+    cluster: Cluster, table: QueueTable, live: list[Job], paces: Mapping[str, Pace]
+) -> Planned:
+    """All jobs are planned together. If that fails, it is without the first with which the line fails."""
+
+    def attempt(jobs: list[Job]) -> Planned | Exception:
+        try:
+            outlook = Outlook(cluster, table, jobs, paces)
+            return Planned(outlook, outlook.plan(), errors)
+        except Exception as error:
+            return error
+
+    def fails(count: int) -> bool:
+        return isinstance(attempt(line[:count]), Exception)
+
+    line, errors = list(live), dict[str, Exception]()
+    while isinstance(result := attempt(line), Exception):
+        if not (count := bisect_left(range(len(line)), True, key=fails)):
+            raise result
+        errors[line.pop(count - 1).id] = result
+    return result
 
 
 class Forecasts:
@@ -152,9 +197,8 @@ def view_jobs(
     jobs = list(jobs)
     waits, waits_s = {}, {}
     if any(job.waiting for job in jobs):
-        outlook = Outlook(cluster, table, table.live_jobs(), table.board.paces)
-        decided = outlook.plan()
-        waits = outlook.waits(decided, jobs)
+        outlook, decided, errors = plan_around_errors(cluster, table, table.live_jobs(), table.board.paces)
+        waits = outlook.waits(decided, [job for job in jobs if job.id not in errors])
         waiting = {job.id for job in jobs if job.id in waits and job.id not in decided.start}
         waits_s = (forecasts or Forecasts()).waits_s(outlook, waiting) | dict.fromkeys(decided.start, 0.0)
     return [_view(job, cluster, table, waits.get(job.id, ""), waits_s.get(job.id)) for job in jobs]

@@ -156,8 +156,8 @@ class MachinePool:
                     break
         removed = self._capacity.removed
         rest = tuple(machine for machine in task.machines if machine not in removed)
-        may_stay = any(map(removed.get, task.machines)) and self._lacks(task.need, rest, anyhow)
-        if anyhow.keys() & rest and not may_stay:
+        may_stay = any(map(removed.get, task.machines))
+        if anyhow.keys() & rest and not (may_stay and self._lacks(task.need, rest, anyhow)):
             task = replace(task, machines=rest)
         self.add(task)
         return task

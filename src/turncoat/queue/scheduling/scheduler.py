@@ -4,7 +4,7 @@ It holds the office by rewriting the board, and another keeper takes over when t
 It keeps nothing that etcd and the keepers' files do not have, and each change is a compare-and-swap on
 one job, so a scheduler that was paused and wakes beside its successor can do no harm. Whatever may
 block is an action in another thread, and is simply run again if it fails. No researcher's actions wait
-for another's.
+for another's, and no job's error ends a round.
 """
 
 import logging
@@ -20,11 +20,13 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.window import WINDOW_STEPS
 from turncoat.queue.errors import NotNow
+from turncoat.queue.failures import JobFailures
 from turncoat.queue.job import Board, Health, Job, Pace
 from turncoat.queue.policy import fair
 from turncoat.queue.policy.demand import is_full, starts_allowed
-from turncoat.queue.policy.outlook import Outlook
+from turncoat.queue.policy.outlook import Outlook, plan_around_errors
 from turncoat.queue.policy.spares import STALLED_S, Absences, Swap
+from turncoat.queue.scheduling.blocked_leaders import BlockedLeaders
 from turncoat.queue.scheduling.job_actions import JobActions
 from turncoat.queue.table import SILENT_S, QueueTable
 
@@ -35,6 +37,7 @@ BLIND_S = 2.0  # between two rounds, after which every machine gets its time to 
 RETRY_S = 0.5
 SAVE_LOGS_EVERY_S = 5.0
 OWN_SILENCE_S = 10.0  # of a node's reports, after which it is unfit for the office
+AWAIT_OTHERS_S = 60.0  # for machines that are away, once a job has failed on all that could take it
 MAX_JOB_ACTIONS = 1024
 MAX_CLEANUPS_EACH = 16  # of one researcher's jobs that are being closed or deleted
 MAX_PREPARES_EACH = 3  # and prepared with plug-ins, which leaves one of the builder's processes to others
@@ -44,6 +47,7 @@ MAX_PROBLEM_LENGTH = 1000
 PREPARED_AHEAD = 8
 STARTS_AT_ONCE = 4  # in one round, which must leave time to write the board
 SPEED_WINDOW_S = 10.0
+STARTING = "starting it"
 
 Action = tuple[str, Callable[[Job], object]]  # a job's id, and what is done for it
 
@@ -96,6 +100,9 @@ class Scheduler:
         self._bugs: Counter[str] = Counter()
         self._turns: dict[str, Turn] = {}
         self._absences = Absences()
+        self._failures = JobFailures()
+        self._blocked = BlockedLeaders(cluster, table)
+        self._stranded_since: dict[str, float] = {}  # by job
         self._boarded_at = self._ticked_at = self._watching_since = self._saved_at = time.monotonic()
 
     def tick(self) -> None:
@@ -103,7 +110,7 @@ class Scheduler:
         table, index = self._table, self._machine.index
         fit, now = self._is_fit(), time.monotonic()
         if table.board.machine != index or now - self._ticked_at > BLIND_S:
-            self._watching_since, self._absences = now, Absences()
+            self._watching_since, self._absences, self._stranded_since = now, Absences(), {}
         self._ticked_at = now
         if table.board.machine != index or not fit:
             self._turns.clear()
@@ -114,8 +121,8 @@ class Scheduler:
                 self._boarded_at = time.monotonic()
                 table.write_board(Board(machine=index, usage=table.board.usage, paces=table.board.paces))
             return
-        jobs = table.live_jobs()
-        scored = [job for job in jobs if job.phase in ("running", "closing")]
+        live = table.live_jobs()
+        scored = [job for job in live if job.phase in ("running", "closing")]
         self._job_actions.score_only([job.run for job in scored])
         self._under_way = {
             key: job_action for key, job_action in self._under_way.items() if not job_action.done()
@@ -123,19 +130,26 @@ class Scheduler:
         running = [job for job in scored if job.phase == "running"]
         paces = self._measure(running)
         for job in running:
-            self._attend(job)
-            if self._job_actions.is_due_for_weighing(job, paces[job.id].step):
-                self._send(self._job_actions.weigh, job)
+            with self._failures.noted(job.id, "following it"):
+                self._attend(job)
+                if self._job_actions.is_due_for_weighing(job, paces[job.id].step):
+                    self._send(self._job_actions.weigh, job)
+                if paces[job.id].state == "stalled":
+                    self._send(self._blocked.look, job)
         with_plugins = [job for job in running if job.bundle is None and job.plugins]
         self._send_in_turn(self._job_actions.prepare, with_plugins, MAX_PREPARES_EACH)
-        outlook = Outlook(self._cluster, table, jobs, paces)
+        resting = self._failures.resting(STARTING)  # or the room for their starts would stand idle
+        line = [job for job in live if not (job.id in resting and job.waiting)]
+        outlook, decided, errors = plan_around_errors(self._cluster, table, line, paces)
+        for job_id, error in errors.items():
+            self._failures.note(job_id, "placing it", error)
         jobs = outlook.front
-        if not self._mend(outlook, running, paces):
-            self._share_out(outlook, jobs, paces)
+        if not self._mend(outlook, [job for job in running if job.id not in errors], paces):
+            self._share_out(outlook, decided, paces)
         self._prepare_ahead(jobs)
         self._clean_up(jobs)
         self._save_logs(jobs)
-        self._post(outlook, jobs, paces)
+        self._post(outlook, [*jobs, *(job for job in live if job.id in errors or job.id in resting)], paces)
 
     def _is_fit(self) -> bool:
         """A keeper that cannot prepare, score and store leaves the office to one that can."""
@@ -160,7 +174,7 @@ class Scheduler:
                 job_action(job)
                 self._problems.pop(key, None)
             except Exception as error:
-                self._problems[key] = str(error)
+                self._problems[key] = str(error) or repr(error)
                 time.sleep(RETRY_S)
                 if not isinstance(error, Unavailable | NotNow | OSError):
                     self._bugs[job.id] += 1
@@ -188,7 +202,9 @@ class Scheduler:
             last = self._table.board.paces.get(job.id, Pace(job.step))
             inherited = Turn(now - last.ran_s, now - last.silent_s, now - last.worked_s)
             turn = self._turns[job.id] = known.get(job.id, inherited)
-            paces[job.id] = turn.pace(now, self._job_actions.status_of(job) or last)
+            paces[job.id] = last
+            with self._failures.noted(job.id, "measuring it"):
+                paces[job.id] = turn.pace(now, self._job_actions.status_of(job) or last)
         return paces
 
     def _attend(self, job: Job) -> None:
@@ -225,43 +241,65 @@ class Scheduler:
         unable = {machine for machine, health in up.items() if is_judge and not health.can_host}
         benched = [(key, s.machine) for key, pace in paces.items() for s in pace.slow if s.taken == "workers"]
         for_s = min(SILENT_S, now - self._watching_since)
-        self._absences.note(now, dict.fromkeys(silent | unable, for_s), benched)
-        swaps = {}
+        self._absences.note(now, dict.fromkeys(silent | unable, for_s), benched + self._blocked.lasting(now))
+        has_moved, earlier, self._stranded_since = False, self._stranded_since, {}
         for job in running:
-            swap = self._absences.swap(outlook.running[job.id], paces[job.id], outlook.capacity.ailing)
-            removed = [m for m in outlook.running[job.id].machines if m in outlook.capacity.removed]
-            swaps[job.id] = Swap([*self._refusals(job), *removed, *swap.lost], {*swap.barred, *unable})
-        moves, heard = outlook.mend(swaps), self._table.up(STALLED_S).keys()
-        givers = {machine for machine, works in outlook.capacity.removed.items() if works}
-        for job in running:
-            if machines := moves.get(job.id):
-                log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
-                unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
-                leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
-                step = paces[job.id].step + WINDOW_STEPS
-                self._table.change(job, machines=machines, leaving=leaving, left_at=step, unfit=tuple(unfit))
-            elif job.leaving and (paces[job.id].step >= job.left_at or heard.isdisjoint(job.leaving)):
-                self._table.change(job, leaving=())
-        return bool(moves)
+            with self._failures.noted(job.id, "finding it a spare"):
+                task, pace = outlook.running[job.id], paces[job.id]
+                swap = self._absences.swap(task, pace, outlook.capacity.ailing)
+                removed = [machine for machine in task.machines if machine in outlook.capacity.removed]
+                swap = Swap([*self._refusals(job), *removed, *swap.lost], {*swap.barred, *unable})
+                if machines := outlook.mend(job.id, swap):
+                    self._move(job, outlook, machines, pace.step)
+                    has_moved = True
+                elif job.leaving and (
+                    pace.step >= job.left_at or self._table.up(STALLED_S).keys().isdisjoint(job.leaving)
+                ):
+                    self._table.change(job, leaving=())
+                elif is_judge and (cause := self._why_stranded(job, outlook)):
+                    self._stranded_since[job.id] = since = earlier.get(job.id, now)
+                    if min(now - since, pace.silent_s) >= AWAIT_OTHERS_S:
+                        self._table.end(
+                            job, "failed", f"every machine that can take it was turned away: {cause}"
+                        )
+        return has_moved
 
-    def _share_out(self, outlook: Outlook, jobs: list[Job], paces: dict[str, Pace]) -> None:
-        table, decided = self._table, outlook.plan()
-        by_id = {job.id: job for job in jobs}
+    def _move(self, job: Job, outlook: Outlook, machines: tuple[int, ...], step: int) -> None:
+        log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
+        givers = {machine for machine, works in outlook.capacity.removed.items() if works}
+        unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
+        leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
+        left_at = step + WINDOW_STEPS
+        self._table.change(job, machines=machines, leaving=leaving, left_at=left_at, unfit=tuple(unfit))
+
+    def _why_stranded(self, job: Job, outlook: Outlook) -> str:
+        """What it failed of, if it has no machine left. One that is unsuited may suit one that is away."""
+        up, machines = self._table.up(), outlook.running[job.id].machines
+        own = {machine: up[machine] for machine in machines if machine in up and up[machine].can_host}
+        if not all(job.id in health.refused for health in own.values()):
+            return ""
+        causes = [health.refused[job.id] for health in own.values() if job.id not in health.unsuited]
+        return causes[0] if causes and not outlook.could_replace(job.id, own) else ""
+
+    def _share_out(self, outlook: Outlook, decided: fair.Decisions, paces: dict[str, Pace]) -> None:
+        table, by_id = self._table, {job.id: job for job in outlook.front}
         for job_id, rival in decided.pause.items():
             job, pace = by_id[job_id], paces[job_id]
             stuck = outlook.running[job_id].stuck
-            table.change(
-                job,
-                phase="paused",
-                step=max(job.step, pace.step),
-                step_s=1 / pace.steps_per_s if pace.steps_per_s else job.step_s,
-                behind=table.jobs_and_last_id()[1] if stuck else job.behind,
-                setbacks=(0 if pace.step > job.step else job.setbacks) + stuck,
-                reason=f"gave way to job {rival}",
-            )
+            with self._failures.noted(job_id, "pausing it"):
+                table.change(
+                    job,
+                    phase="paused",
+                    step=max(job.step, pace.step),
+                    step_s=1 / pace.steps_per_s if pace.steps_per_s else job.step_s,
+                    behind=table.jobs_and_last_id()[1] if stuck else job.behind,
+                    setbacks=(0 if pace.step > job.step else job.setbacks) + stuck,
+                    reason=f"gave way to job {rival}",
+                )
         running = [(task.machines, paces[task.id]) for task in outlook.running.values()]
         for job_id in starts_allowed(self._cluster, outlook.starts_now(decided), running)[:STARTS_AT_ONCE]:
-            table.start(by_id[job_id], decided.start[job_id])
+            with self._failures.noted(job_id, STARTING):
+                table.start(by_id[job_id], decided.start[job_id])
 
     def _prepare_ahead(self, jobs: list[Job]) -> None:
         """One at a time and only when nothing urgent is being prepared, so that a start seldom waits."""
@@ -302,6 +340,7 @@ class Scheduler:
     def _problems_of(self, jobs: list[Job]) -> dict[str, str]:
         live, actions = {job.id: job for job in jobs}, self._job_actions
         problems = {job.id: trouble for job in jobs if (trouble := actions.trouble_of(job))}
+        problems |= self._failures.shown()
         for (job_id, job_action), text in self._problems.copy().items():
             if job_id not in live or (job_action == actions.prepare and live[job_id].bundle):
                 self._problems.pop((job_id, job_action), None)
@@ -317,5 +356,7 @@ class Scheduler:
         elapsed_s = min(now - self._boarded_at, TAKE_OVER_S)
         usage = fair.charge(table.board.usage, outlook.running.values(), outlook.capacity, elapsed_s)
         self._boarded_at = now
-        problems = self._problems_of(jobs)
-        table.write_board(Board(machine=self._machine.index, usage=usage, paces=paces, problems=problems))
+        problems, shunned = self._problems_of(jobs), self._blocked.shunned(now)
+        table.write_board(
+            Board(machine=self._machine.index, usage=usage, paces=paces, shunned=shunned, problems=problems)
+        )

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from turncoat.launch.relays import relay_for
+from turncoat.launch.resolver_files import watch_resolver
 from turncoat.launch.sandboxes import for_a_job, show_cluster_file
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
@@ -122,7 +123,9 @@ class SupervisedScorer:
         self.is_ready = True
         blobs = map(self._job_files.blobs.path, files.values())
         sandbox = for_a_job(cluster.path, disk, self._folder, job.edition, blobs)
-        return StartTerms(sandbox, msgspec.msgpack.encode(permit), spec.flaws)
+        return StartTerms(
+            sandbox, msgspec.msgpack.encode(permit), spec.flaws, are_outdated=watch_resolver(cluster, sandbox)
+        )
 
     def _on_exit(self, code: int) -> bool:
         if code == 0:

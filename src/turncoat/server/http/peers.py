@@ -59,6 +59,11 @@ async def get_tails(request: web.Request) -> web.Response:
     )
 
 
+@routes.post("/peer/echo")
+async def echo(request: web.Request) -> web.Response:
+    return web.Response(body=await request.read())
+
+
 @routes.get("/peer/lacking")
 async def list_lacking(request: web.Request) -> web.Response:
     return answer([int(job) for job in await asyncio.to_thread(request.app[CONTEXT].upkeep.lacking)])
