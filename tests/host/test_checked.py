@@ -3,6 +3,7 @@
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import replace
 from itertools import product
 
@@ -57,7 +58,7 @@ def step_on_a_guess(exchange, group, inputs, defense, start):
     return step_on(pieces, defense, start, lambda pieces: pieces.with_copies(copies), (TWINS,))
 
 
-def outcomes(path, defense, last=START, packs=False):
+def outcomes(path, defense, last=START, packs=False, defers=False):
     """The results and complaints of three hosts, the last of which has no inputs.
 
     The paths "twins" and "guess" are those of sums, for hosts who know which inputs are equal.
@@ -79,10 +80,11 @@ def outcomes(path, defense, last=START, packs=False):
         )
         exchange = hosts.stripes[rank] if path == "stripes" else Sums(arena, start, notebook)
         try:
-            if path == "guess":
-                result = step_on_a_guess(exchange, group, inputs, defense, part)
-            else:
-                result = step_on(exchange.gather(group, inputs), defense, part, twins=twins_on(path))
+            with group.balance.deferring() if defers else nullcontext():
+                if path == "guess":
+                    result = step_on_a_guess(exchange, group, inputs, defense, part)
+                else:
+                    result = step_on(exchange.gather(group, inputs), defense, part, twins=twins_on(path))
             return result, group.settle(7)
         except Miscomputed as error:
             return result, str(error)
@@ -166,6 +168,24 @@ def test_they_do_so_too_where_huge_inputs_cancel(path, monkeypatch, tmp_path):
     assert np.concatenate(results).tobytes() == step_on(all_of(LAYOUT, inputs), defense, START).tobytes()
     rest = np.delete(LAYOUT.pieces(inputs) * LAYOUT.scales(inputs)[..., None], [6, 9], axis=0)
     np.testing.assert_allclose(np.concatenate(results)[:, 2], rest.sum(axis=0) / WORKERS, atol=1e-3)
+
+
+@pytest.mark.parametrize("packs", [False, True])
+@pytest.mark.parametrize("precision", ["exact", "short", "grid"])
+@pytest.mark.parametrize("scope", ["whole", "slice"])
+@pytest.mark.parametrize(("name", "settings"), [("centered_clip", {"iterations": 1}), ("norm_clip", {})])
+def test_checks_that_wait_until_after_a_finer_sum_find_no_fault(
+    name, settings, scope, precision, packs, monkeypatch, tmp_path
+):
+    """Two pairs cancel, and only one is clipped. So the weights are uneven."""
+    monkeypatch.setitem(globals(), "INPUTS", inputs := INPUTS.copy())
+    LAYOUT.scales(inputs)[[6, 9]], LAYOUT.scales(inputs)[[7, 10]] = 1e7, 1e13
+    LAYOUT.pieces(inputs)[[6, 7]] = -LAYOUT.pieces(inputs)[[9, 10]]
+    table = DefenseSpec(name=name, scope=scope, settings={**settings, "radius": 1e12})
+    defense = replace(defense_for(table, WORKERS, tmp_path), precision=precision)
+    results, complaints = outcomes("sums", defense, packs=packs, defers=True)
+    assert complaints == (None,) * 3
+    assert np.concatenate(results).tobytes() == step_on(all_of(LAYOUT, inputs), defense, START).tobytes()
 
 
 def on_guesses_of_the_radius(sides, monkeypatch, tmp_path):

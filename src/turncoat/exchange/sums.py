@@ -11,7 +11,7 @@ sent to what was used. A difference is only noted there, since a plug-in may be 
 import copy
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from typing import Self
 
 import numpy as np
@@ -239,14 +239,17 @@ class SpreadPieces(Pieces):
         if scope == "slice":
             self._enter_by_worker(here, weights)
         sums, groups = self._sums, self.workers[self._is_here] // self.layout.group
-        adding = Adding(sums.rows(self._slots), groups, here, sets, len(self))
-        limits = self._limits(adding, weights if scope == "whole" else None, sets, rounding)
-        return Summing(sums.arena, self._group, sums.notes_for(self._slots, sets), adding, rounding, limits)
+        adding = partial(Adding, sums.rows(self._slots), groups, here, sets, len(self))
+        limits = self._limits(adding(), weights if scope == "whole" else None, sets, rounding)
+        return Summing(sums.arena, self._group, sums.notes_for(self._slots, sets), adding(), rounding, limits)
 
     def _limits(
         self, adding: Adding, weights: Doubles | None, sets: int, rounding: Rounding
     ) -> tuple[Doubles, Doubles]:
-        """For all slices. It takes a round only for uneven weights, or for inputs that no table was about."""
+        """For all slices. It takes a round only for uneven weights, or for inputs that no table was about.
+
+        A check may measure the `adding` again much later, so it must not be one that a sum aims.
+        """
 
         def products() -> Doubles:
             return np.asarray(np.max(self._group.all_gather(self._checked(adding.largest)), axis=0))

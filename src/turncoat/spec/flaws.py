@@ -116,6 +116,13 @@ def _aims_at_no_slices(spec: Spec) -> bool:
     return bool(by_coordinate) and any(table.file or table.name == "center" for table in spec.attack)
 
 
+def _takes_short_cuts(spec: Spec) -> bool:
+    """An attack's tries go through the defense as slices."""
+    defense = spec.defense
+    may_be_sliced = defense.scope != "whole" or _is_tuned(spec)
+    return may_be_sliced and defense.name in ("krum", "multi_krum", "geometric_median") and not defense.file
+
+
 FLAWS = (
     Flaw(
         "rounded_portion",
@@ -295,6 +302,7 @@ FLAWS = (
     Flaw("pooled_channels", "data", _has_own_data, ""),
     Flaw("unpinned_numpy", "model", _has_plugin, ""),
     Flaw("fewer_data_keys", "data", lambda spec: bool(spec.data.file), ""),
+    Flaw("slices_at_hand", "defense", _takes_short_cuts, ""),
 )
 EDITION = len(FLAWS)
 

@@ -41,12 +41,14 @@ class GeometricMedian(Rule, frozen=True):
         # Each point is made when it is needed. An owner who is told the weights needs only the last.
         point: Callable[[], Floats] = (lambda: start) if self.uses_start else here.median
         decision = np.full((1, len(pieces) + 1), math.inf)
-        share, widest = 1.0, None
+        share, widest, has_ended = 1.0, None, np.zeros((1, 1), np.bool_)
         for _ in range(self.iterations):
             share = max(share * NARROWING, NARROWEST)
             before = decision
             decision = here.decide_on_distances(scope, point, partial(self._weigh, before, share))
-            if (decision == before).all():
+            if "slices_at_hand" not in context.flaws:  # a slice ends where it would alone
+                decision = np.where(has_ended, before, decision)
+            if (has_ended := (decision == before).all(axis=1, keepdims=True)).all():
                 break
             widest = decision[:, -1] if widest is None else widest
             point = partial(here.weighted_sum, decision[:, :-1])

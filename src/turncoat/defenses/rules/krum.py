@@ -43,10 +43,12 @@ class Krum(Rule, frozen=True):
 
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         is_drowned = partial(drown_sums, self._neighbours(len(pieces), f) + 1)
-        weights = decide_on_neighbours(local(pieces), scope, context, is_drowned, partial(self._weigh, f))
-        if len(chosen := np.flatnonzero(weights.any(axis=0))) == 1:  # the same bits, from one row's memory
-            return Combined(pieces.select(chosen).weighted_sum(weights[:, chosen]), weights)
-        return Combined(pieces.weighted_sum(weights), weights)
+        here = local(pieces)
+        weights = decide_on_neighbours(here, scope, context, is_drowned, partial(self._weigh, f))
+        if scope == "whole" or self.kept(len(here), f) > 1 or "slices_at_hand" in context.flaws:
+            return Combined(_mean_of_chosen(here, weights), weights)
+        winners = here.each_slice(lambda at: _mean_of_chosen(here.part(at), weights[at : at + 1]))
+        return Combined(np.concatenate(winners), weights)
 
     def _weigh(self, f: int, distances: Distances) -> Doubles:
         inputs = len(distances)
@@ -76,3 +78,10 @@ class MultiKrum(Krum, frozen=True):
 
     def kept(self, inputs: int, f: int) -> int:
         return min(self.keep or inputs - f, inputs)
+
+
+def _mean_of_chosen(pieces: Pieces, weights: Doubles) -> Floats:
+    """A lone winner is read alone. A sum over more than 256 inputs would round it."""
+    if len(chosen := np.flatnonzero(weights.any(axis=0))) == 1:
+        return pieces.select(chosen).weighted_sum(weights[:, chosen])
+    return pieces.weighted_sum(weights)
