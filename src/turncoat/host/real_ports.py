@@ -156,6 +156,8 @@ class RealPorts:
             *descriptors,
             self._arena.ref(bulletin),
             self._lab.plugins(),
+            manifest.probes,
+            config.cores,
         )
         self.fork_server = fork_server = ForkServer(config.fork_server_command, plan, leave)
         begin_logs(config.folder / ADOPTED_FOLDER)

@@ -40,6 +40,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     examples: str = ""  # which examples a data plug-in gives, whatever the run's seed
     statistics: int = 0  # the model's running ones
     columns: list[Column] = []  # of its metrics
+    probes: dict[str, Hash] = {}  # of all else that a machine must reproduce (training/probes.py)
 
     @property
     def seeds(self) -> tuple[int, ...]:

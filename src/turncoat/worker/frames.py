@@ -32,6 +32,8 @@ class ForkServerSetup(Struct):
     outboxes: int
     bulletin: Ref
     plugins: list[str] = []  # as `Lab.plugins` gives them
+    probes: dict[str, bytes] = {}
+    cores: int = 1
 
 
 class FirstFrame(Struct, array_like=True):
