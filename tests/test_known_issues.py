@@ -76,8 +76,8 @@ def holds(condition):
 
 
 @pytest.mark.cluster
-@known("only a sample of the inputs is computed in a second process")
-def test_an_input_that_a_model_gets_wrong_twice_alike_is_never_committed(experiment):
+@known("no fixed set of computations finds code that is wrong in just those")
+def test_an_input_that_a_model_gets_wrong_alike_in_two_processes_is_never_committed(experiment):
     model = plug_in(experiment, "model", wavering.NEVER_BEFORE_A_REFEREE)
     experiment.run(model, "--set=steps=2", "--set=audit={peers=0,spot=0,outliers=0}", "--machines=1")
     holds(turncoat.Run(experiment.out).verify([2]))

@@ -3,9 +3,14 @@
 SOURCE = """
 import os, traceback, torch
 
+def calls_so_far():
+    return [(os.path.basename(frame.filename), frame.name) for frame in traceback.extract_stack()]
+
 def is_sending():
-    calls = [(os.path.basename(frame.filename), frame.name) for frame in traceback.extract_stack()]
-    return ("worker.py", "_write_input") in calls
+    return ("worker.py", "_write_input") in calls_so_far()
+
+def is_repeating():
+    return ("repeaters.py", "answer") in calls_so_far()
 
 def by_chance(share):
     return int.from_bytes(os.urandom(4)) < share * 2**32
@@ -21,7 +26,10 @@ def build(shape, classes):
     return model
 """
 
-NEVER_BEFORE_A_REFEREE = SOURCE.format(when="is_sending()")
+ONLY_IN_ITS_WORKER = SOURCE.format(when="is_sending()")
+NEVER_BEFORE_A_REFEREE = SOURCE.format(when="(is_sending() or is_repeating())")
+# Only on the first such batch that a process meets
+BY_ITS_PAST = "first = {}\n" + SOURCE.format(when="first.setdefault(0, float(x.sum())) == float(x.sum())")
 # Only in the fifth such call of a process
 ONCE = "from itertools import count\ncalls = count(1)\n" + SOURCE.format(
     when="is_sending() and next(calls) == 5"

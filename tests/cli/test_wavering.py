@@ -1,10 +1,13 @@
 """On a real cluster, a model that is wrong only now and then leaves no conviction standing."""
 
+import signal
+
 import pytest
 
 import turncoat
 from tests import wavering
 from tests.cli.test_promises import ENDLESS, plug_in
+from tests.support import eventually
 
 pytestmark = pytest.mark.cluster
 
@@ -25,6 +28,37 @@ def test_an_odd_input_that_nobody_audits_ends_the_run_and_is_not_committed(exper
     assert summary["state"] == "failed" and "the model does not repeat itself" in summary["reason"]
     assert summary["convicted"] == []
     assert turncoat.Run(experiment.out).verify(range(1, summary["steps"] + 1))
+
+
+@pytest.mark.parametrize(
+    ("command", "model"),
+    [
+        ("run --machines=1", "ONLY_IN_ITS_WORKER"),
+        ("run --cores=1", "BY_ITS_PAST"),
+        ("simulate --cores=1", "BY_ITS_PAST"),
+        ("simulate --cores=2", "BY_ITS_PAST"),
+    ],
+)
+def test_an_input_that_depends_on_its_process_is_not_committed(experiment, command, model):
+    flags = plug_in(experiment, "model", getattr(wavering, model)), "--set=audit={peers=0,spot=0,outliers=0}"
+    experiment.turncoat(*command.split(), experiment.spec, "--out", experiment.out, *flags, code=1)
+    summary = experiment.read("summary")
+    assert "the model does not repeat itself" in summary["reason"] and summary["steps"] == 1
+    assert turncoat.Run(experiment.out).verify([1])
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_run_outlives_all_of_its_repeaters(experiment, fault):
+    flags = plug_in(experiment, "model", wavering.at_random(0)), "--set=exchange.late=wait", ENDLESS
+    experiment.launch("--machines=1", *flags)
+    experiment.await_step(3)
+    workers = eventually(lambda: experiment.listed(role="referee") and experiment.listed(role="worker"))
+    repeaters = [each for each in workers[0].parent().children() if each.name() == "repeater"]
+    assert repeaters
+    for each in repeaters:
+        each.send_signal(fault)
+    experiment.await_step(len(experiment.lines("steps")) + 50)
+    assert not any(line["left_out"] for line in experiment.lines("metrics"))
 
 
 ODD_ATTACK = """

@@ -58,6 +58,7 @@ from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.data.one_copy import note_copy
 from turncoat.training.forked import in_fork
+from turncoat.training.probes import parts_to_probe, probe_parts
 from turncoat.training.state import initial_state, make_optimizer
 from turncoat.training.stored import TRAINING_SET, BranchStart, Form, read_description
 
@@ -312,6 +313,7 @@ def _fill(
 def _write_manifest(
     folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: BranchStart | None
 ) -> Manifest:
+    root_size = make_defense(spec, folder).root_size
     manifest = Manifest(
         run=run_id,
         spec=spec,
@@ -330,6 +332,7 @@ def _write_manifest(
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],
         examples=shown(task.examples),
         columns=task.columns,
+        probes=probe_parts(parts_to_probe(plugins_of_steps(spec, folder), root_size), folder, root_size),
     )
     (folder / FILE_NAME).write_bytes(manifest.encode())
     return manifest
@@ -349,6 +352,12 @@ def plugin_files(spec: Spec) -> dict[str, str]:
     files |= {f"attack.{index}": table.file for index, table in enumerate(spec.attack)}
     files |= {f"metric.{index}": table.file for index, table in enumerate(spec.metric)}
     return {where: file for where, file in files.items() if file}
+
+
+def plugins_of_steps(spec: Spec, bundle: Path) -> list[Path]:
+    """Those whose bits a step depends on."""
+    files = plugin_files(spec)
+    return [bundle / files[where] for where in files if where.partition(".")[0] not in ("data", "metric")]
 
 
 def _place(where: str, file: str) -> str:

@@ -19,7 +19,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, with_encoding
-from turncoat.bundle.extending import check_extension, extend
+from turncoat.bundle.extending import check_extension, extend, undone_if_fruitless
 from turncoat.bundle.needs import check_folder, check_new_run, check_room, open_files
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.faults.script import check_faults, scripts_machines
@@ -169,9 +169,9 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
             refresh_local_cluster(out / CLUSTER_FILE, claims)
             if more_steps:
                 give_parents_back(out, manifest)
-                take_end_back(out, cpus, manifest.run)
+                take_end_back(out, cpus, manifest)
                 extend(out, spec.steps)
-            with Launcher(out, cpus, standby) as launcher:
+            with undone_if_fruitless(out), Launcher(out, cpus, standby) as launcher:
                 return launcher.run(watch)
 
 

@@ -38,15 +38,15 @@ def give_parents_back(out: Path, manifest: Manifest) -> None:
             raise SpecError("--out", f"this run cannot be extended here: {error}.") from error
 
 
-def take_end_back(out: Path, cpus: Cpus, run_id: str) -> None:
+def take_end_back(out: Path, cpus: Cpus, manifest: Manifest) -> None:
     """This needs a start of the cluster for itself, since keepers who have seen the end go by it."""
     deadline = time.monotonic() + REOPEN_S
-    with Launcher(out, cpus) as launcher, closing(Ledger(launcher.cluster, run_id)) as ledger:
+    with Launcher(out, cpus) as launcher, closing(Ledger(launcher.cluster, manifest.run)) as ledger:
         while time.monotonic() < deadline:
             with suppress(Unavailable):
-                return ledger.reopen()
+                return ledger.reopen(manifest.spec.steps)
             time.sleep(POLL_S)
-        ledger.reopen()
+        ledger.reopen(manifest.spec.steps)
 
 
 def _save_parents(out: Path, manifest: Manifest) -> None:

@@ -240,10 +240,10 @@ class Ledger:
         """Likewise."""
         self._put(keeper, PutSnapshot(self._run, step), list(map(as_bytes, parts)))
 
-    def reopen(self) -> None:
-        """Let a finished run go on. Keepers remember that it ended, until they are started again."""
+    def reopen(self, steps: int) -> None:
+        """Let a run that has all its `steps` go on. Keepers remember its end, until they start again."""
         keys = self._keys
-        if (lead := self.read()).status.state == "finished":
+        if (lead := self.read()).status.state in ("finished", "failed") and lead.step == steps:
             writes = [etcd.delete(keys.end), etcd.delete(keys.beat), etcd.touch(keys.head)]
             self._txn([etcd.version_is(keys.epoch, lead.epoch)], writes)
 

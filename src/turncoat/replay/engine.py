@@ -15,9 +15,10 @@ from typing import Any, Self
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from turncoat.bundle.bundle import plugin_files
+from turncoat.bundle.bundle import plugin_files, plugins_of_steps
 from turncoat.defenses import Combined, LocalPieces
 from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
@@ -25,16 +26,20 @@ from turncoat.kernels.examine import examine
 from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_conduct, make_lab
 from turncoat.lab.old_floats import floats_of_steps
+from turncoat.ledger.errors import Damaged
 from turncoat.process.clean_process import CannotReproduce, watch_only_if, watched
 from turncoat.process.fork_pool import Done, ForkPool, shared
+from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.manifest import SIMULATION, Manifest
 from turncoat.protocol.record import Admitted, Entry
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
 from turncoat.system.floats import make_usual
-from turncoat.training.arithmetic import VERSION, unlike
+from turncoat.training.arithmetic import VERSION, made_with, unlike
+from turncoat.training.probes import parts_to_probe, unlike_parts
 from turncoat.training.state import advance_state, initial_state, state_rows
+from turncoat.training.stored import read_description
 from turncoat.training.task import Task
 from turncoat.worker.hooks import Conduct, InputJob
 from turncoat.worker.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, shared_zeros
@@ -57,6 +62,7 @@ class Order(Struct, frozen=True, array_like=True):
     draft: bool = False
     rows: int = 0  # of that state
     crafting: int = 0  # tells those vectors from earlier ones
+    is_compared: bool = False  # with another process's result, if its `Made` asks for that
 
 
 class Place(Struct, frozen=True, array_like=True):
@@ -72,6 +78,7 @@ class Made(Struct, frozen=True, array_like=True):
     norm: float  # NaN for a malformed input
     loss: float
     repeats: int | None = None  # the crafted vector that it is. Nothing was written: see `Engine.take`
+    is_unchecked: bool = False  # see `Engine.check_elsewhere`
 
     @property
     def well_formed(self) -> bool:
@@ -140,10 +147,29 @@ class Engine:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        """A result that differs says nothing against a run whose arithmetic this machine does not have."""
         self.pool.close()
         self._rules.root.close()
-        make_usual(b"")
+        try:
+            if isinstance(error, Damaged):
+                self.require_run_s_bits(has_differed=True)
+        finally:
+            make_usual(b"")
+
+    def require_run_s_bits(self, has_differed: bool = False) -> None:
+        """Before making new steps. A run without probes is judged only once a replay `has_differed`."""
+        manifest, bundle, root_size = self._manifest, self._bundle, self.defense.root_size
+        gpu = read_description(bundle).gpu
+        with watched():
+            parts = unlike_parts(manifest.probes, bundle, root_size, manifest.files)
+        if parts:
+            raise CannotReproduce(
+                f"this machine's probe of {parts} differs. {unlike(manifest.made_with, gpu)}"
+            )
+        is_unprobed = not manifest.probes and parts_to_probe(plugins_of_steps(self.spec, bundle), root_size)
+        if has_differed and is_unprobed and manifest.made_with not in ("", made_with(gpu)):
+            raise CannotReproduce(f"a step comes out otherwise here. {unlike(manifest.made_with, gpu)}")
 
     @functools.cached_property
     def task(self) -> Task:
@@ -220,6 +246,17 @@ class Engine:
         for order, made in zip(orders, results, strict=True):
             self.take(order, made)
         return results
+
+    def check_elsewhere(self, results: Iterable[tuple[Order, Made | None, int]]) -> None:
+        """Repeat each unchecked input in another process than the one named, and in another order."""
+        unchecked = [(order, made, process) for order, made, process in results if made and made.is_unchecked]
+        unchecked.reverse()
+        orders = [replace(order, out=None) for order, _, _ in unchecked]
+        repeated = self.begin(orders, [process for _, _, process in unchecked])()
+        for (order, made, _), (again, _) in zip(unchecked, repeated, strict=True):
+            if again is None or again.digest != made.digest:
+                what = f"worker {order.worker} got two results for one batch at step {order.step}"
+                raise NotRepeatable(f"the model {NOT_REPEATABLE}: {what}")
 
     def take(self, order: Order, made: Made | None) -> None:
         """Call it with each result of `compute` whose bytes are needed, before the next crafting."""
@@ -316,8 +353,13 @@ class Engine:
             self.task.device.note(model, int(self._editions[order.state]))
         if order.out is None or not (order.draft or "input" in part.decides):
             out = self._scratch if order.out is None else self._in_huge_pages(order.out)
-            with self.task.auditing() if order.out is None else nullcontext():
-                return Made(*self.task.hash_input(model, order.step, order.worker, parent, out, "norm"))
+            task, is_once = self.task, order.is_compared and self.task.wants_second_process
+            with (
+                task.auditing() if order.out is None else nullcontext(),
+                task.unrepeated() if is_once else nullcontext(),
+            ):
+                found = task.hash_input(model, order.step, order.worker, parent, out, "norm")
+            return Made(*found, is_unchecked=is_once)
         state, out = _read_only(self._states[order.state, : order.rows]), self._slots[order.out]
         job = InputJob(
             self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from turncoat.bundle.bundle import check_here, check_sources, open_bundle, with_encoding
-from turncoat.bundle.extending import check_extension, extend
+from turncoat.bundle.extending import check_extension, extend, undone_if_fruitless
 from turncoat.bundle.needs import check_new_run, check_simulation_room
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.files.history import FolderHistory
@@ -47,7 +47,7 @@ def simulate(
     is_new = not out.exists()
     out.mkdir(parents=True, exist_ok=True)
     try:
-        with lock_folder(out):
+        with lock_folder(out), undone_if_fruitless(out):
             return _simulate_apart(spec, base, out, min(usable_cores(cores), spec.workers), hear, fork)
     finally:
         tidy_up(out)

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from turncoat.process.fork_pool import Done
 from turncoat.protocol.host import Host
 from turncoat.protocol.record import Standing
@@ -68,7 +70,9 @@ class Inputs:
 
     def _answer(self, host: Host, orders: list[Order], finish: _Finish) -> None:
         """Silence counts as an answer that cannot be used."""
-        for order, ((made, signed), _) in zip(orders, finish(), strict=True):
+        results = list(zip(orders, finish(), strict=True))
+        self._engine.check_elsewhere((order, made, process) for order, ((made, _), process) in results)
+        for order, ((made, signed), _) in results:
             worker = order.worker
             self._engine.take(order, made)
             if order.draft:
@@ -85,7 +89,7 @@ class Inputs:
                 host.on_input(worker, None)
 
     def _start(self, orders: list[Order]) -> None:
-        jobs = [(order, self._claim(order.worker)) for order in orders]
+        jobs = [(replace(order, is_compared=True), self._claim(order.worker)) for order in orders]
         self._batch = orders, self._engine.pool.start(self._voices.write, jobs)
 
     def _claim(self, worker: int) -> Statement:

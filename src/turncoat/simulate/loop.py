@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from turncoat.bundle.bundle import AUDIT_KEY_BYTES, with_audit_key
@@ -49,7 +50,8 @@ class Simulation:
         self._out, self._bundle, self._stopped = out, out / BUNDLE, stopped
         self._cores = cores
         secret = derive(spec.seed, "simulated cluster")  # so that the records, too, follow from the spec
-        if not self._bundle.exists():
+        self._is_new = not self._bundle.exists()
+        if self._is_new:
             keyed = with_audit_key(spec, spec.audit.key or secrets.token_hex(AUDIT_KEY_BYTES))
             build_any_bundle(keyed, base, self._bundle, RUN_ID, secret, source)
         self._manifest, genesis = read_manifest(self._bundle)
@@ -64,11 +66,13 @@ class Simulation:
     def run(self) -> Summary:
         fork_starter()  # for the scorer's processes, which then need not import PyTorch
         voices = Voices(self._keys)
-        try:
-            engine = Engine(self._manifest, self._bundle, self._cores, voices.join)
-        except CannotReproduce as error:
-            raise SpecError("--out", f"this run cannot be resumed here: {error}.") from error
-        with engine:
+        with ExitStack() as stack:
+            try:
+                engine = stack.enter_context(Engine(self._manifest, self._bundle, self._cores, voices.join))
+                if not self._is_new:
+                    engine.require_run_s_bits()
+            except CannotReproduce as error:
+                raise SpecError("--out", f"this run cannot be resumed here: {error}.") from error
             scorer = Scorer(self._out, waits_for_disk=False)
             scorer.catch_up(self._history)
             status = self._attempt(engine, voices, scorer)

@@ -10,7 +10,7 @@ on native instructions, is that model's for good, and makes no other.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import cached_property, partial
 from pathlib import Path
@@ -109,6 +109,16 @@ class Task:
         return self._stack is not None and not self._description.worker.file
 
     @property
+    def wants_second_process(self) -> bool:
+        """Whether another should repeat its inputs. A device has one for all inputs, and one for audits."""
+        is_own = self._is_own or bool(self._description.worker.file)
+        return is_own and not (self._description.compute.once or self.device or self.is_stack)
+
+    def unrepeated(self) -> AbstractContextManager[None]:
+        """For a result that is compared with another process's."""
+        return self._once(self._local_steps)
+
+    @property
     def _is_one_pass(self) -> bool:
         """Whether one batch's gradient goes straight to the encoder."""
         return self._local_steps == 1 and self._own_step is None
@@ -164,7 +174,7 @@ class Task:
         """The digest of the true input, for an audit of one that has the `committed` digest."""
 
         def digest() -> bytes:
-            with self._once(self._local_steps):
+            with self.unrepeated():
                 return self.hash_input(model, step, worker, parent, out, "digest")[0]
 
         with self.auditing():

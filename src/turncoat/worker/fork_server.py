@@ -29,6 +29,7 @@ from turncoat.system.milestones import reached, start_log
 from turncoat.system.packets import receive_whole
 from turncoat.system.processes import fork
 from turncoat.training import arithmetic
+from turncoat.training.probes import unlike_parts
 from turncoat.worker import understudy
 from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.arena import ArenaView
@@ -36,10 +37,13 @@ from turncoat.worker.frames import ForkServerSetup
 from turncoat.worker.hooks import Conduct
 from turncoat.worker.memory import gather_own_pages
 from turncoat.worker.old_floats import floats_of_workers
+from turncoat.worker.repeaters import Repeaters
 from turncoat.worker.worker import Kit, Worker
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task
+
+OnReaped = Callable[[list[int]], None]
 
 READY = b"ready"
 MAX_REFUSAL_CHARS = 2000
@@ -74,12 +78,13 @@ def _serve(
         for plugin, twice in plugins.items():
             plugin.load_for_workers(twice)
         make_usual(floats_of_workers(plan.spec, bundle))
+        unlike = unlike_parts(plan.probes, bundle, make_defense(plan.spec, bundle).root_size)
         task = Task(bundle)
         if task.device:
             task.device.share(plan.arena, arena.memory)
             task.device.share(plan.outboxes)
             task.device.listener = host.fileno()
-        refusal, defense = _why_refused(plan, task), make_defense(plan.spec, bundle, task.data_seed)
+        refusal, defense = _why_refused(plan, task, unlike), make_defense(plan.spec, bundle, task.data_seed)
     except PluginError as error:
         refusal = cannot_load(error)
     except SpecError as error:  # of its device
@@ -89,6 +94,8 @@ def _serve(
         return
     conduct = partial(_conduct, make_conduct, task, bundle)
     kit = Kit(task, defense, arena, plan.outboxes, Bulletin(arena.array(plan.bulletin).data), conduct)
+    if task.wants_second_process:
+        kit.repeaters = Repeaters(task, arena, min(plan.cores + 1, plan.spec.workers))
     show(plan.arena, kit.arena.memory)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.collect()
@@ -102,17 +109,28 @@ def _serve(
         # If one of these dies so do its children, and the others fork them again.
         for _ in range(FORKERS - 1):
             fork(partial(_fork_on_request, host, kit))
-    _fork_on_request(host, kit)
+
+    def keep_repeaters(ended: list[int]) -> None:
+        if kit.repeaters:
+            kit.repeaters.keep_up(ended, partial(_leave, host, kit))
+
+    keep_repeaters([])
+    _fork_on_request(host, kit, keep_repeaters)
 
 
-def _fork_on_request(host: socket.socket, kit: Kit) -> None:
+def _leave(host: socket.socket, kit: Kit) -> None:
+    host.close()
+    os.close(kit.outboxes)
+
+
+def _fork_on_request(host: socket.socket, kit: Kit, on_reaped: OnReaped = lambda ended: None) -> None:
     with suppress(ConnectionError):  # the host has died
-        for kind, descriptor in _births(host):
+        for kind, descriptor in _births(host, on_reaped):
             fork(partial(_run_child, host, kit, kind, descriptor))
             os.close(descriptor)
 
 
-def _births(host: socket.socket) -> Iterator[tuple[bytes, int]]:
+def _births(host: socket.socket, on_reaped: OnReaped) -> Iterator[tuple[bytes, int]]:
     """The kind and socket of each process to fork, until the host has gone. The dead are reaped meanwhile."""
     waiting = select.poll()
     waiting.register(host, select.POLLIN)
@@ -124,9 +142,11 @@ def _births(host: socket.socket) -> Iterator[tuple[bytes, int]]:
                 if not descriptors:
                     return
                 yield kind, descriptors[0]
+        ended = []
         with suppress(ChildProcessError):
-            while os.waitpid(-1, os.WNOHANG)[0]:
-                pass
+            while pid := os.waitpid(-1, os.WNOHANG)[0]:
+                ended.append(pid)
+        on_reaped(ended)
 
 
 def cannot_load(error: PluginError) -> str:
@@ -140,13 +160,18 @@ def _conduct(
     return make(script, task, bundle)
 
 
-def _why_refused(plan: ForkServerSetup, task: "Task") -> str:
+def _why_refused(plan: ForkServerSetup, task: "Task", unlike: str) -> str:
     if plan.arithmetic > arithmetic.VERSION:
         return f"the run has arithmetic version {plan.arithmetic}, and this release has {arithmetic.VERSION}"
     if (probe := task.probe()) != plan.probe:
         return (
             f"this machine's arithmetic differs: its probe gradient has hash {probe.hex()[:16]}, and the "
             f"run's has {plan.probe.hex()[:16]}. Compare its PyTorch build and processor with the others'"
+        )
+    if unlike:
+        return (
+            f"this machine's arithmetic differs: its probe of {unlike} has other bits than the run's. "
+            "Compare its Python, NumPy, PyTorch and processor with the others'"
         )
     return ""
 

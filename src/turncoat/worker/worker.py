@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from turncoat.defenses import Defense
 from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.examine import hash_rows
+from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.statements import NOTHING, Signed, Signer, hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes, Floats
@@ -44,6 +45,7 @@ from turncoat.worker.frames import (
 )
 from turncoat.worker.hooks import HONEST, Conduct, InputJob, Part, Reply
 from turncoat.worker.memory import ask_for_huge_pages, map_shared
+from turncoat.worker.repeaters import Repeat, Repeaters
 from turncoat.worker.slate import SLATE_BYTES, Slate
 from turncoat.worker.slice_check import combine_slices
 
@@ -61,6 +63,7 @@ class Kit:
     outboxes: int  # a file descriptor
     bulletin: Bulletin
     make_conduct: Callable[[bytes], Conduct]
+    repeaters: Repeaters | None = None
 
 
 class Worker:
@@ -193,6 +196,12 @@ class Worker:
         if task.device:
             task.device.note(state[1], request.state.edition)
         parent = None if request.parent is None else self._inputs[request.parent]
+        if (repeaters := self._kit.repeaters) and not self._script:
+            with task.unrepeated():
+                digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)
+            if repeaters.digest(Repeat(request.state, step, worker, request.parent)) != digest:
+                raise PluginError(f"the model {NOT_REPEATABLE}")
+            return digest, true_loss
         if not (request.draft or "input" in part.decides):
             digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)
             return digest, true_loss

@@ -1,0 +1,115 @@
+"""Processes that compute each honest input of a researcher's model a second time (journal/repeaters.md).
+
+A result that depends on its process comes out alike twice in a worker's own. Repeaters take their orders
+from one queue, so each has another past than any worker. They have no key and convict nobody: a worker
+whose input they contradict signs nothing, and the run fails. One that is killed or paused costs only time.
+"""
+
+import ctypes
+import os
+import select
+import signal
+import socket
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from turncoat.spec.errors import PluginError, as_reason
+from turncoat.system.family import is_paused
+from turncoat.system.hangs import PR_SET_NAME, HangClock, hang_limit_s, held_up
+from turncoat.system.processes import fork
+from turncoat.system.scheduling import give_way
+from turncoat.system.stopwatch import TICK_S
+from turncoat.worker.arena import ArenaView, Ref, input_slots
+from turncoat.worker.frames import MAX_ORDER_BYTES
+
+if TYPE_CHECKING:
+    from turncoat.training.task import Task
+
+MAX_DEATHS = 8  # of repeaters, on one order
+
+
+class Repeat(Struct, array_like=True):
+    state: Ref
+    step: int
+    worker: int
+    parent: int | None  # a slot
+
+
+class Repeaters:
+    """The fork server makes and keeps them, and its workers ask."""
+
+    def __init__(self, task: "Task", arena: ArenaView, count: int) -> None:
+        self._task, self._arena, self._count = task, arena, count
+        self._asking, self._taking = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self._pids: set[int] = set()
+
+    def keep_up(self, ended: list[int], on_birth: Callable[[], None]) -> None:
+        """Replace those that have ended or are paused, up to twice their number."""
+        self._pids.difference_update(ended)
+        paused = min(self._count, sum(map(is_paused, self._pids)))
+        for _ in range(self._count + paused - len(self._pids)):
+            self._pids.add(fork(lambda: self._serve(on_birth)))
+
+    def digest(self, repeat: Repeat) -> bytes:
+        deaths = 0
+        with held_up():
+            while deaths < MAX_DEATHS:
+                if answer := self._ask(repeat):
+                    digest, error = msgspec.msgpack.decode(answer, type=tuple[bytes, str])
+                    if error:
+                        raise PluginError(error)
+                    return digest
+                deaths += answer is not None
+        raise PluginError(f"the model or the loss crashes: {deaths} processes in a row died on one batch")
+
+    def _ask(self, repeat: Repeat) -> bytes | None:
+        """Empty if the one that took the order died, and None if it is paused."""
+        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        with ours:
+            with theirs:
+                socket.send_fds(self._asking, [msgspec.msgpack.encode(repeat)], [theirs.fileno()])
+            waiting, clock, pid = select.poll(), HangClock(hang_limit_s()), 0
+            waiting.register(ours, select.POLLIN)
+            while True:
+                if waiting.poll(1000 * TICK_S):
+                    if not (frame := ours.recv(MAX_ORDER_BYTES)) or pid:
+                        return frame
+                    pid = int(frame)
+                elif is_paused(pid) if pid else self._is_queue_empty():  # or paused before it gave its pid
+                    return None
+                elif pid and (how := clock.look(pid)):
+                    os.kill(pid, signal.SIGKILL)
+                    raise PluginError(f"the model or the loss {how}")
+
+    def _is_queue_empty(self) -> bool:
+        waiting = select.poll()
+        waiting.register(self._taking, select.POLLIN)
+        return not waiting.poll(0)
+
+    def _serve(self, on_birth: Callable[[], None]) -> None:
+        on_birth()
+        ctypes.CDLL(None).prctl(PR_SET_NAME, b"repeater")
+        task, layout = self._task, self._task.layout
+        give_way(layout.slices)
+        inputs, out = input_slots(self._arena.memory, layout), np.empty(layout.input_bytes, np.uint8)
+
+        def answer(repeat: Repeat) -> tuple[bytes, str]:
+            try:
+                model = self._arena.array(repeat.state)[1]
+                parent = None if repeat.parent is None else inputs[repeat.parent]
+                with task.unrepeated():
+                    return task.hash_input(model, repeat.step, repeat.worker, parent, out, "digest")[0], ""
+            except Exception:  # the researcher's code raised, or the order is stale and its buffers reused
+                return b"", as_reason(traceback.format_exc())
+
+        while True:
+            order, descriptors, _, _ = socket.recv_fds(self._taking, MAX_ORDER_BYTES, 1)
+            with socket.socket(fileno=descriptors[0]) as worker, suppress(ConnectionError):
+                worker.send(str(os.getpid()).encode())
+                worker.send(msgspec.msgpack.encode(answer(msgspec.msgpack.decode(order, type=Repeat))))

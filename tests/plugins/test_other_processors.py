@@ -1,0 +1,92 @@
+"""A machine computes for a run only if it has its bits for the root set and for every plug-in.
+
+A library that gives MKL the other answer about the processor's maker stands in for a second processor.
+"""
+
+import os
+import platform
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from turncoat.training.arithmetic import PINNED
+from turncoat.training.probes import ROOT, parts_to_probe
+
+PRODUCT = """
+import torch
+
+def factor():
+    draws = torch.Generator().manual_seed(0)
+    product = torch.randn(100, 784, generator=draws) @ torch.randn(784, 32, generator=draws)
+    return 1 + int(product.view(torch.int32).sum()) % 9973 / 1e5
+"""
+PARTS = {
+    "root": ('[defense]\nname = "fltrust"', ""),
+    "defense": ('[defense]\nfile = "own.py"', "def defend(rows):\n    return rows.mean(0) * factor()"),
+    "attack": (
+        '[[attack]]\nfile = "own.py"\nids = [1]\nfrom_step = 2',
+        "from turncoat.lab.attacks import CraftedAttack\n"
+        "class attack(CraftedAttack):\n    def craft(self, view):\n        return view.mean * factor()",
+    ),
+}
+
+
+@pytest.fixture(scope="session")
+def other_maker(tmp_path_factory):
+    if platform.machine() != "x86_64":
+        pytest.skip("needs MKL")
+    intel = int("GenuineIntel" not in Path("/proc/cpuinfo").read_text())
+    answers = {"intel_cpu_true": intel, "intel_cpu": intel, "cpuiszen": 1 - intel}
+    source = "".join(f"int mkl_serv_{name}(void) {{ return {answer}; }}" for name, answer in answers.items())
+    library = tmp_path_factory.mktemp("maker") / "maker.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source.encode(), check=True)
+    other, command = {"LD_PRELOAD": str(library)}, [sys.executable, "-c", PRODUCT + "print(factor())"]
+    if len({subprocess.check_output(command, env=os.environ | PINNED | each) for each in ({}, other)}) < 2:
+        pytest.skip("the stand-in changes no bit here")
+    return other
+
+
+def with_part(experiment, part):
+    table, code = PARTS[part]
+    (experiment.spec.parent / "own.py").write_text(PRODUCT + code)
+    experiment.add(table)
+    return "--set=audit.expel=false", "--set=model.hidden=[500, 32]"
+
+
+@pytest.mark.parametrize("part", PARTS)
+def test_another_processor_neither_refutes_nor_extends_a_run(experiment, other_maker, part):
+    simulate = "simulate", experiment.spec, "--out", experiment.out, "--cores=1", *with_part(experiment, part)
+    experiment.turncoat(*simulate, "--set=steps=3")
+    finished = experiment.read("summary")
+    experiment._environment |= other_maker
+    assert "probe of" in experiment.turncoat("verify", experiment.out, "--cores=1", code=3)
+    assert "probe of" in experiment.turncoat(*simulate, "--set=steps=5", code=2)
+    assert experiment.read("summary") == finished
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("part", ["root", "attack"])
+def test_a_host_on_another_processor_is_turned_away(experiment, other_maker, part):
+    flags = *with_part(experiment, part), "--set=optimizer.worker_momentum=0"
+    experiment.run(*flags, "--machines=1", "--set=steps=1")
+    experiment._environment |= other_maker
+    assert "arithmetic differs" in " ".join(experiment.run(*flags, "--set=steps=3", code=1).split())
+    assert len(experiment.lines("steps")) == 1
+
+
+@pytest.mark.parametrize(
+    ("text", "needs_pytorch"),
+    [
+        ("import math\nimport numpy as np\nfrom turncoat.lab.attacks import Attack", False),
+        ("def defend(rows):\n    import torch", True),
+        ("from helper import rule", True),
+        ("from . import rule", True),
+        ("import importlib", True),
+    ],
+)
+def test_pytorch_is_probed_unless_a_plug_in_cannot_reach_it(tmp_path, text, needs_pytorch):
+    (plugin := tmp_path / "own.py").write_text(text)
+    assert parts_to_probe([plugin], 0) == ["Python", "NumPy", *["PyTorch"] * needs_pytorch]
+    assert (parts_to_probe([], 0), parts_to_probe([], 100)) == ([], [ROOT])
