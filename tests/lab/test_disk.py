@@ -2,9 +2,12 @@
 
 import pytest
 
+from tests.lab.small_runs import simulated
 from turncoat.bundle.disk import disk_of, mark_bytes, with_storage_that_fits
 from turncoat.ledger.backlog import first_needed, last_allowed
-from turncoat.spec.schema import Spec, StorageSpec
+from turncoat.ledger.files.items import Item
+from turncoat.protocol.manifest import read_manifest
+from turncoat.spec.schema import OptimizerSpec, Spec, StorageSpec
 
 
 def main_job(steps=20_000, **storage):
@@ -56,3 +59,22 @@ def test_with_60m_parameters_it_fits_16_disks_of_23_gb_however_far_its_scorer_la
 def test_a_host_needs_room_for_a_stop_and_for_the_rounds_of_copies_that_its_run_has(steps, rounds):
     spec, size = main_job(steps), 60_000_000
     assert disk_of(spec, size, hosts=1, holders=1).host == (1 + rounds) * mark_bytes(spec, size)
+
+
+def test_a_run_that_stores_every_input_leaves_about_what_was_foreseen(tmp_path):
+    tables = {"model": {"hidden": [2000]}, "optimizer": {"name": "adamw"}, "exchange": {"encoding": "int8"}}
+    run, _ = simulated(tmp_path, workers=4, storage={"inputs_every": 1, "aggregates_mb": 0}, **tables)
+    manifest = read_manifest(run / "bundle")[0]
+    taken = sum(path.stat().st_size for path in run.glob("machines/0/store/*/steps/*/*"))
+    assert taken <= disk_of(manifest.spec, manifest.size).kept <= 1.1 * taken
+
+
+@pytest.mark.parametrize("workers", [4, 16, 64])
+@pytest.mark.parametrize("millions", [7, 20, 60])
+def test_the_checkpoints_of_both_kinds_keep_to_their_budget(workers, millions):
+    spec = Spec(workers=workers, steps=100_000, optimizer=OptimizerSpec(name="adamw")).or_encoding("int8")
+    size = millions * 10**6
+    storage, steps = with_storage_that_fits(spec, size).storage, range(1000, spec.steps, 1000)
+    snapshots = sum(not Item(step, "snapshot", b"").may_be_thinned(storage) for step in steps)
+    marks = sum(step % storage.inputs_every == 0 for step in steps)
+    assert marks and snapshots * 16 * size + marks * mark_bytes(spec, size) <= storage.kept_mb * 10**6

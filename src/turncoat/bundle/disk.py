@@ -1,13 +1,15 @@
 """The disk that a run takes, and the storage settings that keep a new run's within bounds."""
 
+import math
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
 from turncoat.lab.delays import remembered_bytes
 from turncoat.ledger.backlog import HELD_BYTES, most_held, most_unscored
+from turncoat.ledger.files.store_reader import BLOCK_BYTES
 from turncoat.ledger.files.window import COPIES, WINDOW_STEPS, hosts_hold_window
-from turncoat.protocol.record import COPY_PERIOD, last_mark
+from turncoat.protocol.record import COPY_PERIOD, stores_inputs
 from turncoat.spec.layout import aligned, layout_of
 from turncoat.spec.schema import Spec, StorageSpec
 from turncoat.training.state import state_rows
@@ -19,6 +21,7 @@ KEPT_SNAPSHOTS_SHARE = 3  # a third of `kept_mb`
 GRID = 1000  # steps
 RECORD_BYTES_PER_WORKER = 180  # its entry, and its signature as an owner
 RECORD_BYTES = 8192  # the rest of the record and the lab's file, in whole blocks
+PARENT_BYTES = 34  # of its digest in a snapshot
 COPIES_OF_A_PARENT = 3
 USUAL_WINDOW_STEPS = 125  # two periods, the steps of copying, and those until a host thins
 
@@ -42,11 +45,15 @@ def with_storage_that_fits(spec: Spec, size: int) -> Spec:
     budget = max(1, given.kept_mb * 10**6)
     keep_every = _spacing(DEFAULT.keep_every, spec.steps, state_bytes, budget / KEPT_SNAPSHOTS_SHARE)
     left = budget - min((spec.steps - 1) // keep_every * state_bytes, budget / KEPT_SNAPSHOTS_SHARE)
+    inputs_every = _spacing(DEFAULT.inputs_every, spec.steps, mark_bytes(spec, size), left)
+    kept = with_storage_of(spec, replace(given, keep_every=keep_every)).storage
+    if inputs_every < spec.steps and inputs_every % kept.keep_every:  # each mark then adds a snapshot too
+        inputs_every = _spacing(DEFAULT.inputs_every, spec.steps, mark_bytes(spec, size) + state_bytes, left)
     fitting = (each for each in SNAPSHOT_PERIODS if 2 * each * log_bytes <= HELD_BYTES)
     fitted = replace(
         given,
         keep_every=keep_every,
-        inputs_every=_spacing(DEFAULT.inputs_every, spec.steps, mark_bytes(spec, size), left),
+        inputs_every=inputs_every,
         snapshot_every=next(fitting, SNAPSHOT_PERIODS[-1]),
         ended_mb=ENDED_MB if given.aggregates_mb == DEFAULT.aggregates_mb else None,
     )
@@ -85,10 +92,11 @@ def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_byte
     def within(budget_mb: int, fewest: int) -> int:
         return min(newest(steps), max(budget_mb * 10**6, newest(fewest)))
 
+    marks = (steps - 1) // storage.inputs_every + stores_inputs(spec, steps)
     lasting = (
         steps * (RECORD_BYTES + spec.workers * RECORD_BYTES_PER_WORKER)
-        + (steps - 1) // storage.keep_every * state_bytes
-        + last_mark(spec, steps) // storage.inputs_every * inputs_bytes
+        + _lasting_snapshots(storage, steps) * aligned(state_bytes + spec.workers * PARENT_BYTES, BLOCK_BYTES)
+        + marks * spec.workers * aligned(inputs_bytes // spec.workers, BLOCK_BYTES)
     )
     kept = lasting + within(storage.aggregates_mb if storage.ended_mb is None else storage.ended_mb, 1)
     held = storage.snapshot_every + most_unscored(storage, log_bytes, is_simulated=not hosts)
@@ -104,6 +112,12 @@ def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_byte
         return Disk(kept, lasting + within(storage.aggregates_mb, held), saved + share, saved)
     host = saved + (copies + (hosts > 4) * newest(USUAL_WINDOW_STEPS - COPY_PERIOD)) // hosts
     return Disk(kept, lasting + within(storage.aggregates_mb, max(held, WINDOW_STEPS)), host, host)
+
+
+def _lasting_snapshots(storage: StorageSpec, steps: int) -> int:
+    """How many before the last step are never thinned."""
+    before, both = steps - 1, math.lcm(storage.keep_every, storage.inputs_every)
+    return before // storage.keep_every + before // storage.inputs_every - before // both
 
 
 def _step_bytes(spec: Spec, size: int, logged_bytes: int = 0) -> tuple[int, int]:
