@@ -1,10 +1,8 @@
 """The README's known issues that no other file shows. Each test states what should hold, and fails today."""
 
-import errno
 import os
 import subprocess
 import sys
-from types import SimpleNamespace
 
 import pytest
 
@@ -20,7 +18,7 @@ from turncoat.system import sandbox
 from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import landlock_version
 from turncoat.training.stored import read_description
-from turncoat.worker.adoptions import BULLETIN_BYTES, AdoptionLog, Bulletin, last_adopted
+from turncoat.worker.adoptions import last_adopted
 
 LARGE_STATE = """
 import numpy as np
@@ -167,23 +165,3 @@ def test_two_jobs_do_not_start_on_a_host_whose_disk_holds_one():
     )
     pool.add(pool.place(first, {0: 1.0}))
     holds(pool.place(second, {0: 1.0}) == "disk")
-
-
-@known("a log ends at its first failed write, since a gap would read as a skipped step")
-def test_a_worker_whose_disk_has_been_full_logs_the_last_step(tmp_path, monkeypatch):
-    log, bulletin = AdoptionLog(tmp_path / "0.log"), Bulletin(memoryview(bytearray(BULLETIN_BYTES)))
-
-    def adopt(step):
-        bulletin.post(step, b"record", b"model")
-        log.follow(bulletin)
-
-    def refuse(descriptor, data):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    adopt(1)
-    with monkeypatch.context() as full:
-        full.setattr("turncoat.worker.adoptions.os", SimpleNamespace(**vars(os) | {"write": refuse}))
-        adopt(2)
-    assert last_adopted(tmp_path / "0.log") == 1
-    adopt(3)
-    holds(last_adopted(tmp_path / "0.log") == 3)

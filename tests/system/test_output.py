@@ -34,6 +34,13 @@ def test_a_child_prints_whatever_becomes_of_its_log(tmp_path, disk):
         assert log.read_text() == "\\udc80 \u2192" * 100_000 + "\nnative\nthe last line\n"
 
 
+def test_a_log_goes_on_without_the_zeros_of_a_power_loss(tmp_path):
+    (log := tmp_path / "child.log").write_bytes(b"before\n" + bytes(9000))
+    Supervised([sys.executable, "-c", "print('after')"], log, exited=lambda _: True).start()
+    eventually(lambda: log.read_bytes().endswith(b"after\n"))
+    assert log.read_bytes() == b"before\nafter\n"
+
+
 def test_a_clean_process_prints_though_its_callers_output_is_full(tmp_path, monkeypatch):
     (tmp_path / "called.py").write_text(f"def talk() -> None:\n    exec({PRINTS!r})")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

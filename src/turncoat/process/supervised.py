@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.process.output import Output
+from turncoat.system.files import cut_zeros
 from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.arithmetic import worker_environment
@@ -161,8 +162,11 @@ class Supervised:
             return self._run(self._output, terms)
 
     def _append(self, data: bytes) -> None:
+        cut_zeros(self._log)
         with self._log.open("ab") as file:
             file.write(data)
+            file.flush()
+            os.fdatasync(file.fileno())
             if file.tell() > MAX_LOG_BYTES:
                 self._log.replace(self._log.with_suffix(".old.log"))
 

@@ -181,11 +181,24 @@ def append_line(path: Path, line: bytes) -> None:
         file.write((b"\n" if torn else b"") + line + b"\n")
 
 
+def cut_zeros(path: Path, header_bytes: int = 0, entry_bytes: int = 1) -> None:
+    """A log's length may outlast a power loss without its last bytes. This cuts those entries off."""
+    with suppress(OSError), path.open("r+b") as file:
+        end = size = file.seek(0, os.SEEK_END)
+        while end:
+            start = file.seek(max(0, end - mmap.PAGESIZE))
+            if (end := start + len(file.read(end - start).rstrip(b"\0"))) > start:
+                break
+        if (end := end and end + (header_bytes - end) % entry_bytes) < size:
+            file.truncate(end)
+
+
 def end_torn_line(path: Path) -> None:
-    """For a log whose writers may not read it."""
+    """Before a log of text is added to again."""
+    cut_zeros(path)
     with suppress(OSError), path.open("r+b") as file:
         file.seek(-1, os.SEEK_END)
-        if file.read() != b"\n":
+        if file.read(1) != b"\n":
             file.write(b"\n")
 
 

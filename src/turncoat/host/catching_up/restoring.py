@@ -33,7 +33,7 @@ class Restoring:
         arena: Arena,
         history: History,
         handover: Handover,
-        on_whole: Callable[[int], None] = lambda step: None,
+        on_whole: Callable[[int], object] = lambda step: None,
         trail: Callable[[int], Trailing | None] = lambda head: None,
         is_joining: Callable[[], bool] = bool,
     ) -> None:

@@ -16,7 +16,7 @@ from turncoat.ledger.etcd import MAX_OPERATIONS
 from turncoat.ledger.gateway import FEW_CLIENTS
 from turncoat.ledger.quorum.database import Version, stored_version, version_in
 from turncoat.ledger.quorum.wal import Disk, reserve_space
-from turncoat.system.files import remove_folder
+from turncoat.system.files import end_torn_line, remove_folder
 from turncoat.system.processes import ProcessEntry, spawn, write_processes
 from turncoat.training.debian import unpack_package
 
@@ -196,6 +196,7 @@ class MemberProcess:
         # Threads that wake each other cost a third of a small cluster's time in etcd.
         threads = 1 if len(cluster.machines) <= FEW_CLIENTS else 4
         environment = {"GOMAXPROCS": str(threads), "GOGC": "200"}  # and no ETCD_* setting, and no proxy
+        end_torn_line(self.log_path)
         with self.log_path.open("ab") as log:
             # In a session of its own. Ctrl-C then leaves it up while the keeper completes its copies. And
             # Linux shares the cores between sessions first, so hosts cannot starve it of its heartbeats.

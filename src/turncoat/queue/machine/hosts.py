@@ -30,7 +30,7 @@ from turncoat.queue.policy.demand import SHORTEST_STEP_S
 from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
 from turncoat.system.files import sync
-from turncoat.worker.adoptions import ADOPTED_FOLDER
+from turncoat.worker.adoptions import ADOPTED_FOLDER, mend_logs
 
 LEAVE_S = 5.0  # for a host to see the end of its run
 FAREWELL_S = (
@@ -188,6 +188,7 @@ class Hosts:
         folder, logs = self._machine.host_folder(run), self._machine.folder / "logs" / run
         try:
             logs.mkdir(parents=True, exist_ok=True)
+            mend_logs(folder / ADOPTED_FOLDER)
             earlier = next(stay for n in itertools.count(1) if not (stay := logs / f"stay-{n}").exists())
             for path in [path for pattern in LOG_PATTERNS for path in folder.glob(pattern)]:
                 if (logs / path.name).exists():
