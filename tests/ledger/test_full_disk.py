@@ -13,19 +13,24 @@ from turncoat.ledger.replication.health import diagnose, survey
 from turncoat.protocol.lead import Status
 
 
-@pytest.fixture
-def small_rig(tmp_path):
-    (tmp_path / "machines").mkdir()
-    mount = ["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", tmp_path / "machines"]
+@contextlib.contextmanager
+def small_disk(folder):
+    folder.mkdir(parents=True)
+    mount = ["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", folder]
     if subprocess.run(mount, capture_output=True, check=bool(os.environ.get("CI"))).returncode:
         pytest.skip("needs the right to mount a tmpfs")
     try:
-        with contextlib.closing(Rig(tmp_path)) as rig:
-            rig.start()
-            rig.ready()
-            yield rig
+        yield
     finally:
-        subprocess.run(["umount", "--lazy", tmp_path / "machines"], check=True)
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.fixture
+def small_rig(tmp_path):
+    with small_disk(tmp_path / "machines"), contextlib.closing(Rig(tmp_path)) as rig:
+        rig.start()
+        rig.ready()
+        yield rig
 
 
 def fill(path):
@@ -56,3 +61,19 @@ def test_a_full_disk_stalls_with_its_reason_loses_nothing_and_goes_on(small_rig,
     rig.ready()
     rig.stop()
     rig.check_copies(writer)
+
+
+@pytest.mark.cluster
+def test_a_full_keeper_that_alone_has_the_last_writes_hands_them_on(tmp_path):
+    with small_disk(tmp_path / "machines/0"), contextlib.closing(Rig(tmp_path)) as rig:
+        rig.start(program=("-m", "turncoat.ledger.keeper", "--room=keep"))
+        rig.ready()
+        writer = Writer(rig.cluster)
+        rig.stop(2)
+        writer.write(10)
+        rig.stop()
+        rig.wipe(1)
+        fill(rig.disk(0) / "filler")
+        rig.start()
+        writer.write(5)
+        eventually(lambda: writer.check(writer.ledger.history()))

@@ -88,6 +88,8 @@ class Machine:
         keeper: bool,
         notify: Callable[[Event], None] = lambda event: None,
         cpus: Collection[int] | None = None,
+        *,
+        keeps_room: bool = False,
     ) -> None:
         self.index = index
         self.folder = folder.resolve()
@@ -103,7 +105,7 @@ class Machine:
         self._mark_disk()
         if keeper:
             flags = {"cluster": self._cluster_file, "machine": index, "folder": self.folder}
-            command = module_command("turncoat.ledger.keeper", **flags)
+            command = module_command("turncoat.ledger.keeper", **flags, room="keep" if keeps_room else "free")
             self._keeper = Supervised(
                 command, self.folder / "keeper.log", self._mark_disk, self._on_keeper_exit, cpus
             )

@@ -80,7 +80,7 @@ class Keeper:
         self._hindrance = ""  # what kept the last sweep from its end
         self._failure: BaseException | None = None
 
-    def run(self, is_told_to_stop: Callable[[], bool]) -> None:
+    def run(self, is_told_to_stop: Callable[[], bool], keeps_room: bool) -> None:
         reached("the keeper has read its disk")
         self._spawn(lambda: self._server.serve(self._handle))
         tending = self._spawn(lambda: self._membership.run(self._left))
@@ -96,7 +96,7 @@ class Keeper:
             self._left.set()
             tending.join(POLL_S)
         finally:
-            self._membership.stop(HAND_OVER_S if self._others_go_on() else 0.0)
+            self._membership.stop(HAND_OVER_S if self._others_go_on() else 0.0, keeps_room)
 
     def _spawn(self, work: Callable[[], None]) -> threading.Thread:
         def guarded() -> None:
@@ -307,6 +307,7 @@ def main() -> None:
     parser.add_argument("--cluster", type=Path, required=True)
     parser.add_argument("--machine", type=int, required=True)
     parser.add_argument("--folder", type=Path, required=True)
+    parser.add_argument("--room", choices=["keep", "free"], help="what becomes of etcd's reserve at a stop")
     options = parser.parse_args()
     start_log(f"keeper {options.machine}:")
     raise_open_files_limit()
@@ -317,7 +318,7 @@ def main() -> None:
             raise ClusterError(f"machine {options.machine} is not one of the keepers {cluster.keepers}")
         make_folder(folder / "keeper")
         with lock_folder(folder / "keeper"):
-            Keeper(cluster, options.machine, folder).run(lambda: bool(signals))
+            Keeper(cluster, options.machine, folder).run(lambda: bool(signals), options.room == "keep")
             with contextlib.suppress(OSError):
                 write_processes(folder, [])
     except (ClusterError, FolderBusy, SpecError) as error:

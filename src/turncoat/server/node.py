@@ -94,7 +94,10 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
 
     if is_keeper := cluster.machines[index].keeper:
         check_etcd(len(cluster.keepers), [folder])
-    with lock_folder(folder), Machine(cluster.path, index, folder, is_keeper, notify) as machine:
+    with (
+        lock_folder(folder),
+        Machine(cluster.path, index, folder, is_keeper, notify, keeps_room=True) as machine,
+    ):
         from turncoat.queue.table import Removed, Rewound
         from turncoat.server.daemon import NodeDaemon
 

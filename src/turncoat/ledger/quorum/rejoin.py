@@ -187,11 +187,12 @@ class EtcdMembership:
                 write_atomically(self.process.data_folder / DAMAGE_NAME, order.damage.encode())
                 self._wait()
 
-    def stop(self, grace_s: float) -> None:
+    def stop(self, grace_s: float, keeps_room: bool) -> None:
+        """If it `keeps_room` for its log, it can start again on a disk that has filled meanwhile."""
         with self._lock:
             self.role, self._ticket, self._disk = "learner", b"", None  # no plan may count on this disk
             self.process.stop(grace_s)
-            if self.process.has_run:  # else the disk may be another's
+            if self.process.has_run and not keeps_room:  # if it has not, the disk may be another's
                 with contextlib.suppress(OSError, ValueError):
                     release_space(self.process.data_folder)
 
