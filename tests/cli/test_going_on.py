@@ -15,6 +15,7 @@ def test_a_finished_run_is_extended_and_branched_to_the_bits_of_one_long_run(exp
     summary, lines = experiment.read("summary"), experiment.lines("steps")
     assert lines[:12] == before and [line["step"] for line in lines] == list(range(1, 21))
     assert (summary["state"], summary["model_hash"]) == ("finished", experiment.simulated_hash(*flags))
+    assert len(list(experiment.out.glob("machines/0/store/*/steps/*/*.input.*"))) == 3 * 8
     experiment.turncoat("verify", experiment.out, "--steps", "11-14", "--cores", 2)
 
     origin, experiment.out = experiment.out, experiment.out.with_name("branch")

@@ -1,6 +1,9 @@
-"""Neither a crash in a thinning nor a file that is gone for good keeps a run from going on."""
+"""A run goes on and verifies after a crash in a thinning or a mark, and without files that are gone."""
 
 import pytest
+
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.protocol.record import decode_record
 
 pytestmark = pytest.mark.cluster
 
@@ -45,6 +48,26 @@ if "clean_process" in " ".join(sys.orig_argv):
 
     Keepers.fetch = fetch
 """
+REPEATS = """
+[[attack]]
+name = "gaussian"
+sigma = 0
+ids = [15]
+to_step = 99
+
+[[attack]]
+name = "gaussian"
+sigma = 0
+same_as = 0
+from_step = 101
+to_step = 106
+
+[[fault]]
+action = "kill"
+target = "host"
+machine = "all"
+step = 103
+"""
 FLAGS = ("--set", "exchange.late=wait", "--set", "storage.snapshot_every=10")
 
 
@@ -56,6 +79,17 @@ def test_a_run_goes_on_and_verifies_after_its_keeper_has_crashed_at_each_write_o
     experiment.add('[[fault]]\naction = "kill"\ntarget = "machine"\nmachine = "all"\nstep = 200')
     experiment.run(*FLAGS, "--set", "storage.aggregates_mb=0", "--set", "steps=210", "--machines=2")
     assert tally.read_text().split() == ["fsync", "replace", "fsync", "rename", "rename", "fsync"]
+    experiment.turncoat("verify", experiment.out, "--cores", 2)
+
+
+def test_bytes_that_were_sent_on_both_sides_of_a_mark_verify_after_a_crash(experiment):
+    experiment.add(REPEATS)
+    experiment.run(
+        *FLAGS, "--set=storage.inputs_every=100", "--set=workers=16", "--set=steps=170", "--machines=2"
+    )
+    history = FolderHistory(experiment.out)
+    stored = {digest for step in range(101, 171) for digest in history.outline(step).stored_inputs}
+    assert stored >= {entry.digest for entry in decode_record(history.record(100)).entries[:-1]}
     experiment.turncoat("verify", experiment.out, "--cores", 2)
 
 

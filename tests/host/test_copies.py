@@ -1,11 +1,13 @@
 """The rolling copy of parents, and what hosts and keepers keep for a replay from it."""
 
 import operator
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from tests.ledger.rig import GENESIS, make_step
@@ -134,6 +136,17 @@ def test_a_holder_gets_time_for_a_large_model_and_for_the_bytes_that_it_syncs(mo
     holders, copy = Holders(None, lambda: None, scale=7.5), Copy(1, 0, 1, GENESIS)
     assert holders.call(1, Get(copy)) and holders.call(1, Put(copy), np.empty(60_000_000, np.uint8))
     assert [call.args[0] for call in visit().socket.settimeout.call_args_list] == [22.5, 34.5]
+
+
+@pytest.mark.parametrize("spoil", [Path.mkdir, lambda path: path.symlink_to("/proc/self/mem")])
+def test_a_copy_that_cannot_be_read_is_listed_no_more_until_it_is_made_again(tmp_path, spoil):
+    folder, copy = CopyFolder(tmp_path), Copy(1, 0, 1, hash_of(b"parent"))
+    (tmp_path / parent_copies.FOLDER).mkdir()
+    spoil(tmp_path / parent_copies.FOLDER / copy.name)
+    folder._checking.acquire()
+    assert (folder.read(copy), folder.copies()) == (None, [])
+    folder.hold(copy, b"parent")
+    assert folder.read(copy) == b"parent" and copy in folder.copies()
 
 
 def test_one_corrupt_copy_has_the_others_on_its_disk_checked(tmp_path):

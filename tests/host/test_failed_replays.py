@@ -118,6 +118,27 @@ def test_only_an_error_of_the_code_that_keeps_a_worker_out_ends_the_run(tmp_path
     assert [str(error) in reason for reason in hosts.reasons] == [True] * ends
 
 
+@pytest.mark.parametrize(
+    ("error", "commits", "leaves"),
+    [
+        (Killed("signal 9"), False, True),
+        (Killed("signal 9"), True, False),
+        (Unavailable("away"), False, False),
+    ],
+)
+def test_a_host_steps_out_once_the_run_has_long_stood_still_for_replays_without_room(
+    tmp_path, monkeypatch, error, commits, leaves
+):
+    hosts, left = Hosts(tmp_path, dict.fromkeys(HOMES, error)), []
+    hosts.recovery._leave = left.append
+    assert hosts.obtain(2 * FAILURES) is None and left == []
+    if commits:
+        hosts.recovery.on_committed(Mock(step=STEP), Mock(members=[Mock(machine=0)]))
+    monkeypatch.setattr(recovery, "GIVE_UP_S", 0)
+    assert hosts.obtain(1) is None and hosts.reasons == []
+    assert [str(error) in reason for reason in left] == [True] * leaves
+
+
 def recrafted(tmp_path, vectors, write_input, sent):
     """What the shortcut makes of the copies that a host keeps of these vectors."""
     folder, arrays = CopyFolder(tmp_path), [np.frombuffer(vector, np.uint8) for vector in vectors]

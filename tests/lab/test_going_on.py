@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tests.lab.small_runs import CORES, simulated, small_spec, verdict
+from tests.lab.small_runs import CORES, record_of, simulated, small_spec, verdict
 from tests.training.bundles import EXAMPLES
 from turncoat.replay.branching import Fork, parse_fork
 from turncoat.results.files import read_steps
@@ -40,6 +40,15 @@ def test_an_extended_run_is_one_that_had_those_steps_from_the_start(tmp_path, wh
         simulated(tmp_path, steps=7, **TABLES)
     (run / "bundle" / "extensions.json").write_text("[7]")
     assert "only 7 steps" in verdict(run)[1]
+
+
+def test_an_extension_stores_the_mark_that_was_the_last_step(tmp_path, whole):
+    simulated(tmp_path, steps=5, **TABLES)
+    run, _ = simulated(tmp_path, steps=8, **TABLES)
+    marked = record_of(whole, 5).stored_inputs
+    assert [record_of(run, step).stored_inputs for step in range(5, 9)] == [[], marked, [], []]
+    sound, said = verdict(run, [6])
+    assert sound and "replaying 3 steps" in said, said
 
 
 def test_a_run_whose_rates_follow_its_length_is_not_extended(tmp_path):

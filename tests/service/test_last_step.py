@@ -34,6 +34,7 @@ def test_a_host_waits_for_a_worker_that_is_still_at_work(tmp_path, monkeypatch):
             inputs=SimpleNamespace(discard_saved=list),
             copies=SimpleNamespace(discard=list),
             timing=Timing(),
+            untold=SimpleNamespace(tell_the_rest=list),
         )
         host._end()
     assert logged == [7]

@@ -41,7 +41,7 @@ class Node:
         self.links = {peer: [Lane(world, self, peer, kind) for kind in (CONTROL, BULK)] for peer in peers}
         self._host_workers = host_workers = Workers(world, self)
         self._ledger_calls = ledger_calls = LedgerCalls(world, self)
-        self.place, self.cancel_inputs = host_workers.place, host_workers.cancel_inputs
+        self.cancel_inputs = host_workers.cancel_inputs
         self.take_over, self.beat, self.commit = (
             ledger_calls.take_over,
             ledger_calls.beat,
@@ -167,6 +167,13 @@ class Node:
     def adopt(self, version):
         self._world.on_adopt(self, version)
         self.inputs.prune(version.standing)
+
+    def place(self, workers):
+        self._host_workers.place(workers)
+        self._world.ordered.on_placed(self, workers)
+
+    def tell_workers(self, moved_at):
+        self._world.ordered.on_told(self, moved_at)
 
     def ask_inputs(self, version, parents, patience_s):
         self._host_workers.ask_inputs(version, parents, patience_s)

@@ -70,11 +70,30 @@ class Durable(Checker):
 
 
 class Ordered(Checker):
-    """Every host applies the committed versions in order, and passes over some only by a snapshot."""
+    """Every host applies the committed versions in order, and passes over some only by a snapshot.
+
+    No worker is told of a step on two machines, unless one of them gives it that state as a whole.
+    """
 
     def __init__(self, world):
         super().__init__(world)
         self.applied = {}  # the last step, by node
+        self._untold, self._workers = defaultdict(list), defaultdict(dict)  # likewise
+        self._told = set()  # workers, each with a step
+
+    def on_placed(self, node, workers):
+        """With each, whether it has joined: a new one takes the latest state as a whole."""
+        has_latest = not self._untold[node]
+        self._workers[node] = {
+            w: self._workers[node].get(w, has_latest and node in self.applied) for w in workers
+        }
+
+    def on_told(self, node, moved_at):
+        workers, steps = self._workers[node], [step for step in self._untold.pop(node, ()) if step > moved_at]
+        told = {(worker, step) for worker, has_joined in workers.items() if has_joined for step in steps}
+        self.require(not told & self._told, f"machine {node.machine} repeats {sorted(told & self._told)}")
+        self._told |= told
+        self._workers[node] = dict.fromkeys(workers, True)
 
     def on_commit(self, record, before):
         follows = (record.step, record.previous) == (before.standing.step + 1, before.record_hash)
@@ -88,6 +107,7 @@ class Ordered(Checker):
         in_turn = step == last + 1 or (step > last and stores_snapshot(self.spec, step))
         self.require(in_turn, f"{who} applies step {step} after step {last}")
         self.applied[node] = step
+        self._untold[node] += [step] * (step == last + 1)
 
 
 class Fair(Checker):

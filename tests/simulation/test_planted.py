@@ -6,7 +6,14 @@ from msgspec.structs import replace
 from tests.simulation.arithmetic import twins_in
 from tests.simulation.faults import Fault
 from tests.simulation.promises import Breach, Live
-from tests.simulation.scenario import GUESSING_SEEDS, TRAILING_SEEDS, OddTiming, Scenario, make_scenario
+from tests.simulation.scenario import (
+    GUESSING_SEEDS,
+    MOVING_SEEDS,
+    TRAILING_SEEDS,
+    OddTiming,
+    Scenario,
+    make_scenario,
+)
 from tests.simulation.test_seeds import ALL_SEEDS
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
@@ -22,6 +29,7 @@ from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.input_deadline import InputDeadline
 from turncoat.protocol.leader import Leader
 from turncoat.protocol.leader_seal import LeaderSeal
+from turncoat.protocol.membership import Membership
 from turncoat.protocol.messages import Committed, Found
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import Conviction
@@ -342,6 +350,11 @@ def a_guess_shares_its_frames_with_the_next_ticket(patch):
 @against("Live", GUESSING)
 def a_seals_work_ends_with_its_candidate(patch):
     after(patch, Teamwork, "on_asked", lambda self, *_: self._guess and [j.abandon() for j in self._unnoted])
+
+
+@against("Ordered", MOVING_SEEDS[0])
+def a_host_that_was_left_out_tells_its_workers_of_every_step(patch):
+    patch(Membership, "_moved_at", lambda *_: {})
 
 
 def breaches(seed):

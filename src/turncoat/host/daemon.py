@@ -149,6 +149,7 @@ class HostDaemon:
         For `busy_s` it also waits for those that compute, or wait for a core or the disk.
         """
         node, step = self._node, self._node.agent.host.step
+        node.untold.tell_the_rest()
         folder, pids = self._config.folder / ADOPTED_FOLDER, node.host_workers.pids
         behind = pids.keys() & node.host_workers.listeners if step >= 0 else set()
         stopwatch, heard_at, told_at = Stopwatch(), 0.0, -RETELL_S

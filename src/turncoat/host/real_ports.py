@@ -30,6 +30,7 @@ from turncoat.host.catching_up.recovery import Recovery
 from turncoat.host.catching_up.restoring import GAIN, ArithmeticDiffers, Restoring
 from turncoat.host.catching_up.trailing import Shares, Trailing
 from turncoat.host.catching_up.understudies import Understudies
+from turncoat.host.catching_up.untold_steps import UntoldSteps
 from turncoat.host.copies.copy_server import CopyServer, Replay
 from turncoat.host.copies.left_parents import LeftParents
 from turncoat.host.copies.lone_copy import LoneCopy
@@ -63,7 +64,7 @@ from turncoat.protocol.audit import Recheck
 from turncoat.protocol.draw import without_secrets
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.lead import Lead, Status
-from turncoat.protocol.manifest import read_manifest
+from turncoat.protocol.manifest import planned_ends, read_manifest
 from turncoat.protocol.messages import (
     Arrived,
     Begin,
@@ -137,7 +138,7 @@ class RealPorts:
         setting = Setting(
             spec, layout.stripes, capacities, cluster.keepers, config.machines, leaving=config.leaving
         )
-        setting = with_room_ahead(setting, layout.input_bytes)
+        setting = with_room_ahead(replace(setting, ends=planned_ends(config.bundle)), layout.input_bytes)
         machines = working_machines(setting)
         shifts = shifts_for(spec, layout, len(machines)) if self._machine in machines else 0
         setting = replace(setting, keeps_models=bool(shifts))
@@ -167,10 +168,11 @@ class RealPorts:
         switchboard.pace(AWAKE_PER_CORE * max(config.cores, 4))
         if spec.exchange.late == "drop":  # or else the step would wait for the answer behind the flood
             switchboard.slow_floods(Timing.flood_frame_s)
+        posted = Bulletin(bulletin.data)
         self.host_workers = Workers(
             fork_server,
             switchboard,
-            Bulletin(bulletin.data),
+            posted,
             self._start_of,
             on_started,
             lambda worker: self.agent.host.on_flood(worker),
@@ -180,6 +182,8 @@ class RealPorts:
             self.has_caught_up,
             spec.has_own_gradient,
         )
+        self.untold = UntoldSteps(posted, self.host_workers.adopt, config.folder / ADOPTED_FOLDER)
+        self.tell_workers = self.untold.tell
         referees = min(config.cores, max(2, spec.workers // 8))
         self.referees = Referees(fork_server, spec, referees, self.timing.scale, on_started, self._fail)
         self.inputs = Inputs(self._arena, config.folder)
@@ -268,6 +272,7 @@ class RealPorts:
             self._troubles,
             LeftParents(config.shelf, self._arena, self.inputs, self._ledger.history()),
             *helpers,
+            leave=leave,
         )
         self._marks = LostMarks(spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed)
 
@@ -508,7 +513,8 @@ class RealPorts:
         step = version.standing.step
         if self.agent.host.begin:
             self._at(step, "apply")
-        self.host_workers.adopt(version)
+        self.untold.add(version)
+        self.host_workers.on_recorded(step)
         self._jobs.on_recorded(step)
         self._spoilt.on_adopted(step)
         if self._quick:

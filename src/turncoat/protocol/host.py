@@ -2,6 +2,9 @@
 
 A version is adopted only under a record hash that etcd has shown, so hosts apply the same steps in
 the same order. Everything else here is work in progress that any new attempt may throw away.
+
+While a host is left out, its workers may run elsewhere without its knowing. So it tells them of the
+steps that it had no part in only once an attempt says whether they did.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -46,6 +49,8 @@ class Host:
         self._latest_attempt = Attempt(0, 0)  # only rises
         self.leader = machine  # of that attempt
         self._head = 0  # the step to restore up to
+        self.moved_at: dict[int, int] = {}  # as in the latest attempt
+        self.told_step = -1  # the last that its workers were told of
         self._restoring = False
         self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
         self.nearly_back: set[int] = set()  # those whose parent is only a step or two from one that is here
@@ -53,9 +58,10 @@ class Host:
         # On top of `version`, of each proposal, and of each candidate. Only the last has requests.
         # They outlive their attempt, whose commits may have gone through.
         self._rounds: list[Round] = []
+        self._proposals: dict[int, bytes] = {}  # by step, the hash of the last record that it had a part in
         self._found: list[Found] = []
         self._attendance = Attendance()
-        self.storing = Storing(self._spec, ports, at_once=setting.alone)
+        self.storing = Storing(self._spec, ports, setting.alone, setting.ends)
         self._patience_s = Timing.floor_s
         self._workers: set[int] = set()
         self._cold_steps = 0
@@ -152,6 +158,10 @@ class Host:
         self._found = [found for found in self._found if found.step > self.step]
         self._cold_steps -= bool(self.begin)
         self._ports.adopt(version)
+        is_own = self._proposals.get(self.step) == version.record_hash
+        self._proposals = {step: each for step, each in self._proposals.items() if step > self.step}
+        if is_own or (self.begin and self.told_step < self.begin.step <= self.step):
+            self._tell_workers(is_own)
         expelled = before.standing.expelled(self._spec) if before else None
         if was_asking is not self._asking or expelled != version.standing.expelled(self._spec):
             self._ask()
@@ -159,6 +169,12 @@ class Host:
             host_seal.store_what_is_due()
         if seals and not self._is_too_far(seals[:-1]):
             seals[-1].on_room()
+
+    def _tell_workers(self, is_own: bool = False) -> None:
+        """Past its attempt's first step, only a step of its own shows that they have not moved since."""
+        is_sure = is_own or (self.begin is not None and self.begin.step == self.step)
+        self._ports.tell_workers(self.moved_at.get(self._machine, -1) if is_sure else self.step)
+        self.told_step = self.step
 
     def _rebase_rounds(self, version: Version) -> None:
         """Keep those that rest on this version."""
@@ -189,7 +205,7 @@ class Host:
         self._latest_attempt = begin.attempt
         self._leave()
         self.on_committed(Committed(begin.step, begin.record_hash))
-        self._head = max(self._head, begin.step)
+        self._head, self.moved_at = max(self._head, begin.step), begin.moved_at
         self._catch_up()
         if not any((member.machine, member.boot) == (self._machine, self._boot) for member in begin.members):
             return
@@ -197,6 +213,8 @@ class Host:
         if self._rounds:
             self._drop_rounds_after(self._rounds[0])
         self._place(begin.placement)
+        if self.told_step < begin.step <= self.step:
+            self._tell_workers()
         for found in self._found:
             self._ports.send(leader, found)
         for round_ in self._rounds:
@@ -379,6 +397,7 @@ class Host:
 
     def on_propose(self, propose: Propose) -> None:
         if host_seal := self.host_seal_of(propose.ticket):
+            self._proposals[host_seal.step] = propose.record_hash
             self._on_record(host_seal, host_seal.on_propose(propose))
 
     def _on_record(self, host_seal: HostSeal, version: Version) -> None:

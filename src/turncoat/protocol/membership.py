@@ -88,11 +88,27 @@ class Membership:
         self._spared = self.relief.without("stripes")
         members = assign_stripes(self._setting, boots, self._spared)
         self.begin = Begin(
-            attempt, step, record_hash, members, placement, topped_up, self._setting.is_on_one_computer
+            attempt,
+            step,
+            record_hash,
+            members,
+            placement,
+            topped_up,
+            self._setting.is_on_one_computer,
+            self._moved_at(before, placement, step),
         )
         for machine in working_machines(self._setting):
             if self._contacts.hears(machine, self._ports.now()):
                 self._ports.send(machine, self.begin)
+
+    def _moved_at(self, before: Sequence[int], placement: Sequence[int], step: int) -> dict[int, int]:
+        """A new leader that had no part in the last step cannot know where the workers were."""
+        if not (self.begin or self._host.told_step >= step):
+            return dict.fromkeys(placement, step)
+        known = self.begin.moved_at if self.begin else self._host.moved_at
+        return known | {
+            machine: step for machine, was in zip(placement, before, strict=True) if machine != was
+        }
 
     def is_useless(self) -> bool:
         """Whether workers have been too few for a while, and another leader might find more."""

@@ -108,6 +108,7 @@ class Begin(Tagged, frozen=True):
     placement: list[int]  # the machine of each worker, which need not be a member
     topped_up: int = 0  # workers beyond the first draw, in the attempt's first step
     is_on_one_computer: bool = False  # as the leader knows. It decides the exchange, and what is packed
+    moved_at: dict[int, int] = {}  # by machine, the last step after which workers may have moved to it
 
 
 class Preview(Tagged, frozen=True):

@@ -26,6 +26,7 @@ class Setting:
     keepers: Sequence[int]  # which need not be among the run's machines
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
     leaving: Sequence[int] = field(default=(), kw_only=True)  # removed, and so home to no worker
+    ends: Sequence[int] = field(default=(), kw_only=True)  # its last step, and those before each extension
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     is_on_one_computer: bool = field(default=False, kw_only=True)  # all of the run's machines
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
@@ -113,7 +114,10 @@ class Ports(Protocol):
         """Run exactly these workers."""
 
     def adopt(self, version: Version) -> None:
-        """Have the workers apply a committed version."""
+        """The host goes on from this committed version. Its workers hear of that by `tell_workers`."""
+
+    def tell_workers(self, moved_at: int) -> None:
+        """Have them adopt the versions since the last call. Those up to `moved_at` they take as one whole."""
 
     def has_input(self, worker: int, digest: bytes) -> bool: ...
 

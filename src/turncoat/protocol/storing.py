@@ -3,6 +3,7 @@
 At a *mark* every worker's parent is owed to the keepers. All at once they would take the time of tens of
 steps, so hosts hold them, and store a few with each step that follows. A host that was away owes its
 workers' parents of that time when it returns. Only where marks are frequent does one step take them all.
+A mark that was the run's last step stored nothing, so it is owed once the run is extended.
 """
 
 from collections.abc import Iterable
@@ -24,8 +25,9 @@ def steps_past(mark: int, head: int) -> range:
 
 
 class Storing:
-    def __init__(self, spec: Spec, ports: Ports, at_once: bool = False) -> None:
+    def __init__(self, spec: Spec, ports: Ports, at_once: bool = False, ends: Iterable[int] = ()) -> None:
         self._spec, self._ports, self._spreads = spec, ports, is_spread(spec) and not at_once
+        self._ends = set(ends) if spec.storage.inputs_every > 1 else set()
         self._stored: set[bytes] = set()  # those that this host saw committed, since its last mark
         self.owed: dict[bytes, int] = {}  # each with a worker who sent it. The host holds on to their bytes
 
@@ -34,10 +36,11 @@ class Storing:
         spec, step_of, spreads = self._spec, self._ports.step_of_input, self._spreads
         takes_all = stores_inputs(spec, after.step) and not spreads
         mark = last_mark(spec, after.step) if spec.has_parents else 0
+        last_owed = mark if spreads or mark in self._ends else mark - 1  # the step that admitted it
         due: dict[bytes, int] = {}
         for worker in sorted(set(workers) - before.expelled(spec)) if takes_all or mark else ():
             old, new = before.parents[worker], after.parents[worker]
-            if 0 < (step_of(worker, old) or 0) < mark + spreads and old not in self._stored:
+            if 0 < (step_of(worker, old) or 0) <= last_owed and old not in self._stored:
                 (self.owed if spreads else due).setdefault(old, worker)
             if takes_all and step_of(worker, new):
                 due[new] = worker

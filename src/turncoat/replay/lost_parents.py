@@ -17,12 +17,14 @@ from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.notes import unpack
 from turncoat.lab.roster import Roster
 from turncoat.ledger.client import Ledger
-from turncoat.ledger.errors import Irreproducible, Unavailable
+from turncoat.ledger.errors import Irreproducible, Missing, Unavailable
 from turncoat.ledger.trust.permit import Permit
 from turncoat.process.clean_process import CleanProcess, Crashed, tell
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.manifest import Manifest, hold_manifest, read_manifest
+from turncoat.protocol.record import last_mark
 from turncoat.protocol.statements import hash_of
+from turncoat.protocol.storing import SPREAD_STEPS, is_spread
 from turncoat.protocol.timing import Timing
 from turncoat.replay.copied_history import CopiedHistory
 from turncoat.replay.plan import Goals, Planner, Work
@@ -63,7 +65,9 @@ class ParentReplay:
 
         def hear(message: Any) -> None:
             nonlocal is_guessing
-            match msgspec.convert(message, _Parent | _Stage | _Shortcut | _TooLarge):
+            match msgspec.convert(message, _Parent | _Stage | _Shortcut | _TooLarge | _Away):
+                case _Away(reason):
+                    raise Unavailable(reason)
                 case _Shortcut(is_under_way):
                     is_guessing = is_under_way
                 case _TooLarge(stage):
@@ -114,6 +118,12 @@ class _TooLarge(Struct, tag=True, array_like=True):
     """The replay must begin again, since only a new pool can share a file."""
 
     stage: int
+
+
+class _Away(Struct, tag=True, array_like=True):
+    """A keeper that the replay needs does not answer."""
+
+    reason: str
 
 
 class _Parent(Struct, tag=True, array_like=True):
@@ -205,12 +215,21 @@ def _blaming_the_machine() -> Iterator[None]:
     """These would reach the host as a crash, which is held against the code."""
     try:
         yield
-    except (Unavailable, MemoryError) as error:
+    except (Missing, MemoryError) as error:
         raise OSError(str(error) or "out of memory") from error
+    except Unavailable as error:
+        tell(_Away(str(error)))
 
 
 def _perform(replayer: "Replayer", plan: Iterable[Work], step: int, workers: list[int]) -> None:
-    sent_steps = {}
+    """It also tells the inputs of a mark on its way, which the lost host may not have stored yet."""
+
+    def tell_parent(after: int, worker: int) -> None:
+        parent = replayer.engine.parent(worker)
+        tell(_Parent(Copy(after, worker, sent_steps[worker], hash_of(parent)), parent.tobytes()))
+
+    sent_steps: dict[int, int] = {}
+    spec = replayer.engine.spec
     for work in plan:
         try:
             replayer.perform(work)
@@ -219,6 +238,8 @@ def _perform(replayer: "Replayer", plan: Iterable[Work], step: int, workers: lis
                 f"the model or an attack {NOT_REPEATABLE}: in a replay, at {error}"
             ) from error
         sent_steps.update(dict.fromkeys([*unpack(work.inputs), *work.stored], work.step))
+        if is_spread(spec) and step - SPREAD_STEPS < work.step == last_mark(spec, step):
+            for worker in set(workers).intersection(unpack(work.inputs)):
+                tell_parent(work.step, worker)
     for worker in filter(replayer.engine.has_parent, workers):
-        parent = replayer.engine.parent(worker)
-        tell(_Parent(Copy(step, worker, sent_steps[worker], hash_of(parent)), parent.tobytes()))
+        tell_parent(step, worker)

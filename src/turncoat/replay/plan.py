@@ -52,7 +52,7 @@ class Planner:
     ) -> None:
         """The plan reads no aggregate, snapshot or stored input but those that it `counts_on`."""
         self._history, self._roster, self._lab, self._counts_on = history, roster, lab, counts_on
-        self._snapshots = set(history.snapshots())
+        self._snapshots, self._head = set(history.snapshots()), history.head()[0]
         self._parents: set[int] = set()  # needed after the step that the walk has reached
         self._state = False
         self._stored_with: dict[bytes, int] = {}  # the step of each stored input that the walk has passed
@@ -75,9 +75,9 @@ class Planner:
 
     def _look_past(self, mark: int) -> None:
         """A mark's inputs are stored with the steps that follow it, which the walk may not have passed."""
-        if is_spread(self._roster.spec):
-            for step in steps_past(mark, self._history.head()[0]):
-                self._stored_with |= dict.fromkeys(self._history.outline(step).stored_inputs, step)
+        steps = steps_past(mark, self._head)
+        for step in steps if is_spread(self._roster.spec) else steps[:1]:
+            self._stored_with |= dict.fromkeys(self._history.outline(step).stored_inputs, step)
 
     def _work(self, record: Record, named: bool, prove: bool) -> Work:
         step = record.step

@@ -5,7 +5,7 @@ anything about a step. The clock stands still until all work is done, so nobody 
 """
 
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -17,7 +17,7 @@ from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
 from turncoat.protocol.ports import Readings, Setting, Version
-from turncoat.protocol.record import Conviction, Standing, encode_snapshot, quorum
+from turncoat.protocol.record import Conviction, Standing, encode_snapshot, last_mark, quorum
 from turncoat.protocol.statements import NOTHING, Statement, hash_of
 from turncoat.protocol.timing import Timing
 from turncoat.replay.engine import Engine
@@ -41,6 +41,7 @@ class LocalPorts:
         head: Version,
         append: Callable[[StepFiles, dict[bytes, Bytes]], None],
         stopped: Callable[[], bool],
+        ends: Sequence[int] = (),
     ) -> None:
         """The engine holds the `head`. `append` gets each committed step, and inputs to store at once."""
         self._engine, self._voices, self._head = engine, voices, head
@@ -51,9 +52,13 @@ class LocalPorts:
         self._stages: Iterator[bool] = iter(())
         self._snapshot: bytes | None = None
         spec = replace(engine.spec, exchange=replace(engine.spec.exchange, late="wait"))
-        setting = Setting(spec, engine.layout.stripes, [1], [MACHINE], alone=True)
+        setting = Setting(spec, engine.layout.stripes, [1], [MACHINE], alone=True, ends=ends)
         self._agent = Agent(setting, Timing(), self, MACHINE, boot=0)
         self._host = self._agent.host
+        self._owed: dict[bytes, Bytes] = {}  # the parents of a mark from which the run was extended
+        if head.standing.step in ends and head.standing.step == last_mark(spec, head.standing.step + 1):
+            had = filter(engine.has_parent, set(range(spec.workers)) - head.standing.expelled(spec))
+            self._owed = {head.standing.parents[worker]: engine.parent(worker).copy() for worker in had}
 
     def run(self) -> Status:
         self._agent.on_workers_started()
@@ -140,7 +145,10 @@ class LocalPorts:
         self._take_candidate()
         snapshot, self._snapshot = self._snapshot, None
         files = StepFiles(propose.record, propose.lab, logged(version.state), snapshot)
-        self._append(files, {digest: self._engine.parent(worker) for digest, worker in inputs.items()})
+        owed, self._owed = self._owed, {}
+        self._append(
+            files, {digest: owed.get(digest, self._engine.parent(w)) for digest, w in inputs.items()}
+        )
         self._post(self._host.host_seal.on_stored, keeper, INCARNATION)
 
     def commit(
@@ -157,11 +165,16 @@ class LocalPorts:
         self._inputs, self._engine.convicted = self._inputs_on(version.standing), version.standing.convicted
         self._referees = Referees(self._engine, version.standing.step + 1, self._inputs.made)
 
+    def tell_workers(self, moved_at: int) -> None:
+        pass
+
     def has_input(self, worker: int, digest: bytes) -> bool:
         return digest != NOTHING
 
     def step_of_input(self, worker: int, digest: bytes) -> int | None:
-        """Each mark stores every parent, so none need count as older than this step."""
+        """Each mark stores every parent, so only one that is owed need count as older than this step."""
+        if digest in self._owed:
+            return self._head.standing.step
         return self._host.step + 1 if self.has_input(worker, digest) else None
 
     def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:

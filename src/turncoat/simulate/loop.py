@@ -21,7 +21,7 @@ from turncoat.ledger.files.versions import stored_version
 from turncoat.process.clean_process import CannotReproduce, Crashed, tell
 from turncoat.protocol.audit import NotRepeatable
 from turncoat.protocol.lead import Status
-from turncoat.protocol.manifest import read_manifest
+from turncoat.protocol.manifest import planned_ends, read_manifest
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import key_seed
 from turncoat.replay.branching import build_any_bundle
@@ -123,7 +123,7 @@ class Simulation:
 
         with ThreadPoolExecutor(1, "store") as writer:
             try:
-                return LocalPorts(engine, voices, head, append, must_stop).run()
+                return LocalPorts(engine, voices, head, append, must_stop, planned_ends(self._bundle)).run()
             finally:
                 await_store()
 

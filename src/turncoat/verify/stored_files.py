@@ -26,6 +26,7 @@ from turncoat.protocol.record import (
     Standing,
     decode_record,
     decode_snapshot,
+    last_mark,
     outcome_of,
     stores_inputs,
 )
@@ -209,6 +210,8 @@ class StoredFiles:
             if not all(0 <= entry.worker < spec.workers for entry in record.entries):
                 raise Damaged(step, "it has an input from a worker that the run does not have")
             if not stores_only_parents(spec, standing, record, self._marked):
+                self._marked.update(self._sent_across_a_mark(record))
+            if not stores_only_parents(spec, standing, record, self._marked):
                 raise Damaged(step, "it stores inputs that are not parents, or before the spec asks for any")
             if record.convictions:
                 self.convicting.append(step)
@@ -216,6 +219,15 @@ class StoredFiles:
             if stores_inputs(spec, step) and is_spread(spec):
                 self._marked.update(standing.parents)
         return standing
+
+    def _sent_across_a_mark(self, record: Record) -> set[bytes]:
+        """Of its stored inputs. A host that missed the steps between takes these for the mark's."""
+        periods: dict[bytes, set[int]] = {digest: set() for digest in record.stored_inputs}
+        for step in range(1, record.step):
+            for entry in self._record(step).entries:
+                if entry.digest in periods:
+                    periods[entry.digest].add(last_mark(self.manifest.spec, step))
+        return {digest for digest, marks in periods.items() if len(marks) > 1}
 
     def _check_stretch(self, stretch: Stretch) -> list[str]:
         """Runs in the pool."""

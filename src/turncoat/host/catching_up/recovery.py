@@ -6,6 +6,7 @@ machine, or to the next one that answers. So however many hosts share out the wo
 one fetches the models that their replay needs.
 
 A replay that fails goes to the next machine. One that fails in the code wherever it runs ends the run.
+If it keeps failing for memory or a disk while the run stands still, the host that waits for it steps out.
 """
 
 import contextlib
@@ -34,6 +35,7 @@ from turncoat.worker.hooks import Sent
 RETRY_S = 1.0
 FETCHES_AT_ONCE = 4
 FAILURES, FAILING_MACHINES = 4, 2  # in the code, of one parent's replay, before the run fails
+GIVE_UP_S = 60.0  # from the first of as many other failures, with no commit since
 SLOW_LINK_BYTES = 16 << 20  # of a machine's parents; more are replayed sooner than sent over a slow link
 AWAY_S = 2.5  # a machine that returns sooner was probably only paused, and has its parents
 AWAIT_S_PER_STEP = 0.05  # for a silent host that may have a copy, for each step that a replay without takes
@@ -55,9 +57,11 @@ class Recovery:
         left: LeftParents | None = None,
         quick: QuickReplay | None = None,
         work: RecoveryWork | None = None,
+        *,
+        leave: Callable[[str], None] = lambda reason: None,
     ) -> None:
         """`homes` has each worker's machine while all are well."""
-        self._quick, self._work = quick, work or RecoveryWork()
+        self._quick, self._work, self._leave = quick, work or RecoveryWork(), leave
         self._spec, self._machine, self._homes = spec, machine, homes
         self._inputs, self._inbox, self._make_holders = inputs, inbox, make_holders
         self._fail, self._scale, self._troubles, self._left = fail, scale, troubles, left
@@ -66,6 +70,7 @@ class Recovery:
         self._latest: Standing | None = None
         self._lacked_at: dict[int, float] = {}  # since when no copy of a worker's parent has been found
         self._failures: dict[bytes, list[tuple[int, ReplayFailure]]] = {}  # by digest, each with its machine
+        self._failed_at: dict[bytes, list[float]] = {}  # likewise, for those since the last commit
 
     def start(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         """`then` is called once some of their parents are here, or after a failure."""
@@ -75,7 +80,7 @@ class Recovery:
 
     def on_committed(self, standing: Standing, begin: Begin) -> None:
         """Have the parents of a machine that stays away replayed, before it returns or its workers move."""
-        self._latest = standing
+        self._latest, self._failed_at = standing, {}
         if self._left:
             start_thread("let-go", self._left.let_go)  # freeing gigabytes takes a while
             self._left = None
@@ -110,7 +115,6 @@ class Recovery:
         return found + self.obtain(step, {w: wanted[w] for w in rest}, is_past=False) if rest else found
 
     def _tell_trouble(self, digests: Collection[bytes]) -> None:
-        """A replay that fails for want of memory or of a file is tried for ever, since that may pass."""
         failures = [each for digest in digests for each in self._failures.get(digest, ())[-1:]]
         if self._troubles and failures:
             machine, failure = failures[0]
@@ -141,6 +145,7 @@ class Recovery:
         if not (fetched := holders.fetch(digest)):
             return []
         self._failures.pop(digest, None)
+        self._failed_at = {}
         for worker in workers:
             self._lacked_at.pop(worker, None)
         return [(fetched[0].sent_step, self._inputs.take(worker, digest, fetched[1])) for worker in workers]
@@ -165,9 +170,8 @@ class Recovery:
                 return False
             for digest, failure in answer[0].failures.items():
                 self._failures.setdefault(digest, []).append((machine, failure))
-                if not is_past and self._is_hopeless(digest):
-                    reason = f"a lost parent cannot be replayed up to step {step}: {failure.reason}"
-                    self._inbox.post(self._fail, reason)
+                if not is_past:
+                    self._on_failure(step, digest, failure)
             return len(answer[0].rebuilding) == len(orders[machine])
 
         if (missing := lost()) and self._quick and not is_past:
@@ -179,6 +183,16 @@ class Recovery:
                 awaited = list(compress(orders, pool.map(has_none_yet, orders)))
             lacking = lost().keys()
             orders = {machine: orders[machine] for machine in awaited if lacking & orders[machine].keys()}
+
+    def _on_failure(self, step: int, digest: bytes, failure: ReplayFailure) -> None:
+        reason = f"a lost parent cannot be replayed up to step {step}: {failure.reason}"
+        (times := self._failed_at.setdefault(digest, [])).append(time.monotonic())
+        if failure.awaits_keepers:
+            times.clear()
+        elif self._is_hopeless(digest):
+            self._inbox.post(self._fail, reason)
+        elif len(times) >= FAILURES and times[-1] - times[0] >= GIVE_UP_S:
+            self._inbox.post(self._leave, reason)
 
     def _is_hopeless(self, digest: bytes) -> bool:
         """Whether its latest replays have all failed in the code, and not only on one machine."""

@@ -31,6 +31,7 @@ from turncoat.host.copies.parent_copies import (
 )
 from turncoat.host.health.gauges import RecoveryWork
 from turncoat.host.requests.inputs import Inputs
+from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.network.wire import Channel
 from turncoat.process.clean_process import Crashed, Killed
 from turncoat.protocol.audit import NotRepeatable
@@ -182,6 +183,7 @@ class CopyServer:
             is_in_code = isinstance(error, PluginError | Crashed) and not isinstance(error, Killed)
             with self._changed:
                 self._failures |= dict.fromkeys(
-                    parents.values(), ReplayFailure(as_reason(str(error)), is_in_code)
+                    parents.values(),
+                    ReplayFailure(as_reason(str(error)), is_in_code, isinstance(error, Unavailable)),
                 )
         on_stage(list(parents))

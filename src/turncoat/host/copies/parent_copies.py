@@ -64,14 +64,18 @@ class CopyFolder:
         self._folder, self._disk = host_folder / FOLDER, disk
         self.beside = [CopyFolder(each.joinpath(*host_folder.parts[-2:]), disk=each) for each in disks_beside]
         self._in_memory: dict[Copy, bytes] = {}  # those that the disk would not take
+        self._bad: set[Copy] = set()  # those that it neither gave back nor let go
         self._checking = threading.Lock()
 
     def copies(self) -> list[Copy]:
-        return [*self._own_copies(), *(copy for each in self.beside for copy in each.copies())]
+        own = (copy for copy in self._own_copies() if copy not in self._bad or copy in self._in_memory)
+        return [*own, *(copy for each in self.beside for copy in each.copies())]
 
     def _own_copies(self) -> list[Copy]:
-        on_disk = (copy for name in names_in(self._folder) if (copy := Copy.named(name)))
-        return [*self._in_memory.copy(), *on_disk]
+        copies = list(self._in_memory.copy())
+        with contextlib.suppress(OSError):
+            copies += filter(None, map(Copy.named, names_in(self._folder)))
+        return copies
 
     def free_bytes(self) -> int:
         with contextlib.suppress(OSError):
@@ -90,15 +94,16 @@ class CopyFolder:
             self._disk.stat()  # one that is being swapped must not be made anew
         make_folder(self._folder)
         write_atomically(self._folder / copy.name, memoryview(data), durable=durable, cached=not durable)
+        self._bad.discard(copy)
 
     def read(self, copy: Copy) -> bytes | None:
-        """A copy whose bytes are wrong is removed, so that nobody plans with it again.
+        """A copy that is wrong or cannot be read is removed, so that nobody plans with it again.
 
         The others are then checked too, or each bad one would cost a replay of its own.
         """
         if (held := self._in_memory.get(copy)) is not None:
             return held
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(FileNotFoundError):
             if (data := self._read_or_remove(copy)) is not None:
                 return data
             if self._checking.acquire(blocking=False):
@@ -107,16 +112,22 @@ class CopyFolder:
 
     def _read_or_remove(self, copy: Copy) -> bytes | None:
         path = self._folder / copy.name
-        if hash_of(data := path.read_bytes()) == copy.digest:
-            return data
-        path.unlink()
+        try:
+            if hash_of(data := path.read_bytes()) == copy.digest:
+                return data
+        except OSError as error:
+            if isinstance(error, FileNotFoundError) and not path.is_symlink():
+                raise
+        try:
+            path.unlink(missing_ok=True)
+        except OSError:
+            self._bad.add(copy)
         return None
 
     def _check_all(self) -> None:
-        with contextlib.suppress(OSError):
-            for copy in self._own_copies():
-                with contextlib.suppress(OSError):
-                    self._read_or_remove(copy)
+        for copy in self._own_copies():
+            with contextlib.suppress(OSError):
+                self._read_or_remove(copy)
         self._checking.release()
 
     def thin(
@@ -193,6 +204,7 @@ class ReplayFailure(NamedTuple):
 
     reason: str
     is_in_code: bool  # the run's or our own, and not in a machine, a link or a stored file
+    awaits_keepers: bool = False
 
 
 class CopyReply(Struct, frozen=True, array_like=True):
