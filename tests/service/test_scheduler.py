@@ -216,6 +216,23 @@ def test_a_running_job_fails_only_if_it_waits_for_a_scorer_that_keeps_crashing(
     assert actions.scorer_stopped(RUNNING) and table.end.called == bool(reason)
 
 
+@pytest.mark.parametrize(
+    ("states", "may_pause"),
+    [
+        (["running"] * 60, True),
+        (["running"] * 3 + ["stalled"] * 60, False),
+        (["stalled"] * 60 + ["running"] * 3, False),
+        (["running", "stalled", "stalled"] * 20 + ["running"], True),
+    ],
+)
+def test_a_job_is_not_paused_while_it_stalls_or_just_after_a_stalled_start(states, may_pause):
+    turn = scheduler.Turn(0, 0, 0)
+    paces = [
+        turn.pace(now, Pace(states[:now].count("running"), state)) for now, state in enumerate(states, 1)
+    ]
+    assert task_of(replace(RUNNING, steps=9999), paces[-1], 4, Experience({}, 0, {})).may_pause == may_pause
+
+
 def test_only_a_job_that_is_resuming_gets_more_time_after_a_setback():
     def is_stuck(reason):
         pace = Pace(state="stalled", reason=reason, silent_s=STUCK_S)

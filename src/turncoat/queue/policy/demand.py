@@ -184,7 +184,7 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
         job.placed(machines),
         job.exact,
         job.unfit,
-        pace.worked_s,
+        0.0 if pace.state == "stalled" else pace.worked_s,  # then it gives way only once it is stuck
         silent_s,
         job.setbacks if is_resuming else 0,
     )

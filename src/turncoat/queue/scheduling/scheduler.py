@@ -62,11 +62,13 @@ class Turn:
     moved: float
     working: float  # its first commit, or now if it has none yet
     heads: list[tuple[float, int]] = field(default_factory=list)  # recent times, and the step at each
+    has_run: bool = False  # a resume can stall before its first commit
 
     def pace(self, now: float, seen: Pace) -> Pace:
         if self.heads and seen.step != self.heads[-1][1]:
             self.moved = now
-        if seen.state == "starting":
+        self.has_run = seen.state == "running" or (self.has_run and seen.state == "stalled")
+        if not self.has_run:
             self.working = now
         if seen.state != "running" or (self.heads and now - self.heads[-1][0] > SPEED_WINDOW_S / 3):
             self.heads = []  # a stall, or one that the scheduler shared, says nothing of the steps to come
@@ -200,7 +202,9 @@ class Scheduler:
         paces = {}
         for job in running:
             last = self._table.board.paces.get(job.id, Pace(job.step))
-            inherited = Turn(now - last.ran_s, now - last.silent_s, now - last.worked_s)
+            inherited = Turn(
+                now - last.ran_s, now - last.silent_s, now - last.worked_s, has_run=last.worked_s > 0
+            )
             turn = self._turns[job.id] = known.get(job.id, inherited)
             paces[job.id] = last
             with self._failures.noted(job.id, "measuring it"):
