@@ -2,6 +2,7 @@
 
 import signal
 import threading
+from unittest.mock import Mock
 
 import pytest
 
@@ -25,3 +26,15 @@ def test_a_claim_outlasts_a_pause_of_etcd_and_is_won_once(rig, tmp_path):
     assert first._claim(3, ["0"]) == ["0"]
     assert [second._claim(3, ["0"]), first._claim(3, ["0"]), second._claim(2, ["0"])] == [[]] * 3
     assert second._claim(4, ["0"]) == ["0"] and second._claim(3, ["1"]) == ["1"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("rig", [1], indirect=True)
+def test_a_jobs_fault_strikes_its_own_second_machine_and_not_the_spare_as_well(rig, tmp_path):
+    def strikes(machine, of_job):
+        (folder := tmp_path / f"host-{machine}").mkdir()
+        return bool(Faults(spec, machine, folder, folder, rig.cluster, "run", of_job)._aim(0, 5, Mock()))
+
+    fault = {"action": "kill", "target": "host", "machine": 1, "step": 5}
+    spec = spec_from_dict({"workers": 4, "steps": 9, "fault": [fault]}, tmp_path)
+    assert [strikes(1, (1, 7)), strikes(7, (1, 7)), strikes(9, (1, 9))] == [False, True, False]

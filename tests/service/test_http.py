@@ -223,3 +223,11 @@ def test_runs_are_fetched_side_by_side_without_the_nodes_disk_and_within_a_limit
     assert sizes == sorted(sizes)
     assert sizes[-1] > sum(path.stat().st_size for path in run.rglob("*") if path.is_file())
     cluster.turncoat("verify", run, "--cores", 2)
+
+
+@pytest.mark.cluster
+def test_a_fault_on_a_machine_that_the_job_cannot_have_is_refused(cluster):
+    fault = 'fault=[{action="kill",target="host",machine=%d,step=2}]'
+    for number, machines in ((1, 1), (99, None)):
+        with pytest.raises(BadRequest, match=r"fault\.machine"):
+            cluster.admin.submit(cluster.spec, [fault % number], machines=machines)

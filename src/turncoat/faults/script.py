@@ -170,6 +170,11 @@ def scripts_machines(spec: Spec) -> bool:
     )
 
 
+def machines_needed(spec: Spec) -> int:
+    """How many a run must have for each that its faults name to exist."""
+    return 1 + max((f.machine for f in check_faults(spec) if isinstance(f.machine, int)), default=0)
+
+
 def read_strikes(host_folder: Path) -> list[Strike]:
     return salvage_lines(host_folder / STRIKES_FILE, Strike)
 
@@ -191,9 +196,10 @@ class Faults:
         host_folder: Path,
         cluster: Cluster,
         run_id: str,
-        is_job: bool = False,
+        of_job: Sequence[int] = (),
     ) -> None:
-        self._is_job = is_job
+        """`of_job` is a job's machines. Its faults number those, since nobody can choose which it gets."""
+        self._of_job = of_job
         self._spec = spec
         self._machine = machine
         self._machine_folder = machine_folder
@@ -216,7 +222,7 @@ class Faults:
                 roles().on_killed(strike.workers)
         blows = [(victim.pid, strike.fault.action) for strike in strikes for victim in strike.victims]
         _deal([blow for blow in blows if blow[0] != os.getpid()])
-        for strike in strikes if self._is_job else []:
+        for strike in strikes if self._of_job else []:
             note = Note(strike.index, step, self._machine, strike.time, strike.describe())
             write_note(self._cluster, self._run_id, note)
         _deal([blow for blow in blows if blow[0] == os.getpid()])
@@ -227,7 +233,8 @@ class Faults:
         if not self._is_meant(fault, index, step, roles):
             return None
         workers = self._workers(fault, index, step, roles) if fault.target in WORKER_TARGETS else []
-        if workers and not fault.follows_a_role and not (workers := self._unstruck(index, step, workers)):
+        may_move = fault.follows_a_role or (isinstance(fault.machine, int) and self._of_job)  # to a spare
+        if workers and not may_move and not (workers := self._unstruck(index, step, workers)):
             self._fired.add((index, step))
             return None
         victims = []
@@ -237,7 +244,7 @@ class Faults:
         if not victims:
             return None
         self._fired.add((index, step))
-        if fault.follows_a_role and not self._claim(step, [str(index)]):
+        if may_move and not self._claim(step, [str(index)]):
             return None
         strike = Strike(
             index=index, fault=fault, step=step, time=time.time(), victims=victims, workers=workers
@@ -257,6 +264,8 @@ class Faults:
     def _is_meant(self, fault: Fault, index: int, step: int, roles: Roles) -> bool:
         if fault.target == "leader" or fault.machine == "leader":
             return roles.leader
+        if isinstance(fault.machine, int) and self._of_job:  # which a removal may have made fewer
+            return self._of_job[fault.machine % len(self._of_job)] == self._machine
         if fault.machine is not None:
             return fault.machine in ("all", self._machine)
         if fault.target in WORKER_TARGETS:

@@ -52,14 +52,14 @@ def _serve(arguments: argparse.Namespace) -> None:
     briefing = take_handed(Briefing)
     cluster, manifest = briefing.permit.cluster(), briefing.manifest
     hold_manifest(bundle, (manifest, briefing.genesis))
-    is_job = bool(arguments.machines)  # only the queue places a run
-    making_steps(bundle, folder if is_job else cluster.path.parent)
+    of_job = [each for each in arguments.machines if each not in arguments.leaving]  # only a job is placed
+    making_steps(bundle, folder if arguments.machines else cluster.path.parent)
     make_usual(floats_of_steps(manifest, bundle))
     available = usable_cores()
     cores = max(1, min(available, round(arguments.cores or cluster.machines[machine].cores)))
 
     disk = folder.parent.parent
-    faults = Faults(manifest.spec, machine, disk, folder, cluster, manifest.run, is_job)
+    faults = Faults(manifest.spec, machine, disk, folder, cluster, manifest.run, of_job)
     fork_server = module_command("turncoat.launch.fork_server_main")
     lab = make_lab(manifest.spec, bundle)
     everywhere, parents = os.sched_getaffinity(0), ParentReplay(briefing.permit, machine, bundle, available)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from turncoat.faults.script import machines_needed
 from turncoat.queue import submission
 from turncoat.queue.access import Grant
 from turncoat.queue.errors import BadRequest, WrongState
@@ -106,7 +107,8 @@ def _accept(
 def _demand(context: Context, widths: Widths, job: Checked, machines: int | None) -> Demand:
     demand_on = partial(demand_of, job.spec, job.size, job.gradient_s, context.cluster)
     kind, allowed = kind_of(job.spec, job.size), widths_for(job.spec, context.cluster)
-    return demand_on(machines or widths.choose(kind, demand_on(None).width, allowed))
+    fewest = machines_needed(job.spec)
+    return demand_on(machines or max(fewest, widths.choose(kind, demand_on(None).width, allowed)))
 
 
 def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> None:
@@ -122,6 +124,11 @@ def _refuse_if_too_large(context: Context, checked: Checked, demand: Demand) -> 
         )
     if demand.need.gpus and (checked.machines or 0) > len(with_gpus):
         raise BadRequest(f"--machines: accepts 1 to {len(with_gpus)}, which is how many have GPUs.")
+    if (named := machines_needed(checked.spec)) > demand.width:
+        raise BadRequest(
+            f"fault.machine: numbers a job's own machines, so it accepts 0 to {demand.width - 1}, "
+            f"not {named - 1}."
+        )
     if len(healths) < count:
         return
     width = demand.width if checked.machines else count
