@@ -83,7 +83,7 @@ def test_an_index_from_an_array_is_checked_as_it_is_used(index):
         lambda: measures.pick_columns(ones(2), bad),
         lambda: packing.pack_rows(floats, packing.Like(floats, bad)),
         lambda: packing.pack_rows(floats, packing.Like(floats[::-1], bad)),
-        lambda: packing.unpack_rows([packing.pack(floats)], [range(index)], [(floats, None)]),
+        lambda: packing.unpack_rows(packing.pack_rows(floats)[:1], [range(index)], [(floats, None)]),
         lambda: combine.add_runs(np.ones((2, 2)), [range(index), range(index, 2)]),
         lambda: sums.Rows(block.values, good, block.scales, good).distances(
             None, [range(index), range(index, 2)]

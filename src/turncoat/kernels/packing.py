@@ -54,22 +54,6 @@ def unpack_rows(
     raise ValueError(f"{sum(map(len, buffers))} bytes are not a packed array of the expected shape")
 
 
-def pack(array: Array) -> Array:
-    """Bytes for a contiguous array, or the array itself if they would be no fewer."""
-    rows = array.reshape(-1, array.shape[-1])
-    packed = pack_rows(rows)[0] if rows[:1].nbytes <= lib.MOST_ROW_BYTES else array
-    return packed if packed.nbytes < array.nbytes else array
-
-
-def unpack(packed: Bytes | Array, out: Array) -> None:
-    """Fill `out` from what `pack` gave for such an array."""
-    if packed.dtype == out.dtype:
-        out[...] = packed
-    else:
-        rows = out.reshape(-1, out.shape[-1])
-        unpack_rows([packed], [range(len(rows))], [(rows, None)])
-
-
 def _rows(array: Array) -> tuple[Any, ...]:
     if array.dtype not in _KINDS or (array.size and array.strides[1] != array.itemsize):
         raise ValueError("expected contiguous rows of int8, int32 or float32")
