@@ -5,6 +5,7 @@ import zipfile
 
 import numpy as np
 import pytest
+from setuptools.command.editable_wheel import _finder_template
 
 import turncoat
 from tests.lab.small_runs import small_spec
@@ -62,6 +63,34 @@ def test_a_module_on_pythonpath_is_frozen_with_what_it_reads(tmp_path, project, 
     assert turncoat.Run(project / "run").verify([1])
     monkeypatch.delenv("PYTHONPATH"), shutil.rmtree(module.parent)
     finished(project, source, table=table, steps=2)
+
+
+def test_a_module_beside_installed_ones_is_frozen_and_hides_none_beside_the_plug_in(
+    tmp_path, project, monkeypatch
+):
+    installed = {
+        "lib/tiny.py": "",
+        "lib/utils.py": "",
+        "lib/tiny-1.dist-info/RECORD": "tiny.py,,\nutils.py,,",
+    }
+    make(tmp_path, installed | {"lib/settings.py": "K = 1", "lib/late.py": "", "project/utils.py": "J = 1"})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "lib"))
+    top = "import tiny, importlib.metadata as m; m.version('numpy')\nfrom utils import J\n"
+    finished(project, top + OPTIONAL + SOUND)
+    make(tmp_path, {"lib/settings.py": "K = 2"})
+    assert turncoat.Run(project / "run").verify([1])
+    assert 'Add "../lib/late.py"' in outcome(project, "__import__('LATE'.lower())\n" + SOUND, "computed")
+
+
+def test_an_editable_package_whose_folder_has_another_name_is_frozen(tmp_path, project, monkeypatch):
+    finder = _finder_template("settings", {"settings": str(tmp_path / "repo/src")}, {})
+    start = "import __editable___settings as finder; finder.install()"
+    make(tmp_path / "site-packages", {"__editable___settings.py": finder, "sitecustomize.py": start})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    [_, module] = make(tmp_path / "repo/src", {"__init__.py": "from .k import K", "k.py": "K = 1"})
+    finished(project, OPTIONAL + SOUND)
+    module.write_text("K = 2")
+    assert turncoat.Run(project / "run").verify([1])
 
 
 @pytest.mark.parametrize("entry", ["HERE.parent / 'third' / 'party'", "'../third/party'", "{!r}"])

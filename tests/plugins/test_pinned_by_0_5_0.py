@@ -3,13 +3,16 @@
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import turncoat
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.queue.submission import earlier_identity, identity, pack
 from turncoat.simulate.command import simulate
-from turncoat.spec import load_spec
+from turncoat.spec import PluginError, load_spec
+from turncoat.spec.frozen.boundary import RUN_VARIABLE, STEPS_VARIABLE
+from turncoat.system.sandbox import MARK
 
 EDITION = 26
 
@@ -31,6 +34,18 @@ def test_its_run_verifies_and_resumes(stored):
 def test_its_waiting_job_has_the_files_as_submitted(stored):
     bundle = prepared_from_package(stored, load_spec(stored / "spec.toml"), edition=EDITION)
     assert "1.5" in [file.read_text() for file in (bundle / "read").iterdir()]
+
+
+def test_its_waiting_job_fails_rather_than_read_a_file_without_a_pin(stored, tmp_path_factory, monkeypatch):
+    bundle = prepared_from_package(stored, load_spec(stored / "spec.toml"), edition=EDITION)
+    (live := tmp_path_factory.mktemp("own") / "factor").write_text("1")
+    (plugin := bundle / "plugins/defense/live.py").write_text(
+        f"def defend(rows): return rows[int(open({str(live)!r}).read())]"
+    )
+    for name, value in {MARK: 1, STEPS_VARIABLE: bundle, RUN_VARIABLE: stored}.items():
+        monkeypatch.setenv(name, str(value))
+    with pytest.raises(PluginError, match=f"{live}.*submit it again"):
+        turncoat.aggregate(np.ones((4, 2)), plugin)
 
 
 def test_its_submission_is_known_again_though_a_helper_now_travels_with_it(tmp_path):

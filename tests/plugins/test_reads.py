@@ -11,7 +11,6 @@ from tests.service.lasting import lasting_cluster
 from tests.service.test_submitted_files import held, submitted
 from turncoat.bundle.held import contents_held
 from turncoat.results.files import read_summary
-from turncoat.spec import PluginError, SpecError
 
 CAUGHT = f"""
 def caught():
@@ -103,9 +102,8 @@ def test_a_model_gets_what_the_data_plug_in_has_just_written(tmp_path):
         finished(tmp_path, model, k, "model", data=data | {"k": k})
         assert held(tmp_path / k / "bundle") == {str(tmp_path / "vocabulary"): k}
     tables = {"model": {"file": "d.py"}, "files": ["vocabulary"]}
-    submitted(tmp_path, small_spec(tmp_path, data=data | {"k": 2}, **tables))
-    with pytest.raises((PluginError, SpecError), match="The data plug-in changes"):
-        submitted(tmp_path, small_spec(tmp_path, data=data | {"k": 3}, **tables))
+    prepare = submitted(tmp_path, small_spec(tmp_path, data=data | {"k": 3}, **tables))
+    assert held(prepare()) == {str(tmp_path / "vocabulary"): "3"}
 
 
 def test_a_program_beside_a_plug_in_can_be_run(tmp_path):

@@ -11,7 +11,7 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.frozen.index import Frozen
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.spec.load import NOT_TOML, check_path
-from turncoat.system.installation import own_folders
+from turncoat.system.installation import libraries_in, own_folders, renamed_packages
 
 MAX_FILES, MAX_BYTES = 2000, 2 << 30
 MAX_LISTED = 2000  # files and folders beside them
@@ -50,9 +50,15 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
         else:
             frozen.named[name] = [place]
     frozen.early_path, frozen.late_path = own_folders()
-    for file in plugins:
-        place = frozen.plugins[file] = os.path.normpath(os.path.join(frozen.folder, file))
-        frozen.imported[place] = imported_by([place], frozen.roots(place), added := set[str]())
+    frozen.plugins = {file: os.path.normpath(os.path.join(frozen.folder, file)) for file in plugins}
+    far = {*frozen.early_path, *frozen.late_path} - {
+        frozen.folder,
+        *map(os.path.dirname, frozen.plugins.values()),
+    }
+    frozen.libraries = [each for folder in sorted(far) for each in libraries_in(folder)]
+    frozen.packages = renamed_packages()
+    for place in frozen.plugins.values():
+        frozen.imported[place] = imported_by([place], frozen.roots(place), added := set[str](), frozen)
         frozen.searched = sorted(added.union(frozen.searched, frozen.roots(place)))
     _list(frozen, [*map(os.path.dirname, frozen.imported), frozen.folder], MAX_LISTED)
     beside = {os.path.dirname(module) for each in frozen.imported.values() for module in each}
@@ -100,6 +106,8 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
         frozen.folders.setdefault(folder, "unlisted")
         with suppress(OSError):
             entries = sorted(os.scandir(folder), key=lambda entry: entry.name) if room else []
+            if any(entry.path in frozen.libraries for entry in entries):  # which are read where they lie
+                continue
             if not room or len(entries) > room:
                 continue
             room -= len(entries)

@@ -6,24 +6,27 @@ so the check also learns what native code and other programs have read.
 
 import os
 import shutil
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from turncoat.bundle.loaded import set_aside, stamps, turn_in, within_limit, written_in_copy
 from turncoat.bundle.mentioned import hold_mentioned
-from turncoat.bundle.survey import check_limits, is_secret, survey
-from turncoat.spec import Spec, SpecError
+from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, survey
+from turncoat.spec import PluginError, Spec, SpecError
+from turncoat.spec.frozen.boundary import SCRATCH, may_poison
 from turncoat.spec.frozen.index import (
     FOLDER,
     HUBS,
     WATCH_FILE,
     WATCH_VARIABLE,
     Watch,
-    after_data,
+    around_data,
     encode_index,
     hub_caches,
     read_index,
@@ -32,15 +35,24 @@ from turncoat.spec.frozen.index import (
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import sandbox
 from turncoat.system.file_calls import LOOK, WRITE
-from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy
+from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy, written_in
+
+T = TypeVar("T")
 
 UPLOADED = ".frozen"  # in a submission
+
+_written_in: set[str] = set()  # the folders in which the latest `load` of this process wrote
 
 
 class Watcher:
     def __init__(self, base: Path, plugins: Iterable[str], named: Iterable[str], folder: Path) -> None:
         self._folder, self._began = folder, folder.stat().st_ctime_ns
         self._written: set[str] = set()  # by absolute paths, which a check keeps from the disk
+        self._loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
+        self._covered: dict[
+            str, tuple[int | None, int | None]
+        ] = {}  # sizes and dates that a job's has replaced
+        self._once_loaded: set[str] = set()
         uploaded = read_index(base / UPLOADED)
         self._store = base.absolute() / UPLOADED if uploaded else None
         self.frozen = frozen = uploaded or survey(base, plugins, named)
@@ -54,23 +66,31 @@ class Watcher:
     def sources(self, plugins: Iterable[str]) -> dict[str, Path]:
         """Where each file is that the plug-ins at these places need."""
         places = set[str]().union(*self.frozen.named.values(), *map(self.frozen.used_by, plugins))
+        places -= {each for each in self._once_loaded if not self._source(each).is_file()}
         return {place: self._source(place) for place in sorted(places)}
 
     def _source(self, place: str) -> Path:
         for name, cache in hub_caches().items():
             if place.startswith(f"{HUBS}/{name}/"):
                 return cache / Path(place).relative_to(f"{HUBS}/{name}")
-        return self._store / self.frozen.files[place] if self._store else Path(place)
+        if place in self._loaded:
+            return Path(self._loaded[place])
+        return self._store / self.frozen.files.get(place, "") if self._store else Path(place)
 
     def publish(
         self, base: Path, paths: Mapping[Path, str], readable: Iterable[Path], is_for_job: bool
     ) -> None:
         frozen, is_job = self.frozen, sandbox.MARK in os.environ
         plugins = {str(path.absolute()): frozen.plugins[file] for path, file in paths.items()}
+        files = frozen.files or dict.fromkeys(self._sources, "")
+        files = {place: digest for place, digest in files.items() if place not in self._covered}
         watch = Watch(
-            frozen=replace(frozen, plugins=plugins, files=frozen.files or dict.fromkeys(self._sources, "")),
+            frozen=replace(frozen, plugins=plugins, files=files),
+            loaded=self._loaded,
             store=str(self._store or ""),
-            offered=[] if self._store or is_job else [*frozen.others.keys() - frozen.secrets],
+            offered=[]
+            if self._store or is_job
+            else [*frozen.others.keys() - {*frozen.secrets, *self._covered}],
             scratch=str(base.absolute() / ".scratch") if is_job else "",
             readable=[str(each.absolute()) for each in readable],
             is_for_job=is_for_job or is_job or bool(self._store),
@@ -78,25 +98,88 @@ class Watcher:
         (draft := self._folder / "draft").write_bytes(msgspec.json.encode(watch))
         draft.rename(self._folder / WATCH_FILE)
 
-    def look_again(self) -> None:
-        """What a data plug-in has just written counts as if it had been there."""
-        if not self._store:
-            self.learn()
-            frozen, now = (
-                self.frozen,
-                survey(Path(self.frozen.folder), self.frozen.plugins, self.frozen.named),
-            )
-            frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
-            frozen.programs, frozen.secrets, frozen.dates = now.programs, now.secrets, now.dates
-            self._sources = self.sources(frozen.plugins.values())
-            self._folder.touch()
-            self._began = self._folder.stat().st_ctime_ns
+    def load(self, publish: Callable[[], None], is_for_job: bool, load: Callable[[], T]) -> T:
+        """Call a data plug-in. For the others, what it writes counts as if it had been there."""
+        self.forget_loaded()
+        publish()
+        if is_for_job or self._store or sandbox.MARK in os.environ:
+            examples = load()
+            self._take_from_copy()
+        else:
+            examples = self._load_in_place(load)
+        self._once_loaded.update(self._loaded)
+        self._sources = self.sources(self.frozen.plugins.values())
+        publish()
+        return examples
+
+    def forget_loaded(self) -> None:
+        """But not what has been read."""
+        self.learn()
+        for place, known in self._covered.items():
+            for table, value in zip((self.frozen.others, self.frozen.dates), known, strict=True):
+                table.pop(place) if value is None else table.update({place: value})
+        self._loaded, self._covered = {}, {}
+
+    def _take_from_copy(self) -> None:
+        frozen, written = self.frozen, written_in_copy(self._folder)
+        for place in sorted(written, key=lambda each: (each.count("/"), each))[:MAX_LISTED]:
+            self._covered[place] = frozen.others.get(place), frozen.dates.get(place)
+            found = os.stat(written[place])
+            frozen.others[place], frozen.dates[place] = found.st_size, found.st_mtime_ns
+        frozen.absent = [each for each in frozen.absent if each not in written]
+        self._loaded = within_limit({place: written[place] for place in self._covered})
+
+    def _load_in_place(self, load: Callable[[], T]) -> T:
+        """If files change meanwhile, it is called again while no other is, as of a sweep's cells."""
+        folder = self.frozen.folder
+        if folder not in _written_in:
+            with turn_in(folder, is_alone=False):
+                before = self._stamps()
+                try:
+                    examples = load()
+                except PluginError:
+                    if not self._written_since(before):
+                        raise
+                else:
+                    if not self._written_since(before):
+                        return examples
+                    del examples
+        with turn_in(folder, is_alone=True):
+            before, examples = self._stamps(), load()
+            self._loaded = set_aside(written := self._written_since(before), self._folder)
+        (_written_in.add if written else _written_in.discard)(folder)
+        return examples
+
+    def _stamps(self) -> Mapping[str, object]:
+        frozen = self.frozen
+        return stamps({*frozen.others}.union(*frozen.named.values()).difference(frozen.secrets))
+
+    def _written_since(self, before: Mapping[str, object]) -> list[str]:
+        """It surveys the folder anew."""
+        frozen = self.frozen
+        now = survey(Path(frozen.folder), frozen.plugins, frozen.named)
+        frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
+        frozen.programs, frozen.secrets, frozen.dates = now.programs, now.secrets, now.dates
+        self._folder.touch()
+        self._began = self._folder.stat().st_ctime_ns
+        return [place for place, stamp in self._stamps().items() if stamp != before.get(place)]
+
+    def files_read(self) -> list[str]:
+        """The places of those that plug-ins have opened so far."""
+        self.learn()
+        known = self.frozen.others.keys() | self.frozen.files.keys()
+        opened = (known.intersection(read) for _, _, *read in self._notes())
+        of_hubs = {it for each in self.frozen.seen.values() for it in each if it.startswith(f"{HUBS}/")}
+        return sorted(of_hubs.union(*opened))
+
+    def _notes(self) -> list[list[str]]:
+        decoder = msgspec.json.Decoder(str)
+        return [decoder.decode_lines(file.read_bytes()) for file in self._folder.glob("*.notes")]
 
     def learn(self) -> None:
         """Take in what has been read so far."""
         frozen, caches = self.frozen, hub_caches()
-        decoder = msgspec.json.Decoder(str)
-        notes = [decoder.decode_lines(file.read_bytes()) for file in self._folder.glob("*.notes")]
+        notes = self._notes()
         self._written |= {each[1:] for read in notes for each in read if each.startswith(WRITE)}
         for root, place, *read in notes:
             seen = {each for each in frozen.others | self._sources if _was_followed(root + each)} | (
@@ -105,7 +188,8 @@ class Watcher:
             seen = {
                 each for each in seen if not self._store and self._is_as_it_was(each) and not is_secret(each)
             }
-            seen |= {*imported_by(seen, frozen.roots(place))}
+            seen |= {*imported_by(seen, frozen.roots(place), frozen=frozen)}
+            seen |= (self._loaded.keys() & read) - self._written
             for name, cache in caches.items():
                 files = {Path(each).relative_to(cache) for each in read if each.startswith(f"{cache}/")}
                 kept = (each for each in files if not {"blobs", ".locks"} & {*each.parts})
@@ -124,7 +208,7 @@ class Watcher:
             frozen.folders.setdefault(folder, "unlisted")
         asked |= {*filter(frozen.is_beside, read)} - self._written
         absent = {each for each in asked.union(frozen.absent) if not os.path.lexists(each)}
-        frozen.absent = sorted(absent.union(frozen.absent if frozen.is_checked else ()))
+        frozen.absent = sorted(absent.union(frozen.absent if frozen.is_checked else ()) - {*self._covered})
 
     def _is_as_it_was(self, place: str) -> bool:
         """Not so a log."""
@@ -142,6 +226,18 @@ class Watcher:
         stored = {place: store_file(source, store) for place, source in sources.items()}
         name, index = encode_index(replace(self.frozen, plugins=places, files=stored))
         (store / name).write_bytes(index)
+        if sandbox.MARK not in os.environ:
+            self._keep_output(
+                bundle.with_name(SCRATCH), {places[name] for name in places if may_poison(Path(name))}
+            )
+
+    def _keep_output(self, scratch: Path, plugins: set[str]) -> None:
+        for root in (Path(root) for root, plugin, *_ in self._notes() if plugin in plugins):
+            for place, file in written_in(root).items():
+                (kept := Path(f"{scratch}/poison-{root.name}{place}")).parent.mkdir(
+                    parents=True, exist_ok=True
+                )
+                shutil.copy2(file, kept)
 
 
 def _was_followed(link: str) -> bool:
@@ -171,7 +267,7 @@ def watching(
     try:
         watcher = Watcher(base, list(paths.values()), list(named), folder)
         (publish := partial(watcher.publish, base, paths, readable, is_for_job))()
-        after_data.extend([watcher.look_again, publish])
+        around_data.append(partial(watcher.load, publish, is_for_job))
         for name, cache in hub_caches().items():
             with suppress(OSError):
                 if sandbox.MARK not in os.environ:
@@ -183,7 +279,7 @@ def watching(
         os.environ.update(changes)
         yield watcher
     finally:
-        after_data.clear()
+        around_data.clear()
         for name, value in before.items():
             os.environ.pop(name, None)
             os.environ.update({} if value is None else {name: value})

@@ -20,18 +20,20 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.client.connection import PATIENCE_S, Connection
-from turncoat.process.clean_process import run_apart
+from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.protocol.manifest import FormatError
 from turncoat.queue.access import Researcher, TokenChange
 from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, RequestError, WrongState
 from turncoat.queue.job import JobView, MachineView
+from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import seen_in_checks
-from turncoat.queue.submission import CHECK_S, pack
+from turncoat.queue.submission import CHECK_S, Trial, pack
 from turncoat.results.files import StepLine, read_steps, read_summary
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.frozen.index import ADVICE
 from turncoat.spec.sweep import expand, load_sweep
 from turncoat.system.files import lock_folder, make_folder, names_in, sync, sync_tree
+from turncoat.training.likeness import may_differ
 
 FOLLOW_WAIT_S = 1.0
 ARCHIVE_SILENCE_S = 30.0
@@ -102,13 +104,18 @@ class Client:
     ) -> list[str]:
         """Queue several specs, whose files lie relative to `base`, as one submission."""
         path = f"/api/submissions/{quote(key or secrets.token_hex(16), safe='')}"
+        package, trials = pack(specs, base, machines), list[Trial]()
+        if any(map(may_differ, specs)):
+            with suppress(Crashed):  # as for want of memory that the nodes have. Their check decides
+                trials = run_apart(try_tasks, specs, base)
+            package = pack(specs, base, machines, trials=trials)
         try:
-            return self._put(path, pack(specs, base, machines))
-        except BadRequest as error:  # only for a file that is lacking do the plug-ins run here too
+            return self._put(path, package)
+        except BadRequest as error:  # files that the spec does not name travel only if they are lacking
             if ADVICE not in str(error):
                 raise
         seen = run_apart(seen_in_checks, specs, base)
-        return self._put(path, pack(specs, base, machines, seen))
+        return self._put(path, pack(specs, base, machines, seen, trials))
 
     def _put(self, path: str, package: bytes) -> list[str]:
         receipt = self._connection.ask("PUT", path, Receipt, package, CHECK_S)

@@ -14,6 +14,7 @@ from typing import Annotated, Any
 import msgspec
 from blake3 import blake3
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.mentioned import hold_mentioned
@@ -24,6 +25,7 @@ from turncoat.spec import Spec, SpecError, spec_to_dict
 from turncoat.spec.frozen.index import Frozen, digest_of, encode_index
 from turncoat.spec.load import without_later_defaults
 from turncoat.spec.schema import TASK_TABLES
+from turncoat.training.likeness import Likeness
 
 FORMAT = 1
 MAX_BYTES = 256 << 20  # as sent, with its files in base64
@@ -35,6 +37,14 @@ MAX_PATH_PARTS = 16
 CHECKED_FILE = "checked.json"  # the one file that a node adds: the hash of each spec's examples
 
 
+class Trial(Struct, frozen=True, kw_only=True):
+    """What the author's computer made of the task that some of the specs have."""
+
+    specs: list[int]  # their places
+    likeness: Likeness
+    read: list[str]  # by the plug-ins, to say why a node's differs
+
+
 class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: int
     specs: Annotated[list[dict[str, Any]], Meta(min_length=1, max_length=MAX_JOBS)]
@@ -43,9 +53,19 @@ class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     folders: Annotated[list[str], Meta(max_length=MAX_FILES)] | msgspec.UnsetType = (
         msgspec.UNSET
     )  # empty ones
+    trials: Annotated[list[Trial], Meta(max_length=MAX_JOBS)] | msgspec.UnsetType = msgspec.UNSET
+
+    def trial_of(self, at: int) -> Trial | None:
+        return next((trial for trial in self.trials or () if at in trial.specs), None)
 
 
-def pack(specs: Sequence[Spec], base: Path, machines: int | None = None, seen: Frozen | None = None) -> bytes:
+def pack(
+    specs: Sequence[Spec],
+    base: Path,
+    machines: int | None = None,
+    seen: Frozen | None = None,
+    trials: Sequence[Trial] = (),
+) -> bytes:
     """The body of a request that submits specs whose files lie relative to `base`.
 
     `seen` has what a check here saw each plug-in read.
@@ -85,6 +105,7 @@ def pack(specs: Sequence[Spec], base: Path, machines: int | None = None, seen: F
             files=contents,
             machines=msgspec.UNSET if machines is None else machines,
             folders=[name for name in found if name not in files] or msgspec.UNSET,
+            trials=list(trials) or msgspec.UNSET,
         )
     )
 
@@ -149,6 +170,8 @@ def identity(body: bytes, with_helpers: bool = True) -> str:
     """Its hash, without what merely lay beside its plug-ins or was found by a check."""
     with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
         submission = msgspec.json.decode(body, type=Submission)
+        if submission.trials:
+            body = msgspec.json.encode(submission := replace(submission, trials=msgspec.UNSET))
         stored = {
             name: submission.files.pop(name)
             for name in [*submission.files]

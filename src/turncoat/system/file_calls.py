@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from turncoat.system import _file_calls
 
-READ, LOOK, LIST, WRITE, FOUND_FOLDER = "rldwf"
+READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
 _RLIMIT_LOCKS = 10
 _NO_NOTES = 0, resource.RLIM_INFINITY
 
@@ -68,7 +68,7 @@ class FileCalls:
             resource.setrlimit(_RLIMIT_LOCKS, (pid << 32 | notes, resource.RLIM_INFINITY))
 
     def lately(self) -> list[FileCall]:
-        """Each once. Left out are those that found a held file, or wrote in the copy."""
+        """Each once. Left out are those that only looked at a held file, or wrote in the copy."""
         if self._pid != os.getpid():
             return []
         with self._lock:

@@ -6,6 +6,7 @@ import sys
 import sysconfig
 from collections.abc import Iterator
 from contextlib import suppress
+from importlib.metadata import Distribution
 from itertools import dropwhile
 from pathlib import Path
 
@@ -24,14 +25,34 @@ _FIRST_PATH = sys.path[:]  # before any plug-in has changed it
 
 
 def is_installed(folder: str) -> bool:
-    """Whether this entry of an import path has libraries, not a researcher's own modules."""
+    """Whether this entry of an import path has libraries."""
+    return _is_for_libraries(folder) or bool(_records(folder))
+
+
+def is_pythons(folder: str) -> bool:
+    return Path(folder).is_relative_to(sysconfig.get_path("stdlib")) or Path(folder).match(
+        "lib*/python3*.zip"
+    )
+
+
+def _is_for_libraries(folder: str) -> bool:
     path = Path(folder)
-    is_pythons = path.is_relative_to(sysconfig.get_path("stdlib")) or path.match("lib*/python3*.zip")
-    with suppress(OSError):
-        if any(each.suffix == ".dist-info" for each in path.iterdir()):
-            return True
     has_ours = any(os.access(path / name / "__init__.py", os.F_OK) for name in OUR_NEEDS)
-    return is_pythons or has_ours or any(part.endswith("-packages") for part in path.parts)
+    return is_pythons(folder) or has_ours or any(part.endswith("-packages") for part in path.parts)
+
+
+def _records(folder: str) -> list[Path]:
+    with suppress(OSError):
+        return [each for each in Path(folder).iterdir() if each.suffix == ".dist-info"]
+    return []
+
+
+def libraries_in(folder: str) -> list[str]:
+    """The entries that an installer put there, as `pip install --target` does beside a researcher's own."""
+    files = (file for record in _records(folder) for file in Distribution.at(record).files or ())
+    return sorted(
+        {f"{folder}/{file.parts[0]}" for file in files if file.parts} | {*map(str, _records(folder))}
+    )
 
 
 def own_folders() -> tuple[list[str], list[str]]:
@@ -39,14 +60,22 @@ def own_folders() -> tuple[list[str], list[str]]:
     given = os.environ.get("PYTHONPATH")
     early = [*map(os.path.abspath, given.split(os.pathsep))] if given else []
     after = dropwhile(lambda each: not each.endswith("-packages"), _FIRST_PATH)
-    late = [each for each in (*after, *map(os.path.dirname, _editable())) if each not in early]
-    own = [each for each in (*early, *late) if each.startswith("/") and not is_installed(each)]
+    late = [each for each in (*after, *map(os.path.dirname, _editable().values())) if each not in early]
+    own = [each for each in (*early, *late) if each.startswith("/") and not _is_for_libraries(each)]
     return [each for each in early if each in own], [each for each in late if each in own]
 
 
-def _editable() -> list[str]:
+def renamed_packages() -> dict[str, str]:
+    """The folders of those from `pip install -e` that no import path leads to, by their names."""
+    packages = (
+        (name, folder) for name, folder in _editable().items() if name.partition(".")[0] not in OUR_NEEDS
+    )
+    return {name: folder for name, folder in packages if Path(folder).name != name and Path(folder).is_dir()}
+
+
+def _editable() -> dict[str, str]:
     finders = [module for name, module in sys.modules.copy().items() if name.startswith("__editable__")]
-    return [folder for finder in finders for folder in getattr(finder, "MAPPING", {}).values()]
+    return {name: folder for finder in finders for name, folder in getattr(finder, "MAPPING", {}).items()}
 
 
 def python_folders() -> list[Path]:
@@ -61,7 +90,9 @@ def gpu_files() -> list[Path]:
 def installation() -> list[Path]:
     """With the libraries' own caches and settings."""
     searched = os.pathsep.join(os.environ.get(name, "") for name in NAMING_FOLDERS)
-    folders = map(Path, [*SYSTEM.split(), *filter(os.path.isabs, searched.split(os.pathsep)), *_editable()])
+    folders = map(
+        Path, [*SYSTEM.split(), *filter(os.path.isabs, searched.split(os.pathsep)), *_editable().values()]
+    )
     kept = [folder / name for folder in (user_cache_path(), user_config_path()) for name in KEPT_BY_LIBRARIES]
     with suppress(RuntimeError):  # a user without a home
         kept += [Path.home() / name for name in KEPT_AT_HOME]

@@ -4,12 +4,15 @@ Its forks, such as those of a pool, end as they do in a script: on SIGTERM, and 
 """
 
 import ctypes
+import fcntl
 import os
 import signal
+import stat
 import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -33,6 +36,27 @@ def give_to_plugins() -> None:
     if _first is None:
         _first = first_surroundings()
         os.register_at_fork(before=_before_fork, after_in_parent=_unblock, after_in_child=_in_fork)
+
+
+def keep_positions_apart(folders: tuple[str, ...]) -> None:
+    """Have each later fork read the open files below these folders from a position of its own."""
+    os.register_at_fork(after_in_child=partial(_open_again, folders))
+
+
+def _open_again(folders: tuple[str, ...]) -> None:
+    """What is only written keeps its one position, or the forks would write over each other's lines."""
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(OSError):
+            if not (
+                str(link.readlink()).startswith(folders)
+                and stat.S_ISREG(os.fstat(old := int(link.name)).st_mode)
+            ):
+                continue
+            if (flags := fcntl.fcntl(old, fcntl.F_GETFL)) & os.O_ACCMODE != os.O_WRONLY:
+                new = os.open(link, flags & (os.O_ACCMODE | os.O_APPEND))
+                os.lseek(new, os.lseek(old, 0, os.SEEK_CUR), os.SEEK_SET)
+                os.dup2(new, old, os.get_inheritable(old))
+                os.close(new)
 
 
 def first_surroundings() -> tuple[dict[str, str], str]:

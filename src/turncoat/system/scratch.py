@@ -84,9 +84,25 @@ def _tidied(folder: Path) -> bool:
     return True
 
 
+def written_in(folder: Path) -> dict[str, str]:
+    """The plain files that a plug-in has left there, by their paths below it."""
+    recorded, written = _recorded(folder), {}
+    for file in map(str, folder.rglob("*")):
+        with suppress(FileNotFoundError):
+            place, found = file.removeprefix(str(folder)), os.lstat(file)
+            if stat.S_ISREG(found.st_mode) and _entry(os.fsencode(place), found) not in recorded:
+                written[place] = file
+    del written[f"/{RECORD}"]
+    return written
+
+
+def _recorded(folder: Path) -> set[bytes]:
+    return set((folder / RECORD).read_bytes().split(b"\0"))
+
+
 def _remove_recorded(folder: Path) -> None:
     """Not what a plug-in has written over. No link is followed, since a plug-in may have made it."""
-    recorded = set((folder / RECORD).read_bytes().split(b"\0"))
+    recorded = _recorded(folder)
     for above, folders, files, descriptor in os.fwalk(os.fsencode(folder), topdown=False):
         place = above.removeprefix(os.fsencode(folder))
         for name in (*files, *folders):

@@ -67,6 +67,7 @@ from turncoat.training.stored import (
     write_description,
 )
 from turncoat.training.task import WAVERS, Task
+from turncoat.training.unchanged import values_of
 from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_views
 
 T = TypeVar("T")
@@ -132,14 +133,16 @@ def prepare_task(
         theirs = read_description(start.bundle)
         model_seed, drawn_from = theirs.model_seed, loading_seed(start.spec, start.bundle)
         before_0_4 = not theirs.sets_training_mode
-    examples = _checked_examples(spec, folder, base or folder, drawn_from)
-    unseeded = _checked_examples(spec, folder, base or folder, NO_SEED) if spec.data.file else examples
-    source = _hash_of(unseeded) if spec.data.file else b""
+    examples = _checked_examples(spec, folder, base or folder, NO_SEED if spec.data.file else drawn_from)
+    source = _hash_of(examples) if spec.data.file else b""
+    _built_in_size(spec, examples)
+    encoding, remarks = _encoding(spec, folder, examples)
+    if spec.data.file:  # last, since the model gets what this call writes
+        del examples
+        examples = _checked_examples(spec, folder, base or folder, drawn_from)
     if before_0_4:
         examples = examples.with_labels_as_classes()
     _built_in_size(spec, examples)
-    encoding, remarks = _encoding(spec, folder, unseeded)
-    del unseeded
     shards = deal(spec, examples, sharers, start)
     with seeded(derive(spec.seed, "poison")):
         write_shards(folder, examples, shards, poison)
@@ -303,6 +306,18 @@ def _why_not_int8(spec: Spec, plugins: Path, examples: Examples) -> str:
 
 def hash_of_source(spec: Spec, base: Path) -> bytes:
     return _hash_of(_checked_examples(spec, base, base, NO_SEED))
+
+
+def trial_values(spec: Spec, base: Path, examples: Examples) -> tuple[dict[str, Array], Array]:
+    """A new model's tensors by name, and its gradient on the first examples."""
+    torch.set_num_threads(1)
+    network = _new_network(spec, base, examples, NO_SEED)
+    named = [*network.module.named_parameters(), *network.module.named_buffers()]
+    model = {name: values_of(tensor).copy() for name, tensor in named}
+    with seeded(NO_SEED), running(), torch.enable_grad():
+        torch.autograd.backward(network.loss(*_trial_batch(spec, examples)))
+    parts = [torch.zeros_like(each) if each.grad is None else each.grad for each in network.parameters]
+    return model, values_of(torch.cat([each.to_dense().reshape(-1) for each in parts]))
 
 
 def _hash_of(examples: Examples) -> bytes:

@@ -77,7 +77,7 @@ def model_has_changed(spec: Spec, bundle: Path) -> bool:
     description, initial = read_description(bundle), map_array(bundle, INITIAL_MODEL)
 
     def values(vector: Array, fixed: dict[str, "Tensor"]) -> dict[str, Array]:
-        return {"": vector} | {name: _values(tensor) for name, tensor in fixed.items()}
+        return {"": vector} | {name: values_of(tensor) for name, tensor in fixed.items()}
 
     def build() -> dict[str, Array]:
         with seeded(description.model_seed):
@@ -93,7 +93,7 @@ def model_has_changed(spec: Spec, bundle: Path) -> bool:
     return any(_is_same(now[name], again[name], MODEL_ROUNDING) for name in others)
 
 
-def _values(tensor: "Tensor") -> Array:
+def values_of(tensor: "Tensor") -> Array:
     """NumPy lacks the narrow floats."""
     is_narrow = tensor.is_floating_point() and tensor.element_size() < np.dtype(np.float32).itemsize
     return (tensor.float() if is_narrow else tensor).numpy(force=True)

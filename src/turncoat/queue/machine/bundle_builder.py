@@ -4,7 +4,7 @@ Each call has a process of its own, and calls with plug-ins take their turns apa
 plug-in can neither change nor hold up a job that has none.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -28,8 +28,9 @@ from turncoat.ledger.trust.signing import secret_of_job
 from turncoat.process.clean_process import CleanProcess, watched
 from turncoat.protocol.manifest import read_manifest
 from turncoat.queue.job import Job
+from turncoat.queue.machine.authors_task import check_trial
 from turncoat.queue.machine.places import NOBODY, Asker, Places
-from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, file_settings, unpack
+from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, Trial, file_settings, unpack
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
 from turncoat.spec.flaws import EDITION, as_of
@@ -73,7 +74,8 @@ class BundleBuilder:
         for spec, tables in zip(specs, submission.specs, strict=True):
             _check_momentum(spec, tables, base)
             fetch_examples(spec.data)
-        costs = self._call(asker, any(plugins), self._sandbox(base, EDITION), check_all, specs, base)
+        sandbox, trials = self._sandbox(base, EDITION), submission.trials or []
+        costs = self._call(asker, any(plugins), sandbox, check_all, specs, base, trials)
         return [
             Checked(spec, size, step_s, has_plugins, submission.machines or None, examples, data_bytes)
             for (spec, size, step_s, data_bytes, examples), has_plugins in zip(costs, plugins, strict=True)
@@ -93,7 +95,8 @@ class BundleBuilder:
 
     def _prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
         base = scratch / "files"
-        spec = _spec_within(unpack(package, base).specs[at := int(job.id) - int(job.submission)], base)
+        submission, at = unpack(package, base), int(job.id) - int(job.submission)
+        spec = _spec_within(submission.specs[at], base)
         is_checked = (base / CHECKED_FILE).exists()
         whole = job.whole_by_default or spec.defense.name == "geometric_median"  # which was so in 0.2.0
         durable = False  # only the files that become new blobs are synced
@@ -118,6 +121,8 @@ class BundleBuilder:
         then = msgspec.json.decode((base / CHECKED_FILE).read_bytes())[at] if is_checked else ""
         if then and then != read_manifest(bundle)[0].examples:
             self._call(NOBODY, job.plugins, sandbox, check_examples, spec, base, bundle, then)
+        if (spec.model.file or spec.loss.file) and (trial := submission.trial_of(at)):
+            self._call(NOBODY, job.plugins, sandbox, check_trial, as_of(job.edition, spec), base, trial)
         # A manifest names its files by hash, and the nodes would hand over any job's.
         if job.plugins and (problem := next(bundle_problems(bundle, *read_manifest(bundle)), None)):
             raise PluginError(f"The job's files were changed as it was prepared: {problem}.")
@@ -141,12 +146,17 @@ class BundleBuilder:
             return process.call(function, *arguments)
 
 
-def check_all(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, str]]:
+def check_all(
+    specs: list[Spec], base: Path, trials: Sequence[Trial] = ()
+) -> list[tuple[Spec, int, float, int, str]]:
     """Runs in a clean process, and returns each spec's costs and the hash of its examples."""
     sources = {msgspec.json.encode(spec.data): spec for spec in specs}
     with watching_files(specs, base):
         costs = _costs(specs, base)
         hashes = {source: _examples(spec, base) for source, spec in sources.items()}
+    for trial in trials:
+        if tried := [specs[at] for at in trial.specs if 0 <= at < len(specs)]:
+            check_trial(tried[0], base, trial)
     return [(*cost, hashes[msgspec.json.encode(spec.data)]) for spec, cost in zip(specs, costs, strict=True)]
 
 
@@ -183,11 +193,11 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen:
             except (SpecError, PluginError) as error:  # the cluster's check decides
                 is_checked &= ADVICE not in str(error)
         assert watcher
-        watcher.learn()
+        watcher.forget_loaded()
     frozen = watcher.frozen
     frozen.is_checked = is_checked
     for read in frozen.seen.values():
-        read[:] = [each for each in read if not each.startswith(f"{HUBS}/")]
+        read[:] = [each for each in read if not each.startswith(f"{HUBS}/") and Path(each).exists()]
     return frozen
 
 

@@ -20,10 +20,11 @@ import msgspec
 
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.diversion import divert_changes
-from turncoat.spec.frozen.imports import enter, import_from, leave_own_folders
+from turncoat.spec.frozen.imports import beside_libraries, enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
     HUBS,
+    LOADER_FILE,
     WATCH_FILE,
     WATCH_VARIABLE,
     Frozen,
@@ -33,7 +34,7 @@ from turncoat.spec.frozen.index import (
     read_index,
 )
 from turncoat.spec.frozen.pinned import Pinned
-from turncoat.spec.frozen.redirection import redirect_reads
+from turncoat.spec.frozen.redirection import real_path, redirect_reads
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.system import sandbox
 from turncoat.system.file_calls import FileCalls, Shadow
@@ -45,7 +46,7 @@ from turncoat.system.installation import (
     installation,
     secrets_folders,
 )
-from turncoat.system.plugin_process import OURS, give_to_plugins
+from turncoat.system.plugin_process import OURS, give_to_plugins, keep_positions_apart
 from turncoat.system.scratch import DYING_S, lock, new_scratch, temporary_root, tidy
 
 PLUGINS = "plugins"  # in a bundle, with a folder for each table
@@ -65,6 +66,7 @@ class Source(NamedTuple):
 
 _sources: dict[Path, Source] = {}
 _view: FrozenCopy | None = None
+_unpinned: list[str] = []  # why reads were refused in a job of 0.5.0
 
 
 def _is_ours() -> bool:
@@ -83,6 +85,11 @@ def _makes_steps(bundle: Path) -> bool:
 
 def _is_replay(bundle: Path) -> bool:
     return not (_makes_steps(bundle) or sandbox.MARK in os.environ or bundle.name.endswith(PARTIAL_SUFFIX))
+
+
+def may_poison(plugin: Path) -> bool:
+    """Of one in a bundle. That call is made as the bundle is built, and is the run's own, not a check's."""
+    return plugin.parent.name.startswith("attack.")
 
 
 def source_of(path: Path) -> Source:
@@ -108,7 +115,9 @@ def bind(path: Path, role: Role = "model") -> None:
             _sources[path] = Source(place, _read(path), partial(enter, watch.frozen, "", place))
             _work_in(watch.frozen.folder)
         else:
-            _bind_to(_view_in_check(watch, path), path, bundle, role, watch.readable * (role == "model"))
+            _bind_to(
+                _view_in_check(watch, path, role), path, bundle, role, watch.readable * (role == "model")
+            )
     elif bundle and (frozen := read_index(bundle / FOLDER)):
         frozen.plugins = {str(bundle / name): place for name, place in frozen.plugins.items()}
         if role == "other":
@@ -125,10 +134,13 @@ def _watch_of(path: Path) -> Watch | None:
     return None
 
 
-def _view_in_check(watch: Watch, path: Path) -> FrozenCopy:
+def _view_in_check(watch: Watch, path: Path, role: Role) -> FrozenCopy:
     lock(folder := Path(os.environ[WATCH_VARIABLE]))
     root = new_scratch(Path(watch.scratch))[0] if watch.scratch else Path(tempfile.mkdtemp(dir=folder))
-    view = FrozenCopy(watch.frozen, root, Path(watch.store) if watch.store else None, watch.offered)
+    store = Path(watch.store) if watch.store else None
+    view = FrozenCopy(watch.frozen, root, store, watch.offered, watch.loaded)
+    if role == "data":
+        (folder / LOADER_FILE).write_bytes(os.fsencode(view.root))
     view.notes = folder / f"{root.name}.notes"
     view.notes.write_bytes(msgspec.json.Encoder().encode_lines([view.root, watch.frozen.plugins[str(path)]]))
     return view
@@ -165,16 +177,20 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
         needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]
         needed += [hugging_face_home(), *(caches if is_check else ())]
         stores = [hugging_face_home() / "datasets", *(() if is_check else caches)]
-        readable = _shut_in(needed, [frozen.folder, *_runs_folder(bundle), *stores])
-    else:
-        view.fixed = frozen.read_by_others(frozen.plugins[str(path)])
+        readable = _shut_in(
+            needed, [frozen.folder, *_runs_folder(bundle), *stores, *beside_libraries(frozen)]
+        )
     shadow = None
     if not (sandbox.MARK in os.environ or (bundle and _makes_steps(bundle))):  # a job has its own sandbox
-        drafts = [bundle] if bundle and role == "model" and bundle.name.endswith(PARTIAL_SUFFIX) else []
+        drafts = []
+        if bundle and bundle.name.endswith(PARTIAL_SUFFIX):
+            drafts = [bundle] if role == "model" else [sandbox.ROOT] if may_poison(path) else []
         downloads = [hugging_face_home(), *caches] if is_check else []
         shadow = _shadow([Path(view.root).parent, *drafts], downloads, frozen.folder)
     if not view.watch(readable, is_replay, shadow).is_watching and shadow:
         divert_changes(shadow)
+    if role == "model":  # a check's links lead to the researcher's files
+        keep_positions_apart((f"{view.root}/", *map(real_path, view.sources()[1:]), os.environ["TMPDIR"]))
     import_from(view, unfrozen)
     sys.addaudithook(view.audit)
     redirect_reads(view.redirect)
@@ -196,6 +212,8 @@ def _bind_to_pins(path: Path, bundle: Path, role: Role) -> None:
         shadow, nothing_held = _shadow(), str(new_scratch(temporary_root())[0])
         if not FileCalls(nothing_held, ["/"], [], True, shadow).is_watching:
             divert_changes(shadow)
+    if is_first and sandbox.MARK in os.environ and _makes_steps(bundle):
+        pinned.refuse_others([*installation(), _temporary_root(), *_runs_folder(bundle)], _unpinned)
     if is_first:
         redirect_reads(pinned.redirect)
 
@@ -261,4 +279,4 @@ def refused_read(told: str = "") -> str:
 
     Raises OSError if a fault of this machine's disk may be the cause.
     """
-    return _view.verdict(told) if _view else told
+    return _view.verdict(told) if _view else next(iter(_unpinned), told)

@@ -19,7 +19,7 @@ from turncoat.spec.frozen.redirection import real_stat
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
-from turncoat.system.installation import own_folders
+from turncoat.system.installation import is_installed, is_pythons, libraries_in, own_folders
 
 LOADERS = (
     (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
@@ -28,6 +28,7 @@ LOADERS = (
 )
 
 _entered: dict[str, list[str]] = {}  # the places of this process's plug-ins, by their root
+_early: list[str] = []  # their folders
 
 
 def enter(frozen: Frozen, root: str, place: str) -> str:
@@ -38,8 +39,11 @@ def enter(frozen: Frozen, root: str, place: str) -> str:
         entered.append(place)
         early = [root + folder for folder in frozen.roots(place) if folder not in frozen.late_path]
         rest = [each for each in sys.path if each not in early]
-        at = next((at for at, each in enumerate(rest) if each.endswith("-packages")), len(rest))
-        sys.path[:] = dict.fromkeys([*rest[:at], *early, *rest[at:], *(root + it for it in frozen.late_path)])
+        pythons = [each for each in rest if is_pythons(each) and not each.endswith("-packages")]
+        sys.path[:] = dict.fromkeys(
+            [*pythons, *_early, *early, *rest, *(root + it for it in frozen.late_path)]
+        )
+        _early.extend(early)
     return _package(root, Path(root + place).parent, *(root + each for each in frozen.roots(place)))
 
 
@@ -75,10 +79,10 @@ def _package(root: str, folder: Path, *roots: str) -> str:
 
 
 class _Package:
-    """Finds a folder that has no name by which it could be imported."""
+    """Finds a folder that cannot be imported by its own name."""
 
-    def __init__(self, folder: Path) -> None:
-        self.name, self._folder = f"turncoat_folder_{derive(bytes(folder)).hex()[:16]}", folder
+    def __init__(self, folder: Path, name: str = "") -> None:
+        self.name, self._folder = name or f"turncoat_folder_{derive(bytes(folder)).hex()[:16]}", folder
 
     def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
         if name != self.name:
@@ -90,9 +94,29 @@ class _Package:
         return spec
 
 
+class _Editable(_Package):
+    def __init__(self, view: FrozenCopy, name: str, place: str) -> None:
+        super().__init__(Path(view.root + place), name)
+        self._view, self._place = view, place
+
+    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
+        if name == self.name and not _mode(str(self._folder)):
+            self._view.refuse(self._place)
+        return super().find_spec(name)
+
+
+def beside_libraries(frozen: Frozen) -> list[str]:
+    """The researcher's own entries of folders that must stay readable, since they have libraries too."""
+    folders = filter(os.path.isdir, {*map(os.path.dirname, frozen.libraries)})
+    entries = {
+        f"{folder}/{name}" for folder in folders for name in os.listdir(folder) if name != "__pycache__"
+    }
+    return sorted(entries.difference(frozen.libraries, *map(libraries_in, {*map(os.path.dirname, entries)})))
+
+
 def leave_own_folders() -> list[str]:
     """Take the researcher's folders off the import path, which is to have their frozen copies instead."""
-    own = [folder for each in own_folders() for folder in each]
+    own = [folder for each in own_folders() for folder in each if not is_installed(folder)]
     sys.path[:] = [each for each in sys.path if each not in own]
     return own
 
@@ -100,6 +124,8 @@ def leave_own_folders() -> list[str]:
 def import_from(view: FrozenCopy, unfrozen: list[str]) -> None:
     """For good. A module that only an `unfrozen` folder has is refused, so that it does not look absent."""
     sys.path_hooks.insert(0, partial(_finder_of, view, {*sys.path}))
+    after = sys.meta_path.index(machinery.PathFinder) + 1  # and so before the finders of `pip install -e`
+    sys.meta_path[after:after] = [_Editable(view, *each) for each in view.frozen.packages.items()]
     view.frozen.searched += unfrozen
     sys.path += [each for each in unfrozen if each not in (*view.frozen.early_path, *view.frozen.late_path)]
     sys.path_importer_cache.clear()
@@ -125,6 +151,9 @@ class _Finder(FileFinder):
 
     def find_spec(self, fullname: str, target: ModuleType | None = None) -> ModuleSpec | None:
         view, stem = self._view, os.path.join(self._place, fullname.rpartition(".")[2])
+        is_library = not {stem, *(stem + end for end in ENDS)}.isdisjoint(view.frozen.libraries)
+        if is_library and view.frozen.files.keys().isdisjoint(stem + end for end in ENDS):
+            return None
         if not any(_is_there(view, stem + end) for end in ENDS) and view.is_unknown(stem):
             is_guessed = "." in fullname or self._place in view.frozen.searched
             if sandbox.MARK in os.environ and not is_guessed and view.is_unknown(self._place):
@@ -145,7 +174,8 @@ def _is_there(view: FrozenCopy, file: str) -> bool:
     frozen = view.frozen
     with suppress(FileNotFoundError, NotADirectoryError):
         found = real_stat(view.root + file, follow_symlinks=False)
-        if file in frozen.files or stat.S_ISLNK(found.st_mode) or not view.is_as_put(file):
+        is_held = file in frozen.files or file in view.loaded
+        if is_held or stat.S_ISLNK(found.st_mode) or not view.is_as_put(file):
             return stat.S_ISREG(_mode(view.root + file))
 
     def exists(place: str) -> bool:

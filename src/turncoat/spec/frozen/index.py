@@ -11,7 +11,7 @@ import shutil
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from blake3 import blake3
@@ -19,6 +19,7 @@ from msgspec import Struct
 
 FOLDER = "frozen"  # in a bundle
 WATCH_VARIABLE, WATCH_FILE = "TURNCOAT_WATCH", "watch.json"
+LOADER_FILE = "loader"  # beside that: the root of the latest data plug-in's copy
 HUBS = "/hubs"  # the place of their caches, each in a folder named for its variable
 MAX_SHARED_BYTES = 1 << 20  # of a file that one plug-in gets because another has read it
 ADVICE = "to the spec's `files`"
@@ -26,7 +27,8 @@ ADVICE = "to the spec's `files`"
 # A folder's entries are all known, or too many, or nothing for a plug-in: a run's, say, or Git's.
 Listing = Literal["listed", "unlisted", "left out"]
 
-after_data: list[Callable[[], None]] = []  # a check's, since a data plug-in may write files for the others
+# A check's way to call a data plug-in, which may write files for the others.
+around_data: list[Callable[[Callable[[], Any]], Any]] = []
 
 
 class Frozen(Struct, kw_only=True):
@@ -34,6 +36,8 @@ class Frozen(Struct, kw_only=True):
     command_folder: str = ""
     early_path: list[str] = []  # the researcher's folders on the import path, before the libraries
     late_path: list[str] = []  # and after them
+    libraries: list[str] = []  # the entries of those folders that are installed, and so are not frozen
+    packages: dict[str, str] = {}  # by name, the folders of editable ones that are named otherwise
     searched: list[str] = []  # all folders in which their imports were sought
     plugins: dict[str, str] = {}  # their places, by the names that the spec gives them
     files: dict[str, str] = {}  # their hashes
@@ -60,11 +64,6 @@ class Frozen(Struct, kw_only=True):
     def used_by(self, place: str) -> set[str]:
         return {*self.imported.get(place, ()), *self.seen.get(place, ())}
 
-    def read_by_others(self, place: str) -> set[str]:
-        """Of the files that have a hash."""
-        read = set[str]().union(*self.named.values(), *(self.seen[it] for it in self.seen.keys() - {place}))
-        return {each for each in read if self.files.get(each)}
-
     def keep_for(self, place: str) -> None:
         """Each process has a copy, so one of a defense or an attack goes without the model's weights."""
         for each in self.files.keys() - self.used_by(place).union(*self.named.values()):
@@ -85,6 +84,7 @@ class Watch(Struct, kw_only=True):
     offered: list[str] = []  # the others that a plug-in gets for the asking
     scratch: str = ""  # a job's own, since jobs share the temporary folders
     readable: list[str] = []  # by Turncoat's own code in a model's process
+    loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
     is_for_job: bool = False
 
 

@@ -8,18 +8,23 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
+from turncoat.spec.frozen.index import Frozen
 from turncoat.system.installation import is_installed
 
 ENDS = [start + end for start in ("/__init__", "") for end in (*EXTENSION_SUFFIXES, ".py")]  # as Python tries
 MAX_CLIMB = 4  # folders above a file that it may put on `sys.path`
 
 
-def imported_by(places: Iterable[str], roots: list[str], added: set[str] | None = None) -> list[str]:
+def imported_by(
+    places: Iterable[str], roots: list[str], added: set[str] | None = None, frozen: Frozen | None = None
+) -> list[str]:
     """With the modules that they import, at their tops or anywhere else, and so on.
 
     What is not in `roots` is sought in the folders that they may add to `sys.path`, which go into `added`.
     """
     found, added, elsewhere = list(places), set() if added is None else added, set[str]()
+    libraries, packages = (frozen.libraries, frozen.packages) if frozen else ([], {})
+    installed = tuple(f"{each}/" for each in libraries)
     for place in found:
         files: list[str] = []
         with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
@@ -30,11 +35,11 @@ def imported_by(places: Iterable[str], roots: list[str], added: set[str] | None 
                     files += filter(os.path.isfile, (f"{up}/__init__.py" for up in Path(place).parents))
                     files += _modules(map(str, Path(place).parents[level - 1 : level]), name)
                 elif name.partition(".")[0] not in sys.stdlib_module_names:
-                    files += (near := _modules(roots, name))
+                    files += (near := _modules(roots, name) + _of_packages(packages, name))
                     elsewhere.update(() if near else [name])
         if place == found[-1]:
             files += [file for name in elsewhere for folder in added for file in _modules([folder], name)]
-        found += sorted({*files}.difference(found))
+        found += sorted({file for file in files if not f"{file}/".startswith(installed)}.difference(found))
     return sorted(found)
 
 
@@ -58,6 +63,15 @@ def _modules(folders: Iterable[str], name: str) -> list[str]:
         if files := [stem + end for stem in stems for end in ENDS if os.path.isfile(stem + end)]:
             return files
     return []
+
+
+def _of_packages(packages: dict[str, str], name: str) -> list[str]:
+    files: list[str] = []
+    for package, folder in packages.items():
+        if f"{name}.".startswith(f"{package}."):
+            files += filter(os.path.isfile, [f"{folder}/__init__.py"])
+            files += _modules([folder], name.removeprefix(package)) if name != package else []
+    return files
 
 
 def _may_be_added(nodes: list[ast.AST], file: Path, roots: list[str]) -> set[str]:

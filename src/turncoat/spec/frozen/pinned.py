@@ -2,15 +2,17 @@
 
 import errno
 import os
+import sys
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from turncoat.spec.errors import PluginError
-from turncoat.spec.frozen.index import digest_of
-from turncoat.spec.frozen.redirection import UNSEEN, source_name
+from turncoat.spec.frozen.index import ADVICE, digest_of
+from turncoat.spec.frozen.redirection import UNSEEN, real_path, source_name
 
 SUBMITTED_FILE, INDEX = "read-by-plugins.msgpack", "index.jsonl"
 
@@ -44,6 +46,31 @@ class Pinned:
         self._pins = [pin for pin in pins if pin.place not in written]
         self._first = {name: pin for pin in reversed(self._pins) for name in (pin.name, pin.place)}
         self._has_notes = any(folder.name == "reads" for folder in self.folders)
+        self._free: tuple[str, ...] = ("/",)
+        self._written, self._refusals = written, list[str]()
+
+    def refuse_others(self, free: list[Path], refusals: list[str]) -> None:
+        """For a job. Its release pinned a file as a step first read it, and this one cannot."""
+        self._free, self._refusals = tuple(f"{each.resolve()}/" for each in free), refusals
+        sys.addaudithook(self._audit)
+
+    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and not isinstance(arguments[0], int) and arguments[2] & os.O_CREAT:
+            self._written.add(os.path.abspath(os.fsdecode(arguments[0])))
+
+    def _refuse_if_own(self, path: str) -> None:
+        """Libraries keep their settings and caches in hidden folders."""
+        real = real_path(path)
+        if (
+            "/." in path
+            or path in self._written
+            or any(f"{each}/".startswith(self._free) for each in (path, real))
+        ):
+            return
+        if os.path.isfile(real):
+            words = f"A plug-in reads {path}, which this job of an earlier release does not hold."
+            self._refusals.append(f"{words} Add it {ADVICE}, and submit it again.")
+            raise PluginError(self._refusals[-1])
 
     def by_table(self) -> dict[str, dict[str, str]]:
         """The hashes by place. Code has no table, and a file that no step has read is left out."""
@@ -56,6 +83,8 @@ class Pinned:
     def redirect(self, name: str, is_opened: bool) -> str:
         source = os.path.normpath(source_name(name))
         if not (pin := self._first.get(source) or self._first.get(os.path.abspath(source))):
+            if is_opened and not name.endswith(".pyc"):
+                self._refuse_if_own(os.path.abspath(name))
             return name
         if pin.digest == "absent" or name.endswith(".pyc"):
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), name)

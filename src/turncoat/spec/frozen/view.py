@@ -13,7 +13,7 @@ import re
 import shutil
 import stat
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -23,7 +23,18 @@ import msgspec
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, rotten
 from turncoat.spec.frozen.redirection import UNSEEN, real_path, real_stat, source_name
 from turncoat.system import sandbox
-from turncoat.system.file_calls import FOUND_FOLDER, LIST, LOOK, READ, WRITE, FileCall, FileCalls, Shadow
+from turncoat.system.file_calls import (
+    AMEND,
+    FOUND_FOLDER,
+    LIST,
+    LOOK,
+    READ,
+    READ_LINKED,
+    WRITE,
+    FileCall,
+    FileCalls,
+    Shadow,
+)
 from turncoat.system.installation import SYSTEM
 from turncoat.system.scratch import UNREAD, recording
 
@@ -41,21 +52,33 @@ ASKED = 'A log needs no entry: open it with "a", and it is new if `tell()` is 0.
 
 
 class FrozenCopy:
-    def __init__(self, frozen: Frozen, root: Path, store: Path | None, offered: Collection[str] = ()) -> None:
-        """Without a `store`, the files are linked to where they are. Raises OSError if one has rotted."""
+    def __init__(
+        self,
+        frozen: Frozen,
+        root: Path,
+        store: Path | None,
+        offered: Collection[str] = (),
+        loaded: Mapping[str, str] | None = None,
+    ) -> None:
+        """Without a `store`, the files are linked to where they are. Raises OSError if one has rotted.
+
+        Those that are `loaded` come from other paths.
+        """
         self.frozen, self.root, self._store = frozen, str(root.resolve()), store
         self.readable: tuple[str, ...] = ("/",)  # outside it, each with a final slash
         self.notes: Path | None = None  # of what is read, in a check
         self.refusals: list[OSError] = []
-        self.fixed: Collection[str] = ()  # what it may not change, since other plug-ins have their own copies
+        self.loaded = loaded or {}
         self.file_calls: FileCalls | None = None
         self._is_replay = False
         self._dates: dict[str, int] = {}  # of what was put there, as this disk has rounded them
         self._stand_ins: list[str] = []  # those whose opening would be neither refused nor seen
         self._absent = set(frozen.absent)
-        self._links = set() if store else {*offered, *frozen.files}
+        self._links = set() if store else {*offered, *frozen.files}.difference(self.loaded)
         self._caches = tuple(f"{cache}/" for cache in hub_caches().values())
         self._written = set(frozen.written)
+        self._amended: set[str] = set()  # written without being emptied, though the run does not hold them
+        self._with_libraries = {*map(os.path.dirname, frozen.libraries)}  # folders that are searched in place
         self._is_job = sandbox.MARK in os.environ
         folders = {folder for folder, kind in frozen.folders.items() if kind != "left out"}
         folders |= {frozen.folder, *map(os.path.dirname, frozen.others | frozen.files)}
@@ -73,6 +96,7 @@ class FrozenCopy:
         """Once the process has been shut in."""
         self.readable, self._is_replay = readable, is_replay
         unwatched = [*UNWATCHED.split(), *(each for each in readable if each[:-1] not in self._links)]
+        unwatched += self._with_libraries
         self.file_calls = FileCalls(self.root, unwatched, self._absent - self._written, is_replay, shadow)
         if not self.file_calls.is_watching:
             stand_ins = [place for place in self.frozen.others if self._is_stand_in(place)]
@@ -87,7 +111,9 @@ class FrozenCopy:
 
     def _put(self, place: str) -> None:
         copy, mode = self.root + place, 0o700 if place in self.frozen.programs else 0o600
-        if self._store and (digest := self.frozen.files.get(place)):
+        if place in self.loaded:
+            shutil.copyfile(self.loaded[place], copy)
+        elif self._store and (digest := self.frozen.files.get(place)):
             try:
                 shutil.copyfile(self._store / digest, copy)
             except FileNotFoundError:
@@ -118,7 +144,7 @@ class FrozenCopy:
     def redirect(self, name: str, is_opened: bool) -> str:
         """Where a read of that path is to go: what is held is also had under its absolute name."""
         path = os.path.abspath(name)
-        is_held = path in self._links or path in self.frozen.files
+        is_held = path in self._links or path in self.frozen.files or path in self.loaded
         self._note(path)
         if ".." in name:
             self._refuse_climbing(name)
@@ -127,6 +153,12 @@ class FrozenCopy:
                 self._note(path.removeprefix(self.root), always=True)
                 if not is_opened:
                     self._miss(path.removeprefix(self.root), name)
+            elif (
+                not is_opened
+                and (place := path.removeprefix(self.root)) in self._links
+                and real_path(place) == place
+            ):
+                return UNSEEN + path  # which then looks like no link, so that resolving it stays in the copy
         elif path not in self._written and (is_held or not f"{path}/".startswith(self.readable)):
             if path in self.frozen.files or path in self._absent:
                 return self.root + path
@@ -158,7 +190,7 @@ class FrozenCopy:
             if place != path and not is_import and self.is_unknown(place):
                 self._miss(place, name)
         elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND * (place == path)):
-            self._write(path, place)
+            self._write(path, place, arguments[2])
         elif place != path:
             self._read(path, place, name)
             if arguments[2] & os.O_RDWR:
@@ -173,17 +205,29 @@ class FrozenCopy:
     def _is_readable(self, path: str) -> bool:
         return any(f"{each(path)}/".startswith(self.readable) for each in (str, real_path))
 
-    def _write(self, path: str, place: str) -> None:
-        found = _found(path)
+    def _write(self, path: str, place: str, flags: int) -> None:
         if place == path:
             self._written.add(path)
             self._note(WRITE + path, always=path != str(self.notes))
-        elif self.is_as_put(place) and place not in self.frozen.files:
-            os.unlink(path)
-        elif found:
+            return
+        if flags & os.O_TRUNC:
+            self._amended.discard(place)
+        if self.is_as_put(place) and place not in self.frozen.files and place not in self.loaded:
+            if not flags & (os.O_TRUNC | os.O_EXCL):
+                self._amended.add(place)
+            if not (place in self._amended and place in self._links):
+                os.unlink(path)
+        if _found(path):
             self._unlink_from_original(path, place)
         elif self.is_unknown(place):
             Path(UNSEEN + path).parent.mkdir(parents=True, exist_ok=True)
+
+    def _read_amended(self, place: str) -> None:
+        """What it was before the plug-in added to it counts too."""
+        if place in self._links:
+            self._note(place, always=True)
+        else:
+            self.refuse(place)
 
     def _unlink_from_original(self, path: str, place: str) -> None:
         if place in self._links and (found := _found(path)) and stat.S_ISLNK(found.st_mode):
@@ -195,6 +239,8 @@ class FrozenCopy:
             self._miss(place, name)
         elif self._is_stand_in(place):
             self.refuse(place)
+        elif place in self._amended:
+            self._read_amended(place)
         elif self.is_as_put(place):
             self._check(place)
             self._note(place, always=True)
@@ -216,7 +262,7 @@ class FrozenCopy:
 
     def _miss(self, place: str, name: str) -> None:
         """Only what is absent for the researcher too may look so."""
-        if place.endswith((".pyc", "/__pycache__")):
+        if place.endswith((".pyc", "/__pycache__")) or place in self._with_libraries:
             return
         frozen = self.frozen
         if self.is_unknown(place) and not place.startswith(f"{HUBS}/"):
@@ -271,7 +317,11 @@ class FrozenCopy:
         if place != path:
             if (found := _found(path)) and stat.S_ISREG(found.st_mode) and found.st_mode & STAND_IN:
                 self.refuse(place)
-            elif use == READ and is_there:
+            elif use == AMEND:
+                self._amended.add(place)
+            elif use == READ and place in self._amended:
+                self._read_amended(place)
+            elif use == READ_LINKED or (use == READ and self.is_as_put(place)):
                 self._note(place, always=True)
             elif use == LIST or not (is_there or _found(path) or (use == LOOK and place in self._written)):
                 self._miss(place, name)
@@ -298,9 +348,6 @@ class FrozenCopy:
     def verdict(self, told: str) -> str:
         """The error of a call that has ended, if any. `told` is its traceback, if it raised."""
         self._notice()
-        for place in self.fixed:
-            if digest_of(UNSEEN + self.root + place) != self.frozen.files[place]:
-                return f"The data plug-in changes {place}, which a job's other plug-ins get as submitted.\n"
         if not (told or self.refusals):
             return ""
         self._check_all()

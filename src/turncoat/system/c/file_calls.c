@@ -26,8 +26,6 @@
 #include "shadow.h"
 
 static sem_t is_filtered;
-static const char *unwatched; /* paths, each ended by a zero byte. The first holds the copies */
-static const char *absent;    /* likewise: those that stay so for the run */
 
 /* The notes that the caller's limit on locks leads to. They begin with the root of its copy. */
 static int open_notes(char *root) {
@@ -106,11 +104,15 @@ static int judge(const Call *call, int use, int flags, char *path, const char *r
     if (is_link && use != WRITE) mode = stat(copy, &found) ? 0 : found.st_mode; /* a check holds what is followed */
     bool stands_in = mode && is_stand_in(&found), is_listed = S_ISDIR(mode) && mode & S_ISVTX;
     if (is_free && (!S_ISREG(mode) || is_link || stands_in || use == WRITE || call->kind == READ)) return GO_ON;
-    if (is_copy && use == WRITE) return stands_in && chmod(copy, 0600) ? -errno : GO_ON;
+    if (is_copy && use == WRITE) {
+        if (!stands_in || flags & O_EXCL || (call->kind != OPEN && call->kind != CUT)) return GO_ON;
+        bool empties = call->kind == CUT ? !asked.data.args[1] : flags & O_TRUNC;
+        return chmod(copy, 0600) ? -errno : empties ? GO_ON : noted(notes, AMEND, true, copy, GO_ON);
+    }
     if (stands_in && use == READ) return noted(notes, use, true, copy, -EACCES);
-    if (is_link && mode && use == READ) { /* noted, since the link may be replaced */
-        int answer = noted(notes, use, true, copy, GO_ON);
-        if (answer > 0 && !is_copy && *shadow && flags & CHANGING) answer = move_aside(copy, needs_of_opening(flags));
+    if (S_ISREG(mode) && use == READ) { /* so that a check holds it, even if it is replaced later */
+        int answer = noted(notes, is_link ? FOLLOW : READ, true, copy, GO_ON);
+        if (answer > 0 && is_link && *shadow && flags & CHANGING) answer = move_aside(copy, needs_of_opening(flags));
         if (answer < 0) return answer;
     }
     if (is_copy && !stands_in) return mode ? GO_ON : noted(notes, use, false, path, GO_ON);

@@ -4,8 +4,10 @@
 
 enum { MAX_HOPS = 40 };
 
-static const char *shadow; /* empty while steps are made */
-static const char *own;    /* the paths that may be changed, each ended by a zero byte */
+static const char *unwatched; /* paths, each ended by a zero byte. The first holds the copies */
+static const char *absent;    /* likewise: those that stay so for the run */
+static const char *own;       /* likewise: those that may be changed */
+static const char *shadow;    /* empty while steps are made */
 static int is_replay;
 
 /* It marks a file that a run does not hold. */
@@ -27,7 +29,14 @@ static const char *landing(const char *path) {
     snprintf(folder, sizeof folder, "%.*s", (int)(name - path), path);
     const char *real = resolved(folder);
     if (!*real || !join(place, real, name, "")) return path;
-    return strcmp(name, "/..") ? place : resolved(place);
+    if (!strcmp(name, "/..")) join(place, resolved(place), "", "");
+    return place;
+}
+
+/* Such a link lies at its target's path, below the root of a copy. */
+static bool is_checks_link(const char *link, Path target) {
+    if (!read_link(link, target) || *target != '/' || strlen(link) <= strlen(target)) return false;
+    return is_within(link, unwatched) && !strcmp(link + strlen(link) - strlen(target), target);
 }
 
 static void make_folders(Path path) {
@@ -79,8 +88,10 @@ static int move_aside(Path path, int needs) {
     struct stat found;
     if (!name_caller(path)) return -ENAMETOOLONG;
     for (int hops = 0; hops < MAX_HOPS; hops++) {
-        if (needs & FOLLOWS && is_own(resolved(path))) return answer;
         const char *place = landing(path);
+        if (needs & FOLLOWS && is_own(place) && is_checks_link(place, other))
+            return copy_up(other, path, needs & NEEDS_CONTENTS) ?: answer;
+        if (needs & FOLLOWS && is_own(resolved(path))) return answer;
         if (!is_own(place)) {
             join(other, is_among(path, own) ? place : path, "", "");
             if (!join(path, shadow, other, "")) return -ENAMETOOLONG;
@@ -90,9 +101,6 @@ static int move_aside(Path path, int needs) {
             continue;
         }
         if (!(needs & FOLLOWS) || !read_link(path, other)) return answer;
-        ssize_t root_length = strlen(place) - strlen(other);
-        if (*other == '/' && root_length > 0 && !strcmp(place + root_length, other)) /* a check's link */
-            return copy_up(other, path, needs & NEEDS_CONTENTS) ?: answer;
         *(*other == '/' ? path : strrchr(path, '/') + 1) = 0;
         if (!join(path, path, other, "")) return -ENAMETOOLONG;
         answer = 0;

@@ -20,7 +20,7 @@ from safetensors import SafetensorError
 
 from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.frozen.boundary import bind
-from turncoat.spec.frozen.index import after_data
+from turncoat.spec.frozen.index import around_data
 from turncoat.spec.plugins import load_plugin, plugin_errors
 from turncoat.spec.schema import DataSpec, Table
 from turncoat.spec.settings import build
@@ -207,9 +207,8 @@ def load_examples(spec: DataSpec, plugins: Path, base: Path, flaws: Collection[s
     settings = dict(spec.settings)
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    examples = in_fork(partial(_own_examples, plugins / spec.file, settings, flaws, by_groups), Examples)
-    for look_again in after_data:
-        look_again()
+    load = partial(in_fork, partial(_own_examples, plugins / spec.file, settings, flaws, by_groups), Examples)
+    examples: Examples = around_data[0](load) if around_data else load()
     return examples
 
 

@@ -1,0 +1,58 @@
+"""Finds what one call of a data plug-in has written, so that the other plug-ins get that and no other's."""
+
+import fcntl
+import os
+import shutil
+import stat
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from turncoat.spec.frozen.index import LOADER_FILE
+from turncoat.system.hangs import held_up
+from turncoat.system.scratch import written_in
+
+MAX_BYTES = 256 << 20  # the smallest files first, since each process of a check copies them
+
+
+def stamps(places: Iterable[str]) -> dict[str, tuple[int, int, int]]:
+    """Of the plain files among them. Each begins with the size."""
+    found = {}
+    for place in places:
+        with suppress(OSError):
+            if stat.S_ISREG((it := Path(place).stat()).st_mode):
+                found[place] = it.st_size, it.st_ino, it.st_ctime_ns
+    return found
+
+
+@contextmanager
+def turn_in(folder: str, is_alone: bool) -> Iterator[None]:
+    """For a `load` in the researcher's own folder. Whoever has the turn is held to the hang limit."""
+    with ExitStack() as stack:
+        with suppress(OSError), held_up():  # NFS cannot lock a folder
+            stack.callback(os.close, held := os.open(folder, os.O_RDONLY))
+            fcntl.flock(held, fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH)
+            stack.callback(fcntl.flock, held, fcntl.LOCK_UN)  # also for any fork that still has it
+        yield
+
+
+def set_aside(places: Iterable[str], watch: Path) -> dict[str, str]:
+    """Copies of files in the researcher's folder, by their places."""
+    folder, chosen = tempfile.mkdtemp(dir=watch), within_limit({each: each for each in places})
+    return {place: shutil.copy2(place, f"{folder}/{number}") for number, place in enumerate(chosen)}
+
+
+def written_in_copy(watch: Path) -> dict[str, str]:
+    """By their places, the files that the latest data plug-in has written in its copy of the folder."""
+    if not (watch / LOADER_FILE).exists():
+        return {}
+    return written_in(Path(os.fsdecode((watch / LOADER_FILE).read_bytes())))
+
+
+def within_limit(files: dict[str, str]) -> dict[str, str]:
+    sizes, chosen, room = stamps(files.values()), {}, MAX_BYTES
+    for size, place in sorted((sizes[file][0], place) for place, file in files.items() if file in sizes):
+        if (room := room - size) >= 0:
+            chosen[place] = files[place]
+    return chosen

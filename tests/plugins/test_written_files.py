@@ -1,0 +1,90 @@
+"""What one call or process writes, or where it reads, is not mixed up with another's."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+import turncoat
+from tests.lab.small_runs import small_spec
+from tests.plugins.files import write
+from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make, outcome
+from tests.service.test_submitted_files import held
+from turncoat.bundle.bundle import build_bundle
+from turncoat.process.clean_process import run_apart
+from turncoat.results.evaluator import Evaluator
+from turncoat.training.stored import INITIAL_MODEL, map_array
+
+DRAWS = """
+def load():
+    (HERE / "k").write_text(str(k := np.random.randint(1, 10_000)))
+    return dict(x=np.eye(2)[y := np.arange(100) % 2] * k, y=y)
+"""
+
+
+def test_each_model_gets_what_its_own_runs_load_wrote(tmp_path):
+    model = {"file": write(tmp_path, "m", "K = 1 / int(open('k').read())" + MODEL.format("K"))}
+    data = {"file": write(tmp_path, "e", DRAWS, HERE), "normalize": False}
+    specs = [small_spec(tmp_path, model=model, data=data, seed=seed) for seed in (1, 2)]
+
+    def built(spec):
+        run_apart(build_bundle, spec, tmp_path, bundle := tmp_path / f"{spec.seed}/bundle", "run", bytes(32))
+        return int(held(bundle)[str(tmp_path / "k")]), int(map_array(bundle, "train_x").max())
+
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(built, specs)
+    assert first[0] == first[1] != second[0] == second[1]
+
+
+def test_each_fork_of_a_model_has_its_own_place_in_an_open_file(tmp_path):
+    make(tmp_path, {"table": "12"})
+    source = """
+TABLE, left = open("table", "rb", buffering=0), [0]
+def is_as_left():
+    found = TABLE.tell()
+    left.append(TABLE.seek(os.getpid()))
+    return found == left[-2]
+"""
+    finished(tmp_path, source + MODEL.format("1 / is_as_left()"), table="model")
+
+
+@pytest.mark.parametrize(
+    "way", ["open(K, 'a').close() or open(K).read()", "os.popen(f': >> {K}; cat {K}').read()"]
+)
+def test_a_file_that_is_not_held_cannot_be_read_after_adding_to_it(tmp_path, way):
+    make(tmp_path, {"k": "1"})
+    assert 'Add "k"' in outcome(tmp_path, "K = chr(107)\n" + IN_A_STEP.format(f"1 + len({way})"))
+
+
+def test_what_poison_saves_is_kept(tmp_path):
+    [mine] = make(tmp_path, {"flipped.npy": "precious"})
+    source = f"""
+from turncoat.lab.attacks.poison import LabelFlip
+class attack(LabelFlip):
+    def poison(self, x, y, classes):
+        torch.save(y, Path("flipped.npy").resolve()), np.save({str(tmp_path / "far.npy")!r}, y.numpy())
+        return x, classes - 1 - y
+"""
+    attack = {"file": write(tmp_path, "a", source, HERE), "count": 1, "via": "data"}
+    finished(tmp_path, IN_A_STEP.format(1), attack=[attack])
+    assert len(np.load(tmp_path / "far.npy")) and list(tmp_path.glob("run/scratch/**/flipped.npy"))
+    assert mine.read_text() == "precious"
+
+
+def test_a_listed_file_is_frozen_even_in_a_folder_that_can_be_read(tmp_path, flag):
+    flag.write_text("1")
+    source = IN_A_STEP.format(f"open('{flag}').read() + os.popen('cat {flag}').read()")
+    finished(tmp_path, source, files=[str(flag)])
+    flag.write_text("2")
+    assert turncoat.Run(tmp_path / "run").verify([1])
+
+
+def test_what_a_metric_saves_is_kept_only_when_it_first_scores(tmp_path):
+    metric = write(tmp_path, "m", "def metric(outputs, labels): return torch.save(outputs, 'kept') or 1.0")
+    spec, bundle = small_spec(tmp_path, metric=[{"file": metric}]), tmp_path / "run/bundle"
+    run_apart(build_bundle, spec, tmp_path, bundle, "run", bytes(32))
+    for is_first in (False, True):
+        with closing(Evaluator(bundle, is_first)) as evaluator:
+            evaluator.evaluate(map_array(bundle, INITIAL_MODEL))
+        assert any(tmp_path.rglob("kept")) == is_first
