@@ -1,6 +1,8 @@
 """One job's error stays with that job, and no machine that cannot work is waited for."""
 
+import errno
 import time
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -11,12 +13,15 @@ from tests.service.test_scheduler import RUNNING, table_of
 from tests.support import eventually
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
 from turncoat.protocol.lead import Lead, Status
+from turncoat.queue.errors import NotNow
+from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import Board, Pace
 from turncoat.queue.machine.hosts import Hosts
 from turncoat.queue.policy import outlook
 from turncoat.queue.policy.outlook import Outlook, view_jobs
 from turncoat.queue.policy.pool import Resources
 from turncoat.queue.scheduling import blocked_leaders, scheduler
+from turncoat.queue.scheduling.job_actions import PREPARE_TRIES, JobActions
 from turncoat.queue.scheduling.scheduler import Scheduler
 
 QUEUED = replace(RUNNING, phase="queued", started=None, machines=(), width=1)
@@ -149,3 +154,18 @@ def test_a_machine_that_cannot_commit_loses_its_job_though_its_probes_pass(
     assert bool(table.changes) == moves
     table.board = Board(shunned=office._blocked.shunned(clock.now))
     assert Outlook(cluster, table, [QUEUED], {}).plan().start == {"1": (0,) if moves else (3,)}
+
+
+@pytest.mark.parametrize(
+    ("number", "fails"), [(errno.EISDIR, True), (errno.ENOSPC, False), (errno.EMFILE, False)]
+)
+def test_a_preparation_is_not_tried_for_ever_unless_its_error_may_pass(cluster, tmp_path, number, fails):
+    job, files = replace(RUNNING, bundle=None), JobFiles(cluster, 0, tmp_path / "node")
+    actions, files.need = JobActions(cluster, 0, table := table_of([job]), files), Mock()
+    actions._bundle_builder.prepare = Mock(side_effect=OSError(number, "it cannot be done"))
+    table.end = lambda *_: table.jobs.clear()
+    for _ in range(PREPARE_TRIES):
+        assert table.jobs
+        with suppress(NotNow, OSError):
+            actions.prepare(job)
+    assert bool(table.jobs) != fails

@@ -11,6 +11,7 @@ from turncoat.system.room import require_disk
 BLOCK = bytes(4096)
 FULL = (errno.ENOSPC, errno.EDQUOT)
 UNREADABLE = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # a bad sector, or a file system's own checks
+OF_A_PATH = (errno.EISDIR, errno.ENOTDIR, errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP)  # and of no machine
 
 
 def sync_block(path: Path) -> None:

@@ -4,6 +4,7 @@ Each action may block, may fail half-way, and is safe to run again on this keepe
 for a scorer, which takes as long as a researcher's code does.
 """
 
+import errno
 import secrets
 import shutil
 import threading
@@ -46,9 +47,10 @@ from turncoat.results.files import (
 )
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import as_reason
-from turncoat.system.disk import require_working
+from turncoat.system.disk import OF_A_PATH, require_working
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
+LASTING_ERRORS = (*OF_A_PATH, errno.ENOENT, errno.EACCES, errno.EINVAL)  # on a disk that works
 WEIGH_EVERY = 500  # steps at most
 
 
@@ -73,10 +75,12 @@ class JobActions:
         with self._job_files.blobs.scratch() as scratch:
             try:
                 bundle = self._bundle_builder.prepare(job, package, scratch, self._cluster.secret)
-            except (SpecError, PluginError, Diverged, NotRepeatable, Crashed) as error:
+            except (SpecError, PluginError, Diverged, NotRepeatable, Crashed, OSError) as error:
+                if isinstance(error, OSError) and error.errno not in LASTING_ERRORS:
+                    raise
                 require_working(scratch)
                 self._crashes[job.id] += 1
-                may_pass = isinstance(error, Crashed) and not isinstance(error, Hung)
+                may_pass = isinstance(error, Crashed | OSError) and not isinstance(error, Hung)
                 if may_pass and self._crashes[job.id] < PREPARE_TRIES:
                     raise NotNow(str(error)) from error
                 while current := self._unprepared(job):

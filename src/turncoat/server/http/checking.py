@@ -29,7 +29,7 @@ from turncoat.queue.machine.places import Asker
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.wire import off_loop, receive, showing_life
 from turncoat.spec import PluginError, SpecError
-from turncoat.system.disk import require_working
+from turncoat.system.disk import OF_A_PATH, require_working
 from turncoat.system.hangs import hang_limit_s
 
 T = TypeVar("T")
@@ -92,6 +92,11 @@ def _check_here(context: Context, asker: Asker, package: Path, tries: int = TRIE
     except (SpecError, PluginError):
         require_working(context.folder)
         raise
+    except OSError as error:
+        if error.errno not in OF_A_PATH:
+            raise
+        require_working(context.folder)
+        raise BadRequest(f"files: a path cannot be used ({error.strerror})") from error
     except (Diverged, NotRepeatable, Crashed) as error:
         require_working(context.folder)
         if asker.has_gone():
