@@ -40,6 +40,11 @@ def test_only_plug_ins_draw_from_pythons_global_generator():
     assert users == {"randomness.py"}  # which seeds it
 
 
+def test_nothing_is_packed_without_a_checksum():
+    users = {path.name for path in SOURCE.rglob("*.py") if "turncoat.kernels.packing" in path.read_text()}
+    assert users == {"parcels.py"}
+
+
 @pytest.mark.cluster
 @pytest.mark.parametrize(
     "program",

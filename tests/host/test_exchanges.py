@@ -60,6 +60,14 @@ def test_hosts_that_are_apart_give_the_same_bits(experiment, monkeypatch, path, 
     assert not [event for event in experiment.lines("events") if event["kind"] == "exit"]
 
 
+def test_hosts_that_differ_on_whether_they_are_apart_follow_their_leader(experiment):
+    experiment.plant(AS_IF_APART.replace("lambda _: False", "lambda mesh: mesh._machine == 1"))
+    flags = [f"--set={each}" for each in (*SETS, "audit.peers=11", "exchange.encoding=int8")]
+    experiment.run(*flags, "--machines=2")
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
+    assert not [event for event in experiment.lines("events") if event["kind"] == "exit"]
+
+
 def test_a_run_of_short_precision_goes_on_with_it_if_the_spec_names_none(experiment):
     flags, short = ["--set=exchange.late=wait", "--set=audit.key=k"], "--set=exchange.precision=short"
     experiment.run(*flags, short, "--set=steps=3")

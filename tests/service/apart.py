@@ -25,9 +25,9 @@ class Apart(Lasting):
         simulated, fetched = (self.spec.with_name(f"{name} {job}") for name in ("simulated", "job"))
         self.turncoat("simulate", self.spec, "--out", simulated, "--cores=1", *flags)
         ended = self.admin.wait(job)
-        assert ended.state == "finished", (sets, ended.reason)
+        assert ended.state == "finished", (job, ended.reason)
         self.admin.fetch(job, fetched)
-        assert _course(fetched) == _course(simulated), sets
+        assert _course(fetched) == _course(simulated), f"job {job} differs from its simulation"
         self.turncoat("verify", fetched, "--cores=1", f"--steps=1-{ended.step}")
         assert_no_traceback(logs := self.host_logs(job), "a host's log")
         return logs
