@@ -2,6 +2,7 @@
 
 import os
 import threading
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
@@ -22,6 +23,7 @@ from turncoat.exchange.cargo import Join
 from turncoat.exchange.foresight import FAR, NEAR, UNKNOWN, Foresight
 from turncoat.exchange.group import Group
 from turncoat.exchange.sums import SpreadPieces, Sums
+from turncoat.kernels import measures
 from turncoat.kernels.combine import Block
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.kernels.sums import Adding, Rows, ffi
@@ -35,6 +37,7 @@ CLIP = DefenseSpec(name="centered_clip", scope="whole")
 BY_SLICE = DefenseSpec(name="centered_clip", scope="slice")
 LONG = DefenseSpec(name="centered_clip", scope="whole", settings={"iterations": 20})
 KRUM = DefenseSpec(name="multi_krum", scope="whole")
+FOOLSGOLD = DefenseSpec(name="foolsgold")
 here = threading.local()
 
 
@@ -74,11 +77,9 @@ def outcomes(path, defense, last=START, packs=False, defers=False):
         start = arena.share(last)
         hosts.mailboxes[rank].open(ticket, step=7)
         group = Group(hosts.mesh(rank), hosts.mailboxes[rank], LAYOUT, rank, hosts.begin, ticket)
-        notebook, part = (
-            Notebook(Pages(LAYOUT, arena.slots), start, has_squares=False),
-            start[group.cuts[rank]],
-        )
-        exchange = hosts.stripes[rank] if path == "stripes" else Sums(arena, start, notebook)
+        exchange, part = hosts.stripes[rank], start[group.cuts[rank]]
+        if path != "stripes":
+            exchange = Sums(arena, start, Notebook(Pages(LAYOUT, arena.slots), start, has_squares=False))
         try:
             with group.balance.deferring() if defers else nullcontext():
                 if path == "guess":
@@ -188,6 +189,17 @@ def test_checks_that_wait_until_after_a_finer_sum_find_no_fault(
     assert np.concatenate(results).tobytes() == step_on(all_of(LAYOUT, inputs), defense, START).tobytes()
 
 
+def test_a_finer_sum_copies_only_its_own_scales_from_the_arena():
+    arena = Arena(layout := Layout(512, 1 << 18))
+    os.close(arena.read_only_descriptor)
+    exchange = Sums(arena, None, Notebook(Pages(layout, arena.slots), None, has_squares=False))
+    rows = exchange.rows(arena.slots_of([arena.take_input(0)]))
+    tracemalloc.start()
+    shape, (_, peak) = rows.scales().shape, tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert shape == (512, 1) and peak < 1 << 16
+
+
 def on_guesses_of_the_radius(sides, monkeypatch, tmp_path):
     """Whether hosts who guess these sides get the bits of one who has all."""
 
@@ -242,6 +254,8 @@ FAULTS = {
     "a distance on stripes": ("stripes", CLIP, Rows, "distances", ALWAYS),
     "a decision on stripes": ("stripes", CLIP, CenteredClip, "_weigh", ALWAYS),
     "a pair's distance": ("stripes", KRUM, Block, "pair_distances", [0]),
+    "a pair's distance, each time alike": ("stripes", KRUM, Block, "pair_distances", ALWAYS),
+    "what one host decides on for all": ("stripes", FOOLSGOLD, measures, "pick_columns", [0]),
 }
 
 
@@ -252,6 +266,44 @@ def test_every_host_finds_a_fault_in(fault, monkeypatch, tmp_path):
     _, complaints = outcomes(path, replace(defense_for(table, WORKERS, tmp_path), precision="grid"))
     [complaint] = set(complaints)
     assert "at step 7" in complaint
+
+
+@pytest.fixture
+def in_floats(monkeypatch):
+    monkeypatch.setitem(globals(), "LAYOUT", layout := replace(LAYOUT, encoding="float32"))
+    monkeypatch.setitem(globals(), "INPUTS", inputs := np.zeros((WORKERS, layout.input_bytes), np.uint8))
+    layout.scales(inputs)[:] = 1
+    layout.pieces(inputs)[:] = np.random.default_rng(0).normal(size=layout.pieces(inputs).shape)
+    return layout.pieces(inputs)
+
+
+@pytest.mark.parametrize(("table", "name"), [(KRUM, "pair_distances"), (CLIP, "distances")])
+def test_every_host_finds_a_float32_distance_that_is_wrong_each_time_alike(
+    table, name, in_floats, monkeypatch, tmp_path
+):
+    monkeypatch.setitem(FAULTS, "that", ("stripes", table, Block, name, ALWAYS))
+    test_every_host_finds_a_fault_in("that", monkeypatch, tmp_path)
+
+
+@pytest.mark.parametrize(("table", "name"), [(KRUM, "pair_distances"), (CLIP, "distances")])
+def test_and_a_kernel_that_gets_all_of_them_wrong(table, name, in_floats, monkeypatch, tmp_path):
+    sound = getattr(Block, name)
+    monkeypatch.setattr(
+        Block, name, lambda *given, **named: sound(*given, **named) * (1, 1.001, 1)[here.rank]
+    )
+    [complaint] = set([*outcomes("stripes", defense_for(table, WORKERS, tmp_path))][1])
+    assert "machine 1" in complaint
+
+
+@pytest.mark.parametrize("size", [1e-42, 1e-20, 1, 1e19, 3e37])
+@pytest.mark.parametrize("table", [KRUM, CLIP])
+def test_but_none_among_sound_ones_of_any_size_or_beside_an_input_that_passes_for_a_twin(
+    table, size, in_floats, tmp_path
+):
+    in_floats[1:3] = in_floats[0]
+    in_floats[0, :, 5] += 2
+    in_floats *= np.float32(size)
+    assert [*outcomes("stripes", defense_for(table, WORKERS, tmp_path))][1] == (None,) * 3
 
 
 def spoil_an_input(notebook, slots):
