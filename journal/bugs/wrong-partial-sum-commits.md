@@ -17,4 +17,4 @@
 - **Tried:** a linear checksum of each input would spare the pass, but the default precision rounds each term, so it would need a
   tolerance, and a smaller fault still never verifies. Replaying only the chains of additions that owners do not get missed a
   planted fault, which later iterations rounded away after it had reached their distances.
-- **Left:** a machine that gets a distance between two inputs, or a float32 distance, wrong twice alike.
+- **Left:** a machine that gets a distance between two inputs, or a float32 distance, wrong twice alike. See [distance-wrong-twice-alike](distance-wrong-twice-alike.md).

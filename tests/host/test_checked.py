@@ -295,6 +295,16 @@ def test_and_a_kernel_that_gets_all_of_them_wrong(table, name, in_floats, monkey
     assert "machine 1" in complaint
 
 
+@pytest.mark.xfail(strict=True, reason="only another machine can tell, and none has the pieces")
+def test_and_an_error_that_follows_certain_values_wherever_they_lie(monkeypatch, tmp_path):
+    def faulty(*given, sound=Block.pair_distances):
+        pairs = sound(*given)
+        return np.where(pairs == pairs.max(), pairs * (1, 1.001, 1)[here.rank], pairs)
+
+    monkeypatch.setattr(Block, "pair_distances", faulty)
+    assert all([*outcomes("stripes", defense_for(KRUM, WORKERS, tmp_path))][1])
+
+
 @pytest.mark.parametrize("size", [1e-42, 1e-20, 1, 1e19, 3e37])
 @pytest.mark.parametrize("table", [KRUM, CLIP])
 def test_but_none_among_sound_ones_of_any_size_or_beside_an_input_that_passes_for_a_twin(
