@@ -8,7 +8,7 @@
 
 **Fix.** It rewinds its engine, and plans what is left with only the files that are never thinned. `Run.state_dict` and `Run.inputs` share that.
 The check of the files had a race of the same kind, with a closed copy that is thinned once the scorer is done. It now reads such a copy again.
-`fetch` needed no change: a copy that thinning overtakes has a higher floor, and is sound.
+For `fetch`, see [slow-fetch-lacks-checkpoint](slow-fetch-lacks-checkpoint.md).
 
 **Cost.** At worst one more replay.
 

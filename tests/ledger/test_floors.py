@@ -149,14 +149,15 @@ def test_a_closed_copy_may_be_thinned_while_it_is_checked(tmp_path, monkeypatch)
     assert problems(tmp_path) == [] and store.floor == FLOOR
 
 
-def test_a_fetch_that_thinning_overtakes_is_a_sound_copy(tmp_path):
+def test_a_fetch_that_thinning_overtakes_goes_on_to_a_later_checkpoint(tmp_path):
     store, target = grow(start(tmp_path / "live").store, HEAD), tmp_path / "fetched/machines/0/store/run"
     for path, data in copied_files(FolderHistory(tmp_path / "live"), GENESIS, STORAGE, target):
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
         if ".aggregate." in path.name:
-            grow(store, 30, replay_from=30)
-    assert (read_label(target).floor, problems(tmp_path / "fetched")) == (HEAD, [])
+            grow(store, store.logged + 10, replay_from=store.logged + 10)
+    copy = FolderHistory(tmp_path / "fetched")
+    assert copy.head()[0] == 30 and copy.snapshot(30) and problems(tmp_path / "fetched") == []
 
 
 def test_a_disk_without_room_for_a_label_is_thinned_all_the_same(tmp_path, monkeypatch):
