@@ -28,3 +28,8 @@ bugs/kernels-trusted-their-callers.md has what else it found.
 
 Seventeen cases with 60 seeds on three instruction sets gave the bits of 0.6.0. The one exception is which NaN `add_runs` returns for the sum of two
 different NaNs, which C leaves to the compiler.
+
+## Cost
+
+A call costs about 3 µs more: 11 for 8 with the smallest `finish_sum`. On 512 rows, the sums, distances and median were
+no slower within the noise of a busy machine, which was about a third. A whole step was not timed. The sanitizers' test takes 165 s on two busy cores.

@@ -68,7 +68,7 @@ def weights_are_trained(task, model, weights=324 * 324):
 def test_a_hook_that_acts_only_later_is_called(tmp_path, kind):
     before, after = HOOKS[kind]
     task = task_of(tmp_path, SOURCE.format(before=before, after=after))
-    assert read_description(tmp_path / "task").shortcuts == "watched"
+    assert read_description(tmp_path / "task").shortcuts == "copied"
     first = new_input(task, task.initial_model, 1, 0)
     assert weights_are_trained(task, task.initial_model)
     assert not weights_are_trained(task, task.initial_model + np.float32(0.01))

@@ -303,6 +303,12 @@ FLAWS = (
     Flaw("unpinned_numpy", "model", _has_plugin, ""),
     Flaw("fewer_data_keys", "data", lambda spec: bool(spec.data.file), ""),
     Flaw("slices_at_hand", "defense", _takes_short_cuts, ""),
+    Flaw(
+        "shared_factors",
+        "model",
+        lambda spec: spec.has_own_gradient,
+        "a backward function that works in place may change the gradients of large weights",
+    ),
 )
 EDITION = len(FLAWS)
 

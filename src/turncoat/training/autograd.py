@@ -37,11 +37,12 @@ class Unfinished(BaseException):
 class Autograd:
     def __init__(self, network: Network, layout: Layout, every_product: bool, shortcuts: Shortcuts) -> None:
         self._network, self._layout = network, layout
-        self._notes, is_plain = Notes(network.parameters, shortcuts == "loose"), shortcuts == "none"
+        self._notes = Notes(network.parameters, shortcuts == "loose", keeps_copies=shortcuts == "copied")
+        is_plain = shortcuts == "none"
         self._mode = EveryProduct(self._notes) if every_product and not is_plain else None
         if not (every_product or is_plain):
             serve_linear_layers(network.module, self._notes)
-        self._is_watched = shortcuts == "watched"
+        self._is_watched = shortcuts in ("watched", "copied")
         self._goes_plain = False  # in the next pass
         self._unhooked_at = -1  # the count of handles at which no hook was in the way
         self._encode: Encode | None = None

@@ -214,7 +214,7 @@ def _write_model(
         _take_over(start, folder, examples.form, description.size)
     if start is not None and _loss_of(start.spec, start.bundle) == _loss_of(spec, folder):
         description = replace(description, shortcuts=read_description(start.bundle).shortcuts)
-    elif description.shortcuts in ("checked", "watched"):
+    elif description.shortcuts not in ("loose", "none"):
         description = replace(description, shortcuts=tried_shortcuts(folder, description))
     write_description(folder, description)
     if spec.compute.device != "cpu" and not spec.has_own_gradient:
@@ -232,7 +232,8 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     if spec.model.file and draft.sets_training_mode:
         draft = replace(draft, every_product=_needs_every_product(spec, network, examples))
     if spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
-        wanted: Shortcuts = "checked" if "unseen_node_hooks" in spec.flaws else "watched"
+        wanted: Shortcuts = "watched" if "shared_factors" in spec.flaws else "copied"
+        wanted = "checked" if "unseen_node_hooks" in spec.flaws else wanted
         draft = replace(draft, shortcuts=allowed_shortcuts(network.module, wanted))
     return replace(draft, sizes=tuple(each.numel() for each in network.parameters))
 

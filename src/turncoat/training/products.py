@@ -30,8 +30,11 @@ TRANSPOSES = tuple(getattr(torch._C._functions, f"{name}Backward0") for name in 
 class Notes:
     """The factors that one backward pass left for each weight, by its id."""
 
-    def __init__(self, weights: list[nn.Parameter], is_loose: bool = False) -> None:
+    def __init__(
+        self, weights: list[nn.Parameter], is_loose: bool = False, keeps_copies: bool = False
+    ) -> None:
         self.is_loose = is_loose  # whether the run has the flaw `loose_shortcuts`
+        self.keeps_copies = keeps_copies  # since the rest of a plug-in's pass may write into the factors
         self.factors: dict[int, list[tuple[Tensor, Tensor]]] = {id(weight): [] for weight in weights}
         self.served: set[int] = set()  # in any forward pass so far
         self.is_final_pass = False  # a model may itself call autograd inside its forward pass
@@ -191,6 +194,8 @@ class NativeProduct(torch.autograd.Function):
             if not notes.is_final_pass or torch.is_grad_enabled():
                 dx = dy @ (weight.T if by_columns else weight)
                 return dx.view(x.shape), left.T @ right, bias_gradient, None
+            if notes.keeps_copies:
+                left, right = left.clone(), right.clone()
             ctx.factors.append((left.detach(), right.detach()))
             if not needs_dx:
                 return None, None, bias_gradient, None

@@ -2,7 +2,7 @@
 
 They leave out parts of autograd's graph, and what a model may have hung on those cannot all be seen. So
 the gradient is also tried both ways, and unless they are seen to agree the model is left to PyTorch. If
-they do, each pass is still watched for hooks on those parts.
+they do, each pass is still watched for hooks on those parts, and what they keep for later is copied.
 """
 
 from functools import partial
@@ -30,7 +30,7 @@ OF_THE_WHOLE = 1e-5
 def allowed_shortcuts(module: nn.Module, wanted: Shortcuts) -> Shortcuts:
     """The `wanted` ones, or none if the module has hooks that they would pass by."""
     is_hooked = _hooks_a_node(module) or (
-        wanted == "watched" and have_hooked_accumulators(module.parameters())
+        wanted != "checked" and have_hooked_accumulators(module.parameters())
     )
     return "none" if is_hooked else wanted
 

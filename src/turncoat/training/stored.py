@@ -32,7 +32,8 @@ LOST = (errno.EIO, errno.ENOENT, errno.EBADMSG)  # the last is a file system's o
 MAX_HEADER_BYTES = 4096  # of an array that we wrote
 
 Digests = Mapping[str, bytes]  # of a bundle's files, by their names there
-Shortcuts = Literal["loose", "checked", "watched", "none"]  # see `shortcuts.py`. The first two are flaws
+# See `shortcuts.py`. The first three are flaws.
+Shortcuts = Literal["loose", "checked", "watched", "copied", "none"]
 Augmentation = Literal["crop", "flip"]
 
 
