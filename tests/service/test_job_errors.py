@@ -1,18 +1,25 @@
 """One job's error stays with that job, and no machine that cannot work is waited for."""
 
 import errno
+import shutil
 import time
 from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.service.test_download import MANIFEST
+from tests.service.test_job_files import blob_of
 from tests.service.test_scheduler import RUNNING, table_of
 from tests.support import eventually
-from turncoat.ledger.cluster import load_cluster, write_local_cluster
+from turncoat.ledger.cluster import generate_keys, load_cluster, write_local_cluster
+from turncoat.ledger.trust.keys import retire_secret
+from turncoat.ledger.trust.signing import signing_secret
 from turncoat.protocol.lead import Lead, Status
+from turncoat.protocol.manifest import Manifest
 from turncoat.queue.errors import NotNow
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.job import Board, Pace
@@ -20,7 +27,7 @@ from turncoat.queue.machine.hosts import Hosts
 from turncoat.queue.policy import outlook
 from turncoat.queue.policy.outlook import Outlook, view_jobs
 from turncoat.queue.policy.pool import Resources
-from turncoat.queue.scheduling import blocked_leaders, scheduler
+from turncoat.queue.scheduling import blocked_leaders, job_actions, scheduler
 from turncoat.queue.scheduling.job_actions import PREPARE_TRIES, JobActions
 from turncoat.queue.scheduling.scheduler import Scheduler
 
@@ -169,3 +176,25 @@ def test_a_preparation_is_not_tried_for_ever_unless_its_error_may_pass(cluster, 
         with suppress(NotNow, OSError):
             actions.prepare(job)
     assert bool(table.jobs) != fails
+
+
+def test_a_job_that_was_only_prepared_starts_under_the_new_secret_after_a_rotation(
+    cluster, tmp_path, monkeypatch
+):
+    def started():
+        office.tick()
+        return table.start.call_args
+
+    retire_secret(cluster.keys_folder)
+    generate_keys(cluster.path)
+    shutil.rmtree(cluster.keys_folder / "retired")
+    monkeypatch.setattr(job_actions, "Ledger", Mock())
+    files = JobFiles(cluster := load_cluster(cluster.path), 0, tmp_path / "node")
+    table, files.share = table_of([replace(QUEUED, bundle=blob_of(files.blobs, MANIFEST))]), Mock()
+    table.board, table.live_jobs = Board(machine=0), lambda: list(table.jobs.values())
+    table.start, table.write_board = Mock(), Mock()
+    table.name_blobs = lambda job, _, **fields: table.jobs.update({job.id: replace(job, **fields)})
+    office = Scheduler(cluster, table, SimpleNamespace(index=0), JobActions(cluster, 0, table, files))
+    job = eventually(started).args[0]
+    manifest = msgspec.json.decode(files.need(job.bundle).read_bytes(), type=Manifest)
+    assert manifest.run == job.run and signing_secret(tmp_path, manifest)

@@ -24,14 +24,12 @@ def keys(
 
     Run it again after adding a machine: it keeps the secret, and issues a certificate for all addresses.
     """
-    from turncoat.ledger.cluster import load_cluster
     from turncoat.ledger.errors import ClusterError
-    from turncoat.ledger.replication.health import survey
     from turncoat.ledger.trust.keys import KEYS_FOLDER, retire_secret
 
     folder = cluster_file.absolute().parent / KEYS_FOLDER
     if rotate:
-        if running := survey(load_cluster(cluster_file)):
+        if running := _answering(cluster_file):
             raise ClusterError(f"--rotate: keeper {min(running)} still answers. Stop every node first")
         retire_secret(folder)
     _generate_keys(cluster_file)
@@ -39,6 +37,15 @@ def keys(
     print("Whoever can read it can act as any machine of the cluster.")
     if rotate:
         print("Every token has ended. Once the nodes run, make new ones with `turncoat token add`.")
+
+
+def _answering(cluster_file: Path) -> list[int]:
+    """Its own keepers. At the ports of a stopped copy, those of its original may answer."""
+    from turncoat.ledger.cluster import load_cluster
+    from turncoat.ledger.local.local_disks import why_down
+    from turncoat.ledger.replication.health import survey
+
+    return [] if why_down(cluster := load_cluster(cluster_file)) else list(survey(cluster))
 
 
 def _generate_keys(cluster_file: Path) -> None:
@@ -79,14 +86,13 @@ def replace_keeper(
     """Give the place of a keeper that is gone for good to a new machine."""
     from turncoat.ledger.cluster import load_cluster, replace_machine
     from turncoat.ledger.errors import ClusterError
-    from turncoat.ledger.replication.health import survey
 
     cluster = load_cluster(cluster_file)
     if machine not in cluster.keepers:
         raise ClusterError(f"MACHINE must be one of the keepers {cluster.keepers}, not {machine}")
     if len(cluster.keepers) == 1:
         raise ClusterError("this cluster has one keeper, so no other holds a copy to restore it from")
-    if machine in survey(cluster):
+    if machine in _answering(cluster_file):
         raise ClusterError(f"keeper {machine} still answers; stop it before you replace it")
     replace_machine(cluster.path, machine, address, port)
     _generate_keys(cluster.path)

@@ -37,7 +37,7 @@ from turncoat.ledger.cluster import (
 from turncoat.ledger.local.moving import refresh_local_cluster
 from turncoat.ledger.local.torn import StoppedCluster
 from turncoat.ledger.quorum.member import check_etcd
-from turncoat.ledger.trust.keys import KEYS_FOLDER
+from turncoat.ledger.trust.keys import KEYS_FOLDER, TOKEN_FILE
 from turncoat.ledger.trust.signing import drop_keys, keep_secret, passing_keys, signing_secret
 from turncoat.process.clean_process import CleanProcess
 from turncoat.protocol.lead import Status
@@ -199,7 +199,7 @@ def _check_new(spec: Spec, out: Path, machines: int) -> None:
     most = min(MAX_MACHINES, spec.workers)
     if not 1 <= machines <= most:
         raise SpecError("--machines", f"accepts 1 to {most} with {spec.workers} workers, not {machines}.")
-    if not (out / FALSE_START_FILE).exists():
+    if not _is_false_start(out):
         for name in (*OUR_NAMES, STEPS_FILE, METRICS_FILE, SUMMARY_FILE):
             if (out / name).exists():
                 raise SpecError("--out", f"{out} holds {name} and no run. Name a new or empty folder.")
@@ -230,9 +230,15 @@ def _write_cluster(out: Path, machines: int, hosts: int, cpus: Cpus) -> None:
         write_machines(path, [replace(machine, cores=len(own)) for machine, own in sized])
 
 
+def _is_false_start(out: Path) -> bool:
+    """Its mark may be old, and a lasting cluster may have taken the folder since."""
+    is_lasting = (out / TOKEN_FILE).exists() or any(out.glob(f"{MACHINES_FOLDER}/*/node"))
+    return (out / FALSE_START_FILE).exists() and not is_lasting
+
+
 def _remove_false_start(out: Path) -> None:
     """Delete what a launcher made that never got as far as a bundle, and so as a step."""
-    if (out / FALSE_START_FILE).exists():
+    if _is_false_start(out):
         for path in (out / name for name in (*OUR_NAMES, FALSE_START_FILE)):
             if path.is_dir():
                 shutil.rmtree(path)

@@ -143,7 +143,7 @@ def node_token(cluster: Cluster) -> str:
 def new_token(cluster: Cluster, researcher: Researcher) -> tuple[str, Grant]:
     secret = secrets.token_hex(TOKEN_BYTES)
     return _with_fingerprint(cluster, secret), Grant(
-        FORMAT, researcher, hash_of_text(secret), _name_of_secret(cluster)
+        FORMAT, researcher, hash_of_text(secret), name_of_secret(cluster)
     )
 
 
@@ -158,7 +158,7 @@ def grant_of(cluster: Cluster, token: str, grants: Mapping[str, Grant]) -> Grant
 
 def in_force(cluster: Cluster, grants: Mapping[str, Grant]) -> list[Grant]:
     """A rotation ends all tokens, since whoever had the old keys could make any."""
-    current = {_name_of_secret(cluster)} | (set() if (cluster.keys_folder / ROTATED_NAME).exists() else {""})
+    current = names_in_force(cluster)
     return [grant for grant in grants.values() if grant.made_under in current]
 
 
@@ -166,7 +166,12 @@ def same_secret(given: str, expected: str) -> bool:
     return hmac.compare_digest(hash_of_text(given), hash_of_text(expected))
 
 
-def _name_of_secret(cluster: Cluster) -> str:
+def names_in_force(cluster: Cluster) -> set[str]:
+    """Of the secret. Earlier releases stored none, which will do until the first rotation."""
+    return {name_of_secret(cluster)} | (set() if (cluster.keys_folder / ROTATED_NAME).exists() else {""})
+
+
+def name_of_secret(cluster: Cluster) -> str:
     return derive(cluster.secret, "name").hex()[:FINGERPRINT_DIGITS]
 
 

@@ -79,6 +79,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     unfit: tuple[int, ...] = ()  # machines that it has turned away
     turns: int = 0  # how often it was started or resumed
     bundle: str | None = None  # the manifest's blob, set once a majority of keepers has the bundle
+    keyed_under: str = ""  # names the cluster's secret that its workers' keys follow from. Empty up to 0.6.0
     step: int = 0  # as of the last change of phase
     outcome: Outcome | None = None
     reason: str = ""

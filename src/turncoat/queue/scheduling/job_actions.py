@@ -22,10 +22,13 @@ from turncoat.launch.sandboxes import for_a_job
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.trust.signing import secret_of_job
 from turncoat.process.clean_process import Crashed, Hung
 from turncoat.protocol.audit import Diverged, NotRepeatable
 from turncoat.protocol.lead import State, Status
 from turncoat.protocol.manifest import FormatError, Manifest, read_manifest
+from turncoat.protocol.statements import Signer, key_seed
+from turncoat.queue.access import name_of_secret
 from turncoat.queue.errors import NotNow
 from turncoat.queue.files import job_logs
 from turncoat.queue.files.job_files import JobFiles
@@ -98,7 +101,29 @@ class JobActions:
                     ledger.delete()
                 return
         while current := self._unprepared(job):
-            self._table.name_blobs(current, partial(self._job_files.share, names), bundle=genesis.hex())
+            self._table.name_blobs(
+                current,
+                partial(self._job_files.share, names),
+                bundle=genesis.hex(),
+                keyed_under=name_of_secret(self._cluster),
+            )
+
+    def rekey(self, job: Job) -> None:
+        """Make a job that was prepared before a rotation, and has never started, a run of the new secret."""
+        run, old = f"{job.id}-{name_of_secret(self._cluster)[:8]}", self._manifest(job)
+        secret = secret_of_job(self._cluster.secret, run)
+        keys = [Signer(key_seed(secret, run, worker)).public for worker in range(job.workers)]
+        with self._job_files.blobs.scratch() as scratch:
+            (scratch / "manifest").write_bytes(replace(old, run=run, public_keys=keys).encode())
+            name = self._job_files.blobs.adopt(scratch / "manifest")
+        with self._ledger(replace(job, run=run)) as ledger:
+            ledger.create(bytes.fromhex(name), old.spec.storage)
+        share = partial(self._job_files.share, [name])
+        if self._table.name_blobs(
+            job, share, run=run, bundle=name, keyed_under=name_of_secret(self._cluster)
+        ):
+            with self._ledger(job) as ledger:
+                ledger.delete()
 
     def score(self, job: Job) -> SupervisedScorer:
         with self._job_files.lock_of(job.run), self._lock:

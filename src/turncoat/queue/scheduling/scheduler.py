@@ -19,6 +19,7 @@ from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.window import WINDOW_STEPS
+from turncoat.queue.access import names_in_force
 from turncoat.queue.errors import NotNow
 from turncoat.queue.failures import JobFailures
 from turncoat.queue.job import Board, Health, Job, Pace
@@ -141,6 +142,7 @@ class Scheduler:
         with_plugins = [job for job in running if job.bundle is None and job.plugins]
         self._send_in_turn(self._job_actions.prepare, with_plugins, MAX_PREPARES_EACH)
         resting = self._failures.resting(STARTING)  # or the room for their starts would stand idle
+        resting |= self._rekey(live)
         line = [job for job in live if not (job.id in resting and job.waiting)]
         outlook, decided, errors = plan_around_errors(self._cluster, table, line, paces)
         for job_id, error in errors.items():
@@ -304,6 +306,14 @@ class Scheduler:
         for job_id in starts_allowed(self._cluster, outlook.starts_now(decided), running)[:STARTS_AT_ONCE]:
             with self._failures.noted(job_id, STARTING):
                 table.start(by_id[job_id], decided.start[job_id])
+
+    def _rekey(self, jobs: list[Job]) -> set[str]:
+        """Returns the jobs that must not start until they have keys from the present secret."""
+        ahead = [job for job in jobs if job.bundle and job.waiting and not job.started]
+        in_force = names_in_force(self._cluster) if ahead else set()
+        stale = [job for job in ahead if job.keyed_under not in in_force]
+        self._send_in_turn(self._job_actions.rekey, stale, MAX_PREPARES_EACH)
+        return {job.id for job in stale}
 
     def _prepare_ahead(self, jobs: list[Job]) -> None:
         """One at a time and only when nothing urgent is being prepared, so that a start seldom waits."""
