@@ -301,7 +301,7 @@ def pages():
 def copies():
     held = json.loads((OUT / "copies.json").read_text())
     for job, v in FINAL.items():
-        if job not in STEPS or not STEPS[job] or v["ended"] + 30 > F["end"]:
+        if job not in STEPS or not STEPS[job] or (v["ended"] or F["end"]) + 30 > F["end"]:
             continue
         own = [
             next((c for run, c in held[k].items() if run.startswith(job + "-") and c["files"]), None)
@@ -356,7 +356,11 @@ def logs():
             ),
             job,
         )
-        struck = Counter((e["step"], e["text"]) for e in EVENTS[job] if e["kind"] == "fault")
+        struck = Counter(
+            (e["step"], e["text"], "all" in [f.get("machine") for f in SPECS[job]["fault"]] and e["machine"])
+            for e in EVENTS[job]
+            if e["kind"] == "fault"
+        )
         if struck:
             need("L19 a fault strikes once", max(struck.values()) == 1, f"{job} {struck.most_common(1)}")
         for c in SUMMARY[job]["convicted"] * SPECS[job]["audit"]["expel"]:
