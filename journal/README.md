@@ -46,6 +46,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [encoding](encoding.md) | When do 8 bits change a result, and how does a run know? |
 | **Defenses and attacks** | |
 | [defense-kernels](defense-kernels.md) | How is each rule fast, with the same bits on every processor? |
+| [buffer-ends](buffer-ends.md) | How does each kernel stay within its buffers, and how is that tested? |
 | [defense-plugins](defense-plugins.md) | Which scope does a plug-in mean, and where does a defense's state live? |
 | [median-and-pairs](median-and-pairs.md) | How near are the median's and Krum's kernels to the processor's limits? |
 | [slow-defenses](slow-defenses.md) | What can mixing, bucketing, Bulyan and the geometric median leave undone? |
