@@ -309,6 +309,7 @@ FLAWS = (
         lambda spec: spec.has_own_gradient,
         "a backward function that works in place may change the gradients of large weights",
     ),
+    Flaw("raw_token_files", "data", lambda spec: spec.data.name == "tokens", ""),
 )
 EDITION = len(FLAWS)
 

@@ -182,7 +182,7 @@ class Tokens(TokenFormat, frozen=True, kw_only=True):
 
     def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
-            return read_tokens(path, self)
+            return read_tokens(path, self, flaws)
 
 
 Source = FashionMnist | Mnist | Cifar10 | Cifar100 | Arrays | Csv | Text | Tokens
