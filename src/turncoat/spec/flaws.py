@@ -310,6 +310,13 @@ FLAWS = (
         "a backward function that works in place may change the gradients of large weights",
     ),
     Flaw("raw_token_files", "data", lambda spec: spec.data.name == "tokens", ""),
+    Flaw("loose_clients", "data", lambda spec: spec.data.split == "groups" or spec.data.name == "csv", ""),
+    Flaw(
+        "redealt_clients",
+        "data",
+        lambda spec: spec.data.split == "groups" and spec.data.among != "all" and bool(spec.attack),
+        "under an attack, clients are dealt at random although there is one for each worker",
+    ),
 )
 EDITION = len(FLAWS)
 

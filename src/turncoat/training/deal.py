@@ -17,13 +17,16 @@ POISONED_ROWS = "poisoned_rows"  # a worker and a row in each line. Releases up 
 def deal(
     spec: Spec, examples: Examples, sharers: Collection[int], start: BranchStart | None
 ) -> list[Indexes]:
-    """`sharers` hold all the data between them, by default everyone."""
+    """`sharers` hold all the data between them, by default everyone. So it is with a client for each."""
     if start is not None and start.keeps_split:
         name = "train_group" if spec.data.split == "groups" else "train_y"
         then, now = map_array(start.bundle, name), examples.to_store[name]
         if len(then) == len(now) and (spec.data.split == "iid" or np.array_equal(then, now)):
             return _dealt(start, examples)
     everyone = range(spec.workers)
+    is_one_each = spec.data.split == "groups" and int(examples.groups.max()) + 1 == spec.workers
+    if is_one_each and "redealt_clients" not in spec.flaws:
+        sharers = everyone
     return share(spec.data, examples.groups, spec.workers, sharers or everyone, generator(spec.seed, "split"))
 
 

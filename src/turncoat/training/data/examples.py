@@ -19,6 +19,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Table
 from turncoat.spec.seeds import generator
 from turncoat.training.data.augment import black_of
+from turncoat.training.data.clients import last_examples, remaining, take_clients
 from turncoat.training.data.labels import (
     MAX_CLASSES,
     checked_labels,
@@ -29,7 +30,7 @@ from turncoat.training.data.labels import (
     require_finite,
 )
 from turncoat.training.data.names import Array as Array
-from turncoat.training.data.names import find_arrays, take_groups
+from turncoat.training.data.names import find_arrays
 from turncoat.training.stored import IGNORED, Augmentation, Form, Handling
 
 HELD_OUT_SHARE = 0.1  # of data that comes without a test set
@@ -142,7 +143,7 @@ def from_arrays(
     """Check and convert train_x, train_y, test_x and test_y, or else x and y. Errors name `where`."""
     keys, named, handling = keys or Labelled(), dict(named), Handling()
     ignore_label, is_regression = keys.ignore_label, keys.task == "regression"
-    clients = take_groups(named, where) if by_groups else None
+    clients = take_clients(named, where, flaws) if by_groups else None
     (x, y), test, unused, was_misread = find_arrays(named, where)
     count = len(x)
     if clients is not None and len(clients) != count:
@@ -174,6 +175,13 @@ def from_arrays(
         if count < 2:
             raise SpecError(where, "has too few examples to hold any out for testing.")
         held = held_out(count)
+        if clients is not None and "loose_clients" not in flaws:
+            spared = last_examples(clients, _has_label(y) | is_regression, held)
+            held[spared] = False
+            if not held.any():
+                raise SpecError(where, "has no examples to hold out for testing that their groups can spare.")
+            if len(spared):
+                remarks["data.held_out"] = f"{len(spared):,} clients keep an example that would be held out"
         order = np.argsort(held, kind="stable")
         x, y, count, trained = x[order], y[order], count - int(held.sum()), trained[~held]
 
@@ -199,7 +207,7 @@ def from_arrays(
         was_misread |= was_misscaled
     if is_regression:
         y, handling = _scaled_targets(y, count, normalize, where)
-    elif not (has_label := (y != IGNORED).reshape(len(y), -1).any(1)).all():  # so that every batch has one
+    elif not (has_label := _has_label(y)).all():  # so that every batch has one
         remarks["data.unlabelled"] = (
             f"{(~has_label).sum():,} examples have no label that counts, and are left out"
         )
@@ -217,12 +225,20 @@ def from_arrays(
     if keys.augment:
         handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
     sets, groups = (x[:count], y[:count], x[count:], y[count:]), None if clients is None else clients[trained]
+    if clients is not None and "loose_clients" not in flaws:
+        groups, on_clients = remaining(clients, trained)
+        remarks |= on_clients
     return Examples(*sets, form, scaling, remarks, labels, was_misread, handling, groups)
 
 
 def held_out(count: int) -> NDArray[np.bool_]:
     """Which examples are for testing, in data that comes without a test set."""
     return generator(0, "held out").permutation(count) < min(MAX_HELD_OUT, math.ceil(count * HELD_OUT_SHARE))
+
+
+def _has_label(y: Array) -> Array:
+    has_label: Array = (y != IGNORED).reshape(len(y), -1).any(1)
+    return has_label
 
 
 def _examples(x: Array, where: str) -> Array:

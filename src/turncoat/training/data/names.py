@@ -82,14 +82,14 @@ def find_arrays(named: Mapping[str, Any], where: str) -> FoundArrays:
 
 
 def take_groups(named: dict[str, Any], where: str) -> Array:
-    """Each training example's client, numbered from 0 in sorted order."""
+    """Each training example's client id."""
     if len(found := [name for name in named if _spelled(name) in GROUP_NAMES]) != 1:
         names = ", ".join(map(str, named))
         raise SpecError(where, f'needs one array train_group for data.split = "groups". It has: {names}.')
     ids = as_array(named.pop(found[0]))
     if ids.size != len(ids) or ids.dtype.kind not in "biufUS" or (ids != ids).any():
         raise SpecError(where, f"needs one number or word for each example in {found[0]}, with none missing.")
-    return np.unique(ids.ravel(), return_inverse=True)[1]
+    return ids.ravel()
 
 
 def blocks_of(array: Array) -> Iterator[Array]:

@@ -150,7 +150,7 @@ class Csv(TableFormat, frozen=True, kw_only=True):
 
     def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
         with _reading(base, self.path) as path:
-            arrays, remarks = read_table(path, self, by_groups)
+            arrays, remarks = read_table(path, self, by_groups, flaws)
             label = folded(self.ignore_label) if isinstance(self.ignore_label, str) else self.ignore_label
             keys = structs.replace(self, ignore_label=label)
             examples = from_arrays(arrays, PATH_FIELD, keys, flaws, by_groups, self.normalize)

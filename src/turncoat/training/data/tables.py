@@ -5,7 +5,7 @@ and the key that decides. So are two labels that may be one word spelled two way
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -34,7 +34,7 @@ Column = str | Positive  # its name, or its number from 1
 
 class TableFormat(Labelled, frozen=True, kw_only=True):
     label: Column | None = None  # None: "label", or without a header the last
-    group: Column | None = None  # of client ids. None: "group" if the split goes by groups
+    group: Column | None = None  # of client ids. None: "group", if there is one. Empty: none
     header: bool | None = None  # None: true, unless the first row looks like an example
     separator: Literal[",", ";", "\t", "|", " "] | None = None
     decimal: Literal[".", ","] = "."
@@ -43,13 +43,23 @@ class TableFormat(Labelled, frozen=True, kw_only=True):
     missing: Literal["refuse", "skip", "fill"] = "refuse"
 
 
-def read_table(path: Path, form: TableFormat, by_groups: bool) -> tuple[dict[str, Array], dict[str, str]]:
+def read_table(
+    path: Path, form: TableFormat, by_groups: bool, flaws: Collection[str] = ()
+) -> tuple[dict[str, Array], dict[str, str]]:
     """The arrays x, y and any group, and remarks on what was skipped, filled in or taken as words."""
     header, rows, label = _cut(path.read_text(encoding="utf-8-sig"), form)
     ignored = {_column(name, header, "ignore") for name in form.ignore}
-    if by_groups or form.group:
-        ignored.add(group := _column(form.group or "group", header, "group"))
     as_words = {_column(name, header, "categories") for name in form.categories}
+    remarks, is_loose = {}, "loose_clients" in flaws
+    has_ids = form.group is None and "group" in map(folded, header) and not is_loose
+    if by_groups or form.group or has_ids:
+        group = _column(form.group or "group", header, "group")
+        if not (by_groups or form.group or group in {label, *ignored, *as_words}):
+            remarks["data.group"] = (
+                f'the column {header[group]} is taken for client ids. data.group = "" makes it a feature'
+            )
+        if is_loose or group not in as_words:
+            ignored.add(group)
     # pandas and R put row numbers in a column without a name
     columns = [column for column, name in enumerate(header) if name and column not in {label, *ignored}]
     total, rows = len(rows), _labelled(rows, label, form)
@@ -64,7 +74,6 @@ def read_table(path: Path, form: TableFormat, by_groups: bool) -> tuple[dict[str
     if not rows or not columns:
         raise ValueError(f"no {'column of features' if rows else 'row without a missing cell'} is left")
 
-    remarks = {}
     filled = sum(_fill(values, header[column]) for column, values in numbers.items())
     if filled or len(rows) < total:
         remarks["data.missing"] = f"{total - len(rows)} of {total} rows skipped, and {filled} cells filled in"
@@ -76,7 +85,7 @@ def read_table(path: Path, form: TableFormat, by_groups: bool) -> tuple[dict[str
     ]
     is_regression = form.task == "regression"
     y = _numbers(rows, label, header[label], form) if is_regression else _labels(rows, label, form.decimal)
-    groups = {"group": _clients(rows, group)} if by_groups else {}
+    groups = {"group": _clients(rows, group, is_loose)} if by_groups else {}
     return {"x": np.column_stack(features), "y": y, **groups}, remarks
 
 
@@ -194,12 +203,12 @@ def _labels(rows: list[Row], label: int, decimal: str) -> Array:
     return np.array(words)
 
 
-def _clients(rows: list[Row], column: int) -> Array:
-    """Ids are taken as they are written, and sorted by length first, so that 9 comes before 10."""
+def _clients(rows: list[Row], column: int, by_length: bool) -> Array:
+    """Ids are taken as they are written."""
     for line, cells in rows:
         if folded(cells[column]) in NO_VALUE:
             raise ValueError(f'line {line} has no group, only "{cells[column]}"')
-    return np.array([f"{len(cells[column]):06}{cells[column]}" for _, cells in rows])
+    return np.array([f"{len(cells[column]):06}" * by_length + cells[column] for _, cells in rows])
 
 
 def _refuse_lookalikes(words: list[str], rows: list[Row], what: str) -> None:

@@ -1,0 +1,41 @@
+"""The client of each training example, for a split by groups."""
+
+import re
+from collections.abc import Collection
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+
+from turncoat.training.data.names import Array, take_groups
+
+NUMBER = re.compile(r"[-+]?\d+(\.\d+)?")
+DIGITS = re.compile(r"\d+")
+
+
+def take_clients(named: dict[str, Any], where: str, flaws: Collection[str]) -> Array:
+    """Numbered from 0 in the natural order of their ids: -1, 9, 10, and berlin, site9, site10."""
+    ids, clients = np.unique(take_groups(named, where), return_inverse=True)
+    if ids.dtype.kind not in "US" or "loose_clients" in flaws:
+        return clients
+    words = [each.decode("latin-1") if isinstance(each, bytes) else each for each in ids.tolist()]
+    if all(map(NUMBER.fullmatch, words)):
+        keys = np.array(list(map(Decimal, words)))
+    else:
+        width = max(map(len, DIGITS.findall(" ".join(words))), default=0)
+        keys = np.array([DIGITS.sub(lambda digits: digits[0].zfill(width), word) for word in words])
+    return keys.argsort(kind="stable").argsort()[clients]
+
+
+def last_examples(clients: Array, has_label: Array, held: Array) -> Array:
+    """One row for each client that would have nothing to train on if all the `held` rows were held out."""
+    rows = np.flatnonzero(has_label & ~np.isin(clients, clients[has_label & ~held]))
+    return rows[np.unique(clients[rows], return_index=True)[1]]
+
+
+def remaining(clients: Array, trained: Array) -> tuple[Array, dict[str, str]]:
+    """Those of the `trained` rows, numbered without gaps, and a remark if any client is gone."""
+    left, numbers = np.unique(clients[trained], return_inverse=True)
+    gone = int(clients.max()) + 1 - len(left)
+    remark = f"{gone:,} clients have no label that counts, and are left out"
+    return numbers, {"data.group": remark} if gone else {}
