@@ -14,7 +14,8 @@ from turncoat.lab.attacks import poison
 from turncoat.lab.roster import Roster
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.flaws import as_of
-from turncoat.training.stored import Form
+from turncoat.training.data.poisoning import poisoned
+from turncoat.training.stored import Form, Handling
 
 
 def rows_poisoned_by_step(monkeypatch, roster, steps):
@@ -96,7 +97,7 @@ def test_the_classes_limit_a_trigger_token_only_if_they_are_the_vocabulary(tmp_p
     x, backdoor = torch.zeros(2, 6, dtype=torch.int64), roster.coalitions[0].attack
     assert backdoor.poison(x, x[:, 0], 2)[0].max() == 99
     with pytest.raises(SpecError, match="tokens 0 to 1"):
-        backdoor.poison(x, x, 2)
+        poisoned(lambda x, y: backdoor.poison(x, y, 2), x, x, Form((6,), 2, tokens=True), Handling())
 
 
 OWN_POISON = """

@@ -89,7 +89,7 @@ def test_columns_are_standardised_by_the_training_set_unless_that_is_turned_off(
 def test_whole_numbers_labelled_one_by_one_are_tokens(tmp_path):
     x = np.arange(60).reshape(10, 6)
     form = load_arrays(tmp_path, {"x": x, "y": x % 7}).form
-    assert form.tokens and form.classes == 60
+    assert form.tokens and (form.vocabulary, form.classes) == (60, 7)
 
 
 @pytest.mark.parametrize(

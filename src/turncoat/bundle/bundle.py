@@ -300,7 +300,7 @@ def _fill(
     task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
     description = read_description(folder)
     spec = spec.or_encoding(description.encoding)
-    roster.check_backdoors(description.form)
+    roster.check_backdoors(description.form, description.handling.ignored_class)
     roster.try_trigger(*task.some_tests)
     spec = with_storage_that_fits(spec, task.size)
     if before_0_4:

@@ -240,10 +240,11 @@ class Roster:
             return None
         return first.attack.with_trigger
 
-    def check_backdoors(self, form: Form) -> None:
+    def check_backdoors(self, form: Form, ignored_class: int | None = None) -> None:
         """Refuse a class, a target or a trigger that the data does not have."""
         data = self.spec.data
-        is_vocabulary = self.spec.model.file is None or (data.name in ("text", "tokens") and not data.file)
+        is_known = self.spec.model.file is None or (data.name in ("text", "tokens") and not data.file)
+        vocabulary = (form.vocabulary or form.classes) if is_known else 0
         for coalition in self.coalitions:
             if form.regression and (
                 isinstance(coalition.attack, LabelFlip) or coalition is self._first_backdoor
@@ -251,7 +252,11 @@ class Roster:
                 advice = "A plug-in's `poison` can change the targets."
                 raise SpecError(coalition.name, f'needs classes, and data.task is "regression". {advice}')
             if isinstance(coalition.attack, Backdoor):
-                coalition.attack.check(form.classes, coalition.name, form.tokens, is_vocabulary)
+                coalition.attack.check(form.classes, coalition.name, form.tokens, vocabulary)
+                if coalition.attack.target == ignored_class:
+                    raise SpecError(
+                        f"{coalition.name}.target", f"is {ignored_class}, which data.ignore_label leaves out."
+                    )
                 coalition.attack.check_size(form, coalition.name)
 
     def vet(self) -> None:

@@ -51,6 +51,11 @@ def _has_own_data(spec: Spec) -> bool:
     return bool(spec.data.file) or "path" in spec.data.settings
 
 
+def _may_have_tags(spec: Spec) -> bool:
+    may_take_tokens = spec.model.file or spec.model.name == "transformer"
+    return bool((spec.data.file or spec.data.name == "arrays") and may_take_tokens)
+
+
 def _has_keys_of_no_schedule(spec: Spec) -> bool:
     settings = spec.optimizer.settings
     has_keys = bool(settings.keys() & {"gamma", "floor", "decay_steps"})
@@ -316,6 +321,22 @@ FLAWS = (
         "data",
         lambda spec: spec.data.split == "groups" and spec.data.among != "all" and bool(spec.attack),
         "under an attack, clients are dealt at random although there is one for each worker",
+    ),
+    Flaw("loose_labels", "data", _has_own_data, ""),
+    Flaw(
+        "tags_as_tokens",
+        "data",
+        _may_have_tags,
+        "if each token has a tag, the model has a class for each token of the vocabulary",
+    ),
+    Flaw(
+        "poisoned_padding",
+        "attack",
+        lambda spec: (
+            "ignore_label" in spec.data.settings
+            and any(t.file or t.name in ("label_flip", "backdoor") for t in spec.attack)
+        ),
+        "an attack may train on the label that ignore_label names",
     ),
 )
 EDITION = len(FLAWS)

@@ -97,13 +97,13 @@ class Transformer(Table, frozen=True, kw_only=True):
         )
         if self.width % self.heads:
             raise SpecError("model.heads", f"must divide model.width, which is {self.width}.")
-        return LanguageModel(self, form.shape[0], form.classes)
+        return LanguageModel(self, form.shape[0], form.vocabulary or form.classes, form.classes)
 
 
 class LanguageModel(nn.Module):
     """A causal transformer with learned positions that normalises before each branch."""
 
-    def __init__(self, settings: Transformer, context: int, vocabulary: int) -> None:
+    def __init__(self, settings: Transformer, context: int, vocabulary: int, classes: int) -> None:
         super().__init__()
         self.tokens = nn.Embedding(vocabulary, settings.width)
         self.positions = nn.Embedding(context, settings.width)
@@ -111,7 +111,7 @@ class LanguageModel(nn.Module):
             nn.init.normal_(table.weight, std=EMBEDDING_DEVIATION)
         self.blocks = nn.Sequential(*(Block(settings) for _ in range(settings.layers)))
         self.norm = nn.LayerNorm(settings.width)
-        self.head = nn.Linear(settings.width, vocabulary)
+        self.head = nn.Linear(settings.width, classes)
 
     def forward(self, x: Tensor) -> Tensor:
         logits: Tensor = self.head(

@@ -15,6 +15,7 @@ from turncoat.spec.layout import ALIGN, Floats
 from turncoat.training.autograd import Encode
 from turncoat.training.network import Network
 from turncoat.training.recognition import Affine
+from turncoat.training.stored import IGNORED
 
 
 class Stack:
@@ -43,8 +44,9 @@ class Stack:
         self._layers = linear.Layers(layers, self.batch.x, self.batch.y)
 
     def take(self, x: Array, y: Array) -> bool:
-        """Make this the batch, if it has the right shape."""
-        if fits := x.shape == self.batch.x.shape and y.shape == self.batch.y.shape and y.dtype == np.int64:
+        """Make this the batch, if it has the right shape and all its labels count."""
+        is_alike = x.shape == self.batch.x.shape and y.shape == self.batch.y.shape and y.dtype == np.int64
+        if fits := is_alike and IGNORED not in y:
             self.batch.x[:], self.batch.y[:] = x, y
         return fits
 

@@ -48,6 +48,7 @@ class Form(msgspec.Struct, frozen=True):
     classes: int  # or the targets of one example
     tokens: bool  # whether examples are int64 ids, and not float32 values
     regression: bool = False  # whether labels are rows of float32 targets
+    vocabulary: int = 0  # of tokens that each have a tag. That of a language model is its classes
 
 
 class Handling(msgspec.Struct, frozen=True, kw_only=True):
@@ -57,6 +58,7 @@ class Handling(msgspec.Struct, frozen=True, kw_only=True):
     black: tuple[float, ...] = ()  # what a 0 in each channel of an image has become
     windows: bool = False  # whether each training row is one token longer, and so holds its labels too
     ignored_token: int = IGNORED  # as a label in such rows
+    ignored_class: int = IGNORED  # the ignored label, if labels keep their ids and the model has its output
     target_mean: tuple[float, ...] = ()  # in the data's own units
     target_deviation: tuple[float, ...] = ()
 

@@ -35,6 +35,7 @@ from turncoat.system.plugin_process import passing_settings
 from turncoat.training.arithmetic import use_native_instructions
 from turncoat.training.autograd import Autograd, Encode, Unfinished
 from turncoat.training.data.checked_rows import CheckedRows, lasting_rows
+from turncoat.training.data.poisoning import poisoned
 from turncoat.training.data.shards import Shards
 from turncoat.training.device_frames import Array, Ask, Told, refusal
 from turncoat.training.evaluation import Scored, TestSet
@@ -403,7 +404,8 @@ class Task:
         if tamper is None:
             return x, y, seed, partial(seed_globals, seed)
         seed_globals(seed)
-        batch = tuple(tamper(torch.from_numpy(x), torch.from_numpy(y)))
+        told = self._description
+        batch = tuple(poisoned(tamper, torch.from_numpy(x), torch.from_numpy(y), told.form, told.handling))
         x, y = (each.detach().numpy() for each in batch)
         return x, y, seed, partial(set_states, get_states())
 

@@ -18,6 +18,7 @@ from turncoat.protocol.statements import Kind
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.schema import Count, Positive, Spec
 from turncoat.spec.seeds import derive
+from turncoat.training.data.poisoning import label_facts
 from turncoat.training.stored import IGNORED, Form
 from turncoat.worker.hooks import InputJob
 
@@ -48,10 +49,14 @@ class Poisoning(Attack, kw_only=True):
 
 class LabelFlip(Poisoning):
     def conventions(self, spec: Spec, attackers: int) -> str:
-        return "label y becomes classes - 1 - y"
+        passes_over = "ignore_label" in spec.data.settings and "poisoned_padding" not in spec.flaws
+        return "label y becomes classes - 1 - y" + ", counting all but the ignored label" * passes_over
 
     def poison(self, x: Any, y: Any, classes: int) -> Batch:
-        return x, (classes - 1 - y).where(y != IGNORED, y)
+        if (ignored := label_facts().ignored_class) == IGNORED:
+            return x, (classes - 1 - y).where(y != IGNORED, y)
+        rank = classes - 2 - (y - (y > ignored).long())
+        return x, (rank + (rank >= ignored)).where(y != IGNORED, y)
 
 
 class Backdoor(Poisoning, kw_only=True):
@@ -65,12 +70,13 @@ class Backdoor(Poisoning, kw_only=True):
     size: Positive = 4
     value: Number = 3.0  # of the trigger, in the units that the model sees
 
-    def check(self, classes: int, where: str, tokens: bool, is_vocabulary: bool) -> None:
-        """Only if the classes are the vocabulary do they limit the tokens."""
+    def check(self, classes: int, where: str, tokens: bool, vocabulary: int) -> None:
+        """The `vocabulary` is 0 if only the model knows it."""
         known = f"0 to {classes - 1}"
         if self.target >= classes:
             raise SpecError(where, f"the backdoor's target accepts the classes {known}, not {self.target}.")
-        if tokens and is_vocabulary and self.value not in range(classes):
+        if tokens and vocabulary and self.value not in range(vocabulary):
+            known = f"0 to {vocabulary - 1}"
             raise SpecError(where, f"the backdoor's value accepts the tokens {known}, not {self.value:g}.")
         if tokens and (self.value < 0 or self.value % 1):
             raise SpecError(where, f"the backdoor's value accepts a token's id, not {self.value:g}.")
@@ -110,7 +116,9 @@ class Backdoor(Poisoning, kw_only=True):
 
     def poison(self, x: Any, y: Any, classes: int) -> Batch:
         first, flaws = _PLACE.get()
-        self.check(classes, "attack", tokens=not x.is_floating_point(), is_vocabulary=y.ndim > 1)
+        self.check(
+            classes, "attack", tokens=not x.is_floating_point(), vocabulary=classes * label_facts().are_tokens
+        )
         if "rounded_portion" in flaws:
             chosen = [row for row in range(len(y)) if row * self.portion % 1 < self.portion]
         else:

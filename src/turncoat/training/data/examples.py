@@ -22,9 +22,12 @@ from turncoat.training.data.augment import black_of
 from turncoat.training.data.clients import last_examples, remaining, take_clients
 from turncoat.training.data.labels import (
     MAX_CLASSES,
+    are_tokens,
     checked_labels,
     checked_targets,
     given_classes,
+    has_label,
+    ignored_class,
     lone_classes,
     numbered,
     require_finite,
@@ -163,12 +166,18 @@ def from_arrays(
     y = (checked_targets if is_regression else checked_labels)(y, where)
     is_whole = x.dtype.kind in "iu"
     tokens = tokens or (is_whole and x.ndim == 2 and x.shape == y.shape and not is_regression)
-    counts_all = "no_ignored_label" in flaws
+    counts_all, is_loose = "no_ignored_label" in flaws, "loose_labels" in flaws
+    is_by_token = tokens and y.ndim > 1
+    is_language = is_by_token and (
+        "tags_as_tokens" in flaws or (not is_regression and are_tokens(x, y, ignore_label))
+    )
     if is_regression:
         classes, labels, remarks = y.shape[1], None, dict[str, str]()
     else:
-        keeps_ids = bool(keys.classes) or (tokens and y.ndim > 1)
-        y, classes, labels, remarks = numbered(y, where, keeps_ids, None if counts_all else ignore_label)
+        keeps_ids = bool(keys.classes) or is_language
+        y, classes, labels, remarks = numbered(
+            y, where, keeps_ids, None if counts_all else ignore_label, is_loose
+        )
     if unused:
         remarks["data.unused"] = f"the arrays {', '.join(unused)} are not used"
     if test is None:
@@ -176,7 +185,7 @@ def from_arrays(
             raise SpecError(where, "has too few examples to hold any out for testing.")
         held = held_out(count)
         if clients is not None and "loose_clients" not in flaws:
-            spared = last_examples(clients, _has_label(y) | is_regression, held)
+            spared = last_examples(clients, has_label(y) | is_regression, held)
             held[spared] = False
             if not held.any():
                 raise SpecError(where, "has no examples to hold out for testing that their groups can spare.")
@@ -188,7 +197,7 @@ def from_arrays(
     if tokens:
         if not is_whole or x.min() < 0 or x.max() >= MAX_CLASSES:
             raise SpecError(where, f"has tokens that are not whole numbers from 0 to {MAX_CLASSES - 1:,}.")
-        classes = max(classes, int(x.max()) + 1) if y.ndim > 1 else classes
+        classes = max(classes, int(x.max()) + 1) if is_language else classes
         scaling, black = Scaling(), None
         if x.shape == y.shape and ((x == y) | (y == IGNORED)).all():
             remarks["data.labels"] = "each label is its own token, not the next. Labels are never shifted"
@@ -207,21 +216,25 @@ def from_arrays(
         was_misread |= was_misscaled
     if is_regression:
         y, handling = _scaled_targets(y, count, normalize, where)
-    elif not (has_label := _has_label(y)).all():  # so that every batch has one
-        remarks["data.unlabelled"] = (
-            f"{(~has_label).sum():,} examples have no label that counts, and are left out"
-        )
-        trained = trained[has_label[:count]]
-        x, y, count = x[has_label], y[has_label], int(has_label[:count].sum())
+    elif not (kept := has_label(y)).all():  # so that every batch has one
+        remarks["data.unlabelled"] = f"{(~kept).sum():,} examples have no label that counts, and are left out"
+        trained = trained[kept[:count]]
+        x, y, count = x[kept], y[kept], int(kept[:count].sum())
         if not 0 < count < len(y):
             raise SpecError(
                 where, f"has no label but {ignore_label} in its {'test' if count else 'training'} set."
             )
-    if labels is not None and not counts_all:
-        remarks |= lone_classes(y[:count], y[count:], labels)
+    if not counts_all and (labels is not None or not (is_regression or is_language or is_loose)):
+        remarks |= lone_classes(y[:count], y[count:], np.arange(classes) if labels is None else labels)
         if test is not None and not np.isin(y[count:], y[:count][y[:count] != IGNORED]).any():
             raise SpecError(where, f"has two sets with no class in common: {remarks['data.untrained']}.")
-    form = Form(x.shape[1:], given_classes(keys.classes, classes), tokens, is_regression)
+    classes = given_classes(keys.classes, classes)
+    is_tagging = is_by_token and not (is_language or is_regression)
+    form = Form(
+        x.shape[1:], classes, tokens, is_regression, max(classes, int(x.max()) + 1) if is_tagging else 0
+    )
+    if labels is None:
+        handling = structs.replace(handling, ignored_class=ignored_class(ignore_label, classes, flaws))
     if keys.augment:
         handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
     sets, groups = (x[:count], y[:count], x[count:], y[count:]), None if clients is None else clients[trained]
@@ -234,11 +247,6 @@ def from_arrays(
 def held_out(count: int) -> NDArray[np.bool_]:
     """Which examples are for testing, in data that comes without a test set."""
     return generator(0, "held out").permutation(count) < min(MAX_HELD_OUT, math.ceil(count * HELD_OUT_SHARE))
-
-
-def _has_label(y: Array) -> Array:
-    has_label: Array = (y != IGNORED).reshape(len(y), -1).any(1)
-    return has_label
 
 
 def _examples(x: Array, where: str) -> Array:

@@ -1,5 +1,7 @@
 """Labels as people write them, turned into classes that count from 0."""
 
+import re
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +12,8 @@ from turncoat.training.stored import IGNORED
 
 MAX_CLASSES = 1 << 18
 MAX_NAMED_CLASSES = 30
+INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")
+MOST_TOKENS = 0.9  # of the different ones. No tagging task has tags with the ids of so many
 
 
 class Numbered(NamedTuple):
@@ -56,7 +60,38 @@ def given_classes(given: int | None, found: int) -> int:
     return given or found
 
 
-def numbered(y: Array, where: str, keeps_ids: bool, ignore_label: int | str | None) -> Numbered:
+def ignored_class(ignore_label: int | str, classes: int, flaws: Collection[str]) -> int:
+    """For labels that keep their ids."""
+    is_class = INTEGER.fullmatch(str(ignore_label)) and int(ignore_label) in range(classes)
+    return int(ignore_label) if is_class and "poisoned_padding" not in flaws else IGNORED
+
+
+def are_tokens(x: Array, y: Array, ignore_label: int | str) -> bool:
+    """Whether the labels of these tokens are tokens too, as a language model's are, and not tags."""
+    if y.dtype.kind in "US":
+        return False
+    counts = y != (ignore_label if isinstance(ignore_label, int) else IGNORED)
+    if not counts.any() or np.isin(np.unique(x), np.unique(y)).mean() >= MOST_TOKENS:
+        return True
+    if x.shape != y.shape:
+        return False
+    telling = (counts & (y != _commonest(y[counts])))[:, :-1]  # padding may be alike in any task
+    are_next = (y[:, :-1] == x[:, 1:])[telling].sum() > telling.sum() / 2
+    mask = _commonest(x[counts])
+    are_masked = (x[counts] == mask).mean() > 1 / 2 > counts.mean() and np.isin(
+        y[counts], x[~counts]
+    ).mean() > 1 / 2
+    return bool(are_next or are_masked or (x == y)[counts].all())
+
+
+def _commonest(values: Array) -> int:
+    kinds, counts = np.unique(values, return_counts=True)
+    return int(kinds[counts.argmax()])
+
+
+def numbered(
+    y: Array, where: str, keeps_ids: bool, ignore_label: int | str | None, is_loose: bool
+) -> Numbered:
     """Number the labels that occur from 0, in sorted order. An empty class would mislead every attack."""
     are_words, labels, remarks = y.dtype.kind in "US", None, {}
     counts = np.ones(y.shape, np.bool_)
@@ -65,12 +100,14 @@ def numbered(y: Array, where: str, keeps_ids: bool, ignore_label: int | str | No
     if ignore_label not in (None, IGNORED) and counts.all():
         raise SpecError("data.ignore_label", f"is {ignore_label!r}, and the data has no such label.")
     kept = y[counts]
+    if y.dtype.kind == "U" and not is_loose and all(map(INTEGER.fullmatch, np.unique(kept))):
+        kept, are_words = kept.astype(np.int64), False
     if are_words or not keeps_ids:
         labels, kept = np.unique(kept, return_inverse=True)
         if are_words or not np.array_equal(labels, np.arange(len(labels))):
             remarks["data.classes"] = f"classes 0 to {len(labels) - 1} are the labels {_listed(labels)}"
     least, most = (int(kept.min()), int(kept.max())) if len(kept) else (0, 0)
-    if least < 0 or not 0 < most < MAX_CLASSES:
+    if least < 0 or not 0 < most < MAX_CLASSES or (least == most and not is_loose):
         raise SpecError(
             where,
             f"has classes from {least} to {most}, and needs 2 to {MAX_CLASSES:,} classes that count from 0. "
@@ -83,6 +120,12 @@ def numbered(y: Array, where: str, keeps_ids: bool, ignore_label: int | str | No
     y = np.full(y.shape, IGNORED) if len(kept) < y.size else np.empty(y.shape, np.min_scalar_type(most))
     y[counts] = kept
     return Numbered(y, most + 1, labels, remarks)
+
+
+def has_label(y: Array) -> Array:
+    """Which examples have one that counts."""
+    counts: Array = (y != IGNORED).reshape(len(y), -1).any(1)
+    return counts
 
 
 def lone_classes(train_y: Array, test_y: Array, labels: Array) -> dict[str, str]:

@@ -17,6 +17,7 @@ from torch import Tensor
 
 from turncoat.kernels.batches import WORD_BYTES, BatchArrays, ExampleTable
 from turncoat.spec.errors import PluginError, SpecError
+from turncoat.training.data import poisoning
 from turncoat.training.data.augment import augment
 from turncoat.training.data.checked_rows import (
     CheckedRows,
@@ -27,6 +28,7 @@ from turncoat.training.data.checked_rows import (
     make_table,
 )
 from turncoat.training.data.examples import Array, Examples, Scaling, seen_labels
+from turncoat.training.data.labels import has_label
 from turncoat.training.data.one_copy import write_once
 from turncoat.training.data.splits import Indexes
 from turncoat.training.stored import IGNORED, Description, Digests, Form, array_path, read_array, write_array
@@ -52,10 +54,7 @@ def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison
     ranges = []  # for each worker: whether poisoned, first row, rows
     ends = [0, 0]
     for worker, rows in enumerate(shards):
-        changed = None
-        if poison is not None:
-            x, y = map(torch.from_numpy, seen(rows))
-            changed = poison(worker, x, y, examples.form.classes)
+        changed = poison and _changed(poison, worker, seen(rows), examples)
         if changed:
             poisoned.append(_checked(changed, poisoned[0], examples.form, worker))
         else:
@@ -77,6 +76,21 @@ def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison
             write_once(array_path(folder, name), array)
         else:
             write_array(folder, name, array)
+
+
+def _changed(poison: Poison, worker: int, shard: Batch, examples: Examples) -> Any:
+    form, (x, y) = examples.form, map(torch.from_numpy, shard)
+    changed = poisoning.poisoned(
+        lambda x, y: poison(worker, x, y, form.classes), x, y, form, examples.handling
+    )
+    if (
+        not changed
+        or examples.handling.ignored_class == IGNORED
+        or not 0 < len(changed[0]) == len(changed[1])
+    ):
+        return changed
+    kept = has_label(changed[1].numpy())
+    return tuple(np.asarray(each)[kept] for each in changed)
 
 
 def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> Batch:

@@ -84,7 +84,7 @@ def read_table(
         for column in columns
     ]
     is_regression = form.task == "regression"
-    y = _numbers(rows, label, header[label], form) if is_regression else _labels(rows, label, form.decimal)
+    y = _numbers(rows, label, header[label], form) if is_regression else _labels(rows, label, form, flaws)
     groups = {"group": _clients(rows, group, is_loose)} if by_groups else {}
     return {"x": np.column_stack(features), "y": y, **groups}, remarks
 
@@ -194,11 +194,15 @@ def _one_hot(rows: list[Row], column: int, name: str) -> Array:
     return np.eye(len(words))[numbers] if len(words) > 1 else np.empty((len(rows), 0))
 
 
-def _labels(rows: list[Row], label: int, decimal: str) -> Array:
+def _labels(rows: list[Row], label: int, form: TableFormat, flaws: Collection[str]) -> Array:
     words = [folded(cells[label]) for _, cells in rows]
-    numbers = [_number(word, decimal) for word in words]
+    numbers = [_number(word, form.decimal) for word in words]
     if None not in numbers:
         return np.array(numbers)
+    ignored = folded(str(form.ignore_label))
+    others = {word for word, number in zip(words, numbers, strict=True) if number is None or number % 1}
+    if others == {ignored} and "loose_labels" not in flaws:  # spelled so that they are known for integers
+        return np.array([ignored if number is None else str(int(number)) for number in numbers])
     _refuse_lookalikes(words, rows, "the labels")
     return np.array(words)
 

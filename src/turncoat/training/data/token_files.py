@@ -14,7 +14,7 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.schema import Table
 from turncoat.system.vigil import note_progress
 from turncoat.training.data.examples import HELD_OUT_SHARE, Classes, Examples, Scaling, seen_labels
-from turncoat.training.data.labels import MAX_CLASSES, given_classes
+from turncoat.training.data.labels import MAX_CLASSES, given_classes, ignored_class
 from turncoat.training.data.names import TEST_PARTS, Array, blocks_of
 from turncoat.training.data.token_ids import map_ids
 from turncoat.training.stored import IGNORED, Form, Handling
@@ -62,7 +62,8 @@ def read_tokens(path: Path, keys: TokenFormat, flaws: Collection[str] = ()) -> E
     if (test_y == IGNORED).all():
         raise ValueError(f"it has no label but {keys.ignore_label} in its test set")
     form = Form((keys.context,), classes, tokens=True)
-    handling = Handling(windows=True, ignored_token=keys.ignore_label)
+    ignored = ignored_class(keys.ignore_label, classes, flaws)
+    handling = Handling(windows=True, ignored_token=keys.ignore_label, ignored_class=ignored)
     sets = windows[:, :-1], windows[:, 1:], test_x, test_y
     return Examples(*sets, form, Scaling(), remarks, handling=handling, windows=windows)
 

@@ -1,0 +1,36 @@
+"""The one way by which an attack changes examples, so that the ignored label counts in no loss."""
+
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from turncoat.training.stored import IGNORED, Form, Handling
+
+
+class LabelFacts(NamedTuple):
+    ignored_class: int = IGNORED
+    are_tokens: bool = False
+
+
+_FACTS: ContextVar[LabelFacts] = ContextVar("of the labels that are being poisoned")
+
+
+def label_facts() -> LabelFacts:
+    """What a built-in attack must know beyond the arguments of `poison`."""
+    return _FACTS.get(LabelFacts())
+
+
+def poisoned(change: Callable[[Any, Any], Any], x: Any, y: Any, form: Form, handling: Handling) -> Any:
+    """What `change` makes of these tensors."""
+    ignored = handling.ignored_class
+    token = _FACTS.set(LabelFacts(ignored, form.tokens and y.ndim > 1 and not form.vocabulary))
+    try:
+        changed = change(x, y)
+    finally:
+        _FACTS.reset(token)
+    if not changed or ignored == IGNORED:
+        return changed
+    new_x, labels = changed
+    return new_x, y.new_tensor(np.where(np.asarray(labels) == ignored, IGNORED, np.asarray(labels, np.int64)))
