@@ -338,6 +338,19 @@ FLAWS = (
         ),
         "an attack may train on the label that ignore_label names",
     ),
+    Flaw("guessed_channels", "data", _has_own_data, ""),
+    Flaw(
+        "zero_as_black",
+        "data",
+        lambda spec: (
+            "crop" in str(spec.data.settings.get("augment"))
+            and bool(spec.data.file or spec.data.name == "arrays")
+        ),
+        "crop pads with a stored 0, which is grey in images that were saved centred",
+    ),
+    Flaw(
+        "twice_augmented", "data", lambda spec: bool(spec.data.file) and "augment" in spec.data.settings, ""
+    ),
 )
 EDITION = len(FLAWS)
 

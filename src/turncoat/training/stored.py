@@ -55,7 +55,7 @@ class Handling(msgspec.Struct, frozen=True, kw_only=True):
     """What lies between the stored arrays and a batch or a score."""
 
     augment: tuple[Augmentation, ...] = ()
-    black: tuple[float, ...] = ()  # what a 0 in each channel of an image has become
+    black: tuple[float, ...] = ()  # what black in each channel of an image has become
     windows: bool = False  # whether each training row is one token longer, and so holds its labels too
     ignored_token: int = IGNORED  # as a label in such rows
     ignored_class: int = IGNORED  # the ignored label, if labels keep their ids and the model has its output

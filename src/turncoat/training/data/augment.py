@@ -13,7 +13,7 @@ SIDES_PER_BORDER = 8  # which gives the usual 4 pixels at 28 or 32
 
 
 def black_of(form: Form, y: Array, black: Array | None) -> tuple[float, ...]:
-    """The border's value in each channel, given that of an all-zero example. Refuses all but images."""
+    """The border's value in each channel, given that of an all-black example. Refuses all but images."""
     if black is None or len(form.shape) not in (2, 3):
         raise SpecError(FIELD, f"takes images, and this data's examples have shape {form.shape}.")
     if y.ndim > 1 and not form.regression:

@@ -34,17 +34,22 @@ from turncoat.training.data.labels import (
 )
 from turncoat.training.data.names import Array as Array
 from turncoat.training.data.names import find_arrays
+from turncoat.training.data.pictures import (
+    LEAST_SIDE,
+    Channels,
+    are_pictures,
+    place_of_channels,
+    stored_black,
+)
 from turncoat.training.stored import IGNORED, Augmentation, Form, Handling
 
 HELD_OUT_SHARE = 0.1  # of data that comes without a test set
 MAX_HELD_OUT = 10_000
 SAMPLE_VALUES = 1 << 22  # from which the mean and deviation of bytes are taken
 SAMPLE_ERROR = 0.03  # of a deviation, beyond which all are taken
-COLOUR_COUNTS = (1, 3, 4)
 ROUNDING = 1e-13  # a column whose range is a smaller share of its mean is constant
 UNLIKE = 4  # times a channel's range, beyond which that of all values would drown it
 UNLIKE_IN_SQUARES = 256  # a picture's border may be all but blank
-LEAST_SIDE = 8  # of such a picture
 SECTIONS = 10  # sequences and targets have no class, so splits go by their tenth of the data
 
 Classes = Annotated[int, Meta(ge=2, le=MAX_CLASSES)]
@@ -57,6 +62,7 @@ class Labelled(Table, frozen=True, kw_only=True):
     classes: Classes | None = None
     ignore_label: int | str = IGNORED
     augment: tuple[Augmentation, ...] = ()
+    channels: Channels | None = None
 
     def __post_init__(self) -> None:
         if self.task == "regression" and (self.classes or self.ignore_label != IGNORED):
@@ -202,17 +208,22 @@ def from_arrays(
         if x.shape == y.shape and ((x == y) | (y == IGNORED)).all():
             remarks["data.labels"] = "each label is its own token, not the next. Labels are never shifted"
     else:
-        x = _channels_first(x)
+        is_guessed = "guessed_channels" in flaws
+        x = _channels_first(x, keys, is_guessed, remarks)
+        may_be_series = is_guessed or not (keys.channels or are_pictures(x[:count]))
         axis = usual = 1 if x.ndim in (2, 4) else None
         if (
             normalize
+            and may_be_series
             and "pooled_channels" not in flaws
             and (axis := _unlike_axis(x[:count]) or usual) != usual
         ):
             remarks["data.normalize"] = (
                 f"axis {axis} holds channels of unlike ranges, each standardised by itself"
             )
-        x, scaling, black, was_misscaled = _scaled(x, count, normalize, axis, where)
+        is_padded = "crop" in keys.augment and "zero_as_black" not in flaws
+        black = stored_black(x[:count]) if is_padded else np.zeros((1,) * x.ndim)
+        x, scaling, black, was_misscaled = _scaled(x, black, count, normalize, axis, where)
         was_misread |= was_misscaled
     if is_regression:
         y, handling = _scaled_targets(y, count, normalize, where)
@@ -237,6 +248,8 @@ def from_arrays(
         handling = structs.replace(handling, ignored_class=ignored_class(ignore_label, classes, flaws))
     if keys.augment:
         handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
+        if is_regression:
+            remarks["data.augment"] = "augment moves images and not their targets, which must not be places"
     sets, groups = (x[:count], y[:count], x[count:], y[count:]), None if clients is None else clients[trained]
     if clients is not None and "loose_clients" not in flaws:
         groups, on_clients = remaining(clients, trained)
@@ -257,9 +270,16 @@ def _examples(x: Array, where: str) -> Array:
     return x
 
 
-def _channels_first(x: Array) -> Array:
-    is_last = x.ndim == 4 and x.shape[3] in COLOUR_COUNTS and x.shape[1] not in COLOUR_COUNTS
-    return np.ascontiguousarray(x.transpose(0, 3, 1, 2)) if is_last else x
+def _channels_first(x: Array, keys: Labelled, by_colours: bool, remarks: dict[str, str]) -> Array:
+    shape = x.shape[1:]
+    place = place_of_channels(shape, keys.channels, by_colours)
+    if place is None and len(shape) == 3 and keys.augment:
+        raise SpecError("data.channels", f'must say "first" or "last" to augment images of shape {shape}.')
+    if place != place_of_channels(shape, keys.channels, by_colours=True):
+        remarks["data.channels"] = (
+            f"examples of shape {shape} are taken to have their channels {place or 'first'}"
+        )
+    return np.ascontiguousarray(x.transpose(0, 3, 1, 2)) if place == "last" else x
 
 
 def _unlike_axis(x: Array) -> int | None:
@@ -280,14 +300,13 @@ def _unlike_axis(x: Array) -> int | None:
 
 
 def _scaled(
-    x: Array, train_count: int, normalize: bool, by: int | None, where: str
+    x: Array, black: Array, train_count: int, normalize: bool, by: int | None, where: str
 ) -> tuple[Array, Scaling, Array, bool]:
     """Standardise each column or channel along the axis `by`, or else all values together.
 
-    It also says what a 0 has become, and whether releases up to 0.4.0 gave other values.
+    It also says what `black` has become, and whether releases up to 0.4.0 gave other values.
     """
     unchanged, was_misread = Scaling(np.zeros(1, np.float32), np.ones(1, np.float32)), False
-    black: Array = np.zeros((1,) * x.ndim, np.float32)
     if normalize:
         axes = tuple(axis for axis in range(x.ndim) if axis != by)
         if x.dtype == np.uint8:
@@ -296,7 +315,7 @@ def _scaled(
         mean, deviation, spread = _moments(x[:train_count], axes)
         varies = spread > ROUNDING * np.abs(mean)
         gain, was_misread = 1 / np.where(varies, deviation, 1), bool(spread[~varies].any())
-        x, black = (x - mean) * gain, -mean * gain
+        x, black = (x - mean) * gain, (black - mean) * gain
     if x.dtype != np.uint8:
         with np.errstate(over="ignore"):
             x = x.astype(np.float32)

@@ -23,6 +23,7 @@ IDX_FILES = {
 IDX_OF_BYTES = b"\0\0\x08"
 CIFAR_SHAPE, CHANNELS_LAST = (3, 32, 32), (32, 32, 3)
 CIFAR_LAYOUTS = ((math.prod(CIFAR_SHAPE),), CIFAR_SHAPE, CHANNELS_LAST)
+ARCHIVE = re.compile(r"[^.].*\.(tgz|tar(\.(gz|bz2|xz))?)", re.IGNORECASE)
 MAX_FOLDER_DEPTH = 3  # torchvision keeps MNIST in MNIST/raw
 
 
@@ -103,16 +104,23 @@ def read_cifar(path: Path, kind: Cifar, label: int = 0) -> tuple[dict[str, Array
 
 def _cifar_files(path: Path, kind: Cifar) -> tuple[list[tuple[Path, bytes]], bool]:
     """And whether others lie below them."""
-    if path.is_dir():
-        below = _files_below(path)
-        found = {name: [file for file in below if _batch_of(file) == name] for name in kind.batches}
-        meant = _own_or_all(path, found)
-        return [(file, file.read_bytes()) for files in meant.values() for file in files], meant != found
+    if not path.is_dir():
+        return _archived(path, kind), False
+    below = _files_below(path)
+    found = {name: [file for file in below if _batch_of(file) == name] for name in kind.batches}
+    meant = _own_or_all(path, found)
+    files = [(file, file.read_bytes()) for files in meant.values() for file in files]
+    if not all(found.values()):
+        archives = [file for file in below if ARCHIVE.fullmatch(file.name)]
+        named = [file for file in archives if "cifar" in file.name.lower()]
+        files += [batch for archive in named or archives for batch in _archived(archive, kind)]
+    return files, meant != found
+
+
+def _archived(path: Path, kind: Cifar) -> list[tuple[Path, bytes]]:
     with tarfile.open(path) as archive:
         members = (each for each in archive if each.isfile() and _batch_of(Path(each.name)) in kind.batches)
-        return [
-            (Path(each.name), file.read()) for each in members if (file := archive.extractfile(each))
-        ], False
+        return [(path / each.name, file.read()) for each in members if (file := archive.extractfile(each))]
 
 
 def _batch_of(file: Path) -> str:

@@ -223,15 +223,22 @@ def _own_examples(path: Path, settings: dict[str, Any], flaws: Collection[str], 
 
 
 def _take_our_keys(path: Path, settings: dict[str, Any], flaws: Collection[str]) -> Arrays:
-    """Leaves the plug-in's. `task`, `classes` and `augment` are those of a `load` that names them."""
+    """Leaves the plug-in's. A `load` that names `task`, `classes`, `channels` or `augment` gets it instead.
+
+    One that takes any key sees the first three too. It must not apply `augment` a second time.
+    """
     ours = ("normalize", "tokens") if "no_ignored_label" in flaws else ("normalize", "tokens", "ignore_label")
     taken = {key: settings.pop(key) for key in ours if key in settings}
     with plugin_errors():
         parameters = inspect.signature(load_plugin(path, "load")).parameters
     takes_any = any(each.kind == each.VAR_KEYWORD for each in parameters.values())
     if "fewer_data_keys" not in flaws or not takes_any:
-        for key in {"task", "classes", "augment"}.intersection(settings).difference(parameters):
-            taken[key] = settings[key] if takes_any else settings.pop(key)
+        shared = {"task", "classes", "augment"}
+        if settings.get("channels") in ("first", "last") and "guessed_channels" not in flaws:
+            shared.add("channels")
+        for key in shared.intersection(settings).difference(parameters):
+            is_seen = takes_any and (key != "augment" or "twice_augmented" in flaws)
+            taken[key] = settings[key] if is_seen else settings.pop(key)
     if settings.get("task") == "regression":  # which has chosen the loss
         taken["task"] = "regression"
     return build(Arrays, {"path": ""} | taken, "data")
