@@ -149,13 +149,14 @@ def test_a_job_that_failed_on_all_machines_that_can_take_it_ends_after_a_minute(
 def test_a_machine_that_cannot_commit_loses_its_job_though_its_probes_pass(
     cluster, clock, monkeypatch, cannot_commit, sound, moves
 ):
-    lead = Lead(step=9, record_hash=b"", leader=3, status=Status("stalled", cannot_commit=cannot_commit))
+    lead = Lead(step=9, record_hash=b"", leader=3)
     monkeypatch.setattr(blocked_leaders, "Ledger", lambda *_: Mock(read=lambda: lead))
     monkeypatch.setattr(blocked_leaders, "survey", lambda _: dict.fromkeys(range(sound), Mock(reason="")))
     table, paces = table_of([RUNNING]), {"1": Pace(9, "stalled", silent_s=60)}
     table.last_steps, office = {"1": 9}, Scheduler(cluster, table, SimpleNamespace(index=0), None)
-    for _ in range(30):
+    for second in range(30):
         clock.now += 1
+        lead = replace(lead, status=Status("stalled", cannot_commit=cannot_commit and second % 9 < 6))
         office._blocked.look(RUNNING)
         office._mend(Outlook(cluster, table, [RUNNING], paces), [RUNNING], paces)
     assert bool(table.changes) == moves

@@ -36,16 +36,13 @@ class BlockedLeaders:
 
     def look(self, job: Job) -> None:
         """At a job that has stalled. It takes until the next look is due."""
-        found, old = None, self._blocks.get(job.id)
         with suppress(Unavailable), closing(Ledger(self._cluster, job.run)) as ledger:
-            lead, now = ledger.read(), time.monotonic()
-            if lead.status.cannot_commit and lead.leader is not None and self._keepers_work():
-                goes_on = old and old[:2] == (lead.leader, lead.step) and now - old.seen_at < FRESH_S
-                found = _Block(lead.leader, lead.step, old.since if old and goes_on else now, now)
-        if found:
-            self._blocks[job.id] = found
-        else:
-            self._blocks.pop(job.id, None)
+            lead, now, old = ledger.read(), time.monotonic(), self._blocks.get(job.id)
+            if lead.status.cannot_commit and lead.leader is not None:  # not so while it makes the step anew
+                goes_on = old and old[:2] == (lead.leader, lead.step) and self._keepers_work()
+                self._blocks[job.id] = _Block(
+                    lead.leader, lead.step, old.since if old and goes_on else now, now
+                )
         time.sleep(LOOK_EVERY_S)
 
     def lasting(self, now: float) -> list[tuple[str, int]]:
