@@ -16,6 +16,7 @@ from turncoat.report.contents import gather
 from turncoat.report.exports import export
 from turncoat.report.figures import heat_colours
 from turncoat.report.latex import latex_table
+from turncoat.report.own_files import RECORD_FILE
 from turncoat.report.page import render_report
 from turncoat.spec.flaws import EDITION
 
@@ -142,7 +143,31 @@ def test_an_export_removes_what_the_last_one_wrote_and_nothing_else(tmp_path):
         (out / name).touch()
     make_runs(tmp_path / "second", {"steps": 10}, {"steps": 15, "defense": MEAN})
     written = export([tmp_path / "second"], out)
-    assert {path for path in out.rglob("*") if path.is_file()} == {*written, *(out / name for name in own)}
+    assert {path for path in out.rglob("*") if path.is_file()} == {
+        *written,
+        *(out / name for name in (*own, RECORD_FILE)),
+    }
+
+
+def test_an_export_destroys_no_file_that_is_the_researchers_or_was_edited(tmp_path):
+    run, out = make_run(tmp_path / "run"), tmp_path / "out"
+    out.mkdir()
+    for name in ("runs.csv", "table.csv", "run1-accuracy.pdf"):
+        (out / name).write_text("mine")
+    export([run], out)
+    (out / "accuracy.svg").write_text("mine")
+    export([run], out)
+    kept = {
+        str(path.relative_to(out))
+        for path in out.rglob("*")
+        if path.is_file() and path.read_bytes() == b"mine"
+    }
+    assert kept == {"table.csv", "run1-accuracy.pdf", "replaced-1/runs.csv", "replaced-2/accuracy.svg"}
+    assert len(list(out.glob("replaced-*/*"))) == 2
+
+
+def test_nobody_is_listed_as_drawn_if_all_take_part(tmp_path):
+    assert Run(make_run(tmp_path)).metrics.drawn.isna().all()
 
 
 def test_the_tables_name_the_defense_and_the_variant_even_if_there_is_one_defense(tmp_path):

@@ -1,22 +1,18 @@
 """A report's numbers as CSV, LaTeX and TensorBoard events, and its figures as SVG and PDF."""
 
-import csv
-import re
+import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
-from itertools import islice
 from pathlib import Path
 
 from turncoat.report import tensorboard
-from turncoat.report.compare import MEASURES
-from turncoat.report.contents import PANELS, Contents, Drawing, gather
-from turncoat.report.curves import CHARTS
+from turncoat.report.contents import Contents, Drawing, gather
 from turncoat.report.figures import draw_heat_map, save, style
 from turncoat.report.labels import variant_label
 from turncoat.report.latex import latex_table
+from turncoat.report.own_files import move_in
 from turncoat.report.tables import grid_rows, run_rows, step_rows, to_csv, worst_rows
-from turncoat.results.files import TAKEN_NAMES, read_metrics
-from turncoat.system.files import write_atomically
+from turncoat.results.files import read_metrics
+from turncoat.system.files import PARTIAL_SUFFIX
 
 TENSORBOARD_FOLDER = "tensorboard"
 
@@ -25,13 +21,14 @@ def export(folders: Iterable[Path | str], out: Path) -> list[Path]:
     """Write the files into the folder `out`, and return their paths."""
     contents = gather(folders)
     out.mkdir(parents=True, exist_ok=True)
-    _clear(out)
-    written = []
-    with style():
+    names = []
+    with tempfile.TemporaryDirectory(PARTIAL_SUFFIX, ".export-", out) as draft, style():
         for name, data in _files(contents):
-            write_atomically(out / name, data, durable=False)
-            written.append(out / name)
-    return written + _write_events(contents, out / TENSORBOARD_FOLDER)
+            Path(draft, name).write_bytes(data)
+            names.append(name)
+        names = [*dict.fromkeys(names), *_write_events(contents, Path(draft))]
+        move_in(Path(draft), names, out)
+    return [out / name for name in names]
 
 
 def summary_files(contents: Contents) -> dict[str, bytes]:
@@ -41,36 +38,11 @@ def summary_files(contents: Contents) -> dict[str, bytes]:
     return {name: data for name, data in files.items() if data}
 
 
-def _clear(out: Path) -> None:
-    """Remove what an earlier export wrote. Which names that were depends on how many runs it had."""
-    try:
-        with (out / "runs.csv").open(newline="", encoding="utf-8", errors="replace") as file:
-            rows = list(islice(csv.reader(file), 3))
-    except FileNotFoundError:
-        return
-    metrics = [
-        name for row in rows[:1] for name in row if name not in TAKEN_NAMES and re.fullmatch(r"[\w-]+", name)
-    ]
-    charts = "|".join(["timeline", *(next(iter(chart.lines)) for chart in CHARTS), *metrics])
-    measures, panels = "|".join([*(each.name for each in MEASURES), *metrics]), "|".join([*PANELS, *metrics])
-    of_runs = rf"(run[0-9]+-){'?' if len(rows) <= 2 else ''}(steps\.csv|({charts})\.(svg|pdf))"
-    of_grids = rf"grid[0-9]*-(({measures})\.tex|(({measures})-map|({panels})-curves)\.(svg|pdf))"
-    for path in list(out.iterdir()):
-        if re.fullmatch(rf"{of_runs}|{of_grids}|(table|worst)\.csv", path.name):
-            path.unlink()
-
-
-def _write_events(contents: Contents, out: Path) -> list[Path]:
-    """Runs are numbered anew by each export, so those of an earlier one go."""
-    for stale in out.glob(f"*/{tensorboard.FILE_NAME}"):
-        stale.unlink()
-        with suppress(OSError):
-            stale.parent.rmdir()
-    written = []
+def _write_events(contents: Contents, out: Path) -> Iterator[str]:
     for number, (run, place) in enumerate(zip(contents.begun, contents.places, strict=False), 1):
         labels = [place.defense, place.attack, variant_label(place.variant), f"seed={run.spec.seed}"]
-        written.append(tensorboard.write_events(run, out / tensorboard.folder_name(number, labels)))
-    return written
+        folder = out / TENSORBOARD_FOLDER / tensorboard.folder_name(number, labels)
+        yield str(tensorboard.write_events(run, folder).relative_to(out))
 
 
 def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:

@@ -23,7 +23,8 @@ SUMMARY_COLUMNS = [
 
 def step_rows(metrics: Iterable[Metrics], columns: Sequence[Column]) -> Iterator[Row]:
     for line in metrics:
-        row = msgspec.structs.asdict(line)
+        fields = msgspec.structs.asdict(line).items()
+        row = {name: None if value is msgspec.UNSET else value for name, value in fields}
         del row["metrics"]
         row["convicted"] = [conviction.worker for conviction in line.convicted]
         yield {"step": line.step, **row} | {each.name: line.figures.get(each.name) for each in columns}

@@ -1,0 +1,52 @@
+"""Puts an export's files into a folder that may also hold the researcher's.
+
+A file is Turncoat's only while it has the hash that the last export recorded. No other is ever destroyed.
+"""
+
+import itertools
+import logging
+import os
+import shutil
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from turncoat.spec.frozen.index import digest_of
+from turncoat.system.files import write_atomically
+
+log = logging.getLogger(__name__)
+
+RECORD_FILE = ".turncoat-export.json"  # the hashes by name
+
+
+def move_in(draft: Path, names: Sequence[str], out: Path) -> None:
+    """Replace the last export in `out` by these files of `draft`."""
+    new = {name: digest_of(draft / name) for name in names}
+    for name, digest in [*_recorded(out).items(), *new.items()]:
+        if digest_of(out / name) == digest:
+            (out / name).unlink()
+            with suppress(OSError):
+                for folder in Path(name).parents[:-1]:
+                    (out / folder).rmdir()
+    if in_the_way := [name for name in names if os.path.lexists(out / name)]:
+        folders = (out / f"replaced-{number}" for number in itertools.count(1))
+        _move(out, in_the_way, aside := next(itertools.filterfalse(os.path.lexists, folders)))
+        log.warning("Files that were in the export's way, and may be yours, are now in %s.", aside)
+    write_atomically(out / RECORD_FILE, msgspec.json.encode(new) + b"\n", durable=False)
+    _move(draft, names, out)
+
+
+def _recorded(out: Path) -> dict[str, str]:
+    """None if the record is lost or damaged."""
+    with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        record = msgspec.json.decode((out / RECORD_FILE).read_bytes(), type=dict[str, str])
+        return {name: record[name] for name in record if (out / name).resolve().is_relative_to(out.resolve())}
+    return {}
+
+
+def _move(source: Path, names: Sequence[str], target: Path) -> None:
+    for name in names:
+        (target / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.move(source / name, target / name)
