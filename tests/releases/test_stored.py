@@ -1,6 +1,6 @@
 """Runs and queues that a release stored (see make.py) open whole in today's code.
 
-All but two of a release's runs compute their gradients natively, so they must verify on every processor.
+Most of a release's runs compute all their gradients natively, so they must verify on every processor.
 """
 
 import fcntl
@@ -22,8 +22,10 @@ from turncoat import Client, Run, Runs
 from turncoat.bundle.bundle import open_bundle
 from turncoat.ledger.local.moving import MOVING_NAME
 from turncoat.process.clean_process import CannotReproduce
+from turncoat.protocol.manifest import read_manifest
 from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError, spec_to_dict
+from turncoat.training.arithmetic import made_with
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 SINCE_0_4 = [archive for archive in ARCHIVES if archive.name >= "0.4.0"]
@@ -76,7 +78,14 @@ def assert_opens_whole(folder, summary):
     try:
         assert run.verify(range(1, summary["steps"] + 1))
     except CannotReproduce as refusal:  # raised only after every stored byte and the chain proved sound
-        assert uses_autograd(run.spec) and "probe gradient" in str(refusal)
+        assert has_foreign_root(folder) or (uses_autograd(run.spec) and "probe gradient" in str(refusal))
+
+
+def has_foreign_root(folder):
+    """PyTorch computes the root set's gradient, with kernels that it chooses by the processor's maker."""
+    manifest, _ = read_manifest(folder / "bundle")
+    is_other_maker = ("Intel" in manifest.made_with) != ("Intel" in made_with())
+    return manifest.spec.defense.name == "fltrust" and is_other_maker
 
 
 @pytest.mark.parametrize("part", range(PARTS))
@@ -95,8 +104,11 @@ def test_a_stored_plug_ins_true_input_verifies_without_the_step_before(tmp_path)
 @pytest.mark.parametrize("release", SINCE_0_4, indirect=True, ids=lambda archive: archive.name)
 def test_a_stored_simulation_goes_on_with_the_bits_of_its_release(release, part):
     for index, model in list(release.said["extended"].items())[part::PARTS]:
-        reached = extend(int(index), release.folder / "simulated" / index, release.folder)
-        assert reached == model, CASES[int(index)]
+        folder = release.folder / "simulated" / index
+        try:
+            assert extend(int(index), folder, release.folder) == model, CASES[int(index)]
+        except SpecError as refusal:
+            assert has_foreign_root(folder) and "cannot be resumed here" in str(refusal)
 
 
 def test_stored_runs_give_their_models_and_a_report(release):

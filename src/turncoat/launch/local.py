@@ -43,6 +43,7 @@ from turncoat.process.clean_process import CleanProcess
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError
 from turncoat.replay.branching import Fork, build_any_bundle, with_origin
+from turncoat.replay.unprobed import refuse_other_bits
 from turncoat.results.events import FILE_NAME as EVENTS_FILE
 from turncoat.results.files import (
     BUNDLE,
@@ -164,6 +165,7 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
         check_etcd(local_keepers(had), out.glob("machines/*"))
         signing_secret(out, manifest)  # refuses a run whose keys are elsewhere
         _check_not_torn(out, manifest.run)
+        refuse_other_bits(out, manifest)
         standing = standing_by(manifest.spec.flaws) if hosts < had else nullcontext()
         with standing as standby, passing_keys(out), closing(Claims()) as claims:
             refresh_local_cluster(out / CLUSTER_FILE, claims)

@@ -18,7 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from turncoat.bundle.bundle import plugin_files, plugins_of_steps
+from turncoat.bundle.bundle import plugin_files
 from turncoat.defenses import Combined, LocalPieces
 from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
@@ -32,12 +32,13 @@ from turncoat.process.fork_pool import Done, ForkPool, shared
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.manifest import SIMULATION, Manifest
 from turncoat.protocol.record import Admitted, Entry
+from turncoat.replay.unprobed import lacks_probes, was_made_elsewhere
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
 from turncoat.system.floats import make_usual
-from turncoat.training.arithmetic import VERSION, made_with, unlike
-from turncoat.training.probes import parts_to_probe, unlike_parts
+from turncoat.training.arithmetic import VERSION, unlike
+from turncoat.training.probes import unlike_parts
 from turncoat.training.state import advance_state, initial_state, state_rows
 from turncoat.training.stored import read_description
 from turncoat.training.task import Task
@@ -167,8 +168,7 @@ class Engine:
             raise CannotReproduce(
                 f"this machine's probe of {parts} differs. {unlike(manifest.made_with, gpu)}"
             )
-        is_unprobed = not manifest.probes and parts_to_probe(plugins_of_steps(self.spec, bundle), root_size)
-        if has_differed and is_unprobed and manifest.made_with not in ("", made_with(gpu)):
+        if has_differed and lacks_probes(manifest, bundle) and was_made_elsewhere(manifest, bundle):
             raise CannotReproduce(f"a step comes out otherwise here. {unlike(manifest.made_with, gpu)}")
 
     @functools.cached_property

@@ -20,6 +20,7 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.protocol.manifest import Manifest, flaws_in
 from turncoat.replay.branching import Fork, with_origin
+from turncoat.replay.unprobed import refuse_other_bits
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
 from turncoat.results.score import Scorer
 from turncoat.simulate.states import RUN_ID, conclude
@@ -82,6 +83,8 @@ def _ended_already(spec: Spec, base: Path, out: Path) -> Summary | None:
     if not (summary := final_summary(spec, manifest, out)):
         refuse_rotten(out / BUNDLE, manifest)
     check_sources(spec, base, out / BUNDLE)
+    if not summary:
+        refuse_other_bits(out, manifest)
     if (more_steps := spec.steps - manifest.spec.steps) > 0:
         check_extension(out, manifest.spec)
         check_simulation_room(msgspec.structs.replace(manifest.spec, steps=more_steps), manifest.size, 1, out)

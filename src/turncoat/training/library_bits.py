@@ -5,8 +5,8 @@ release. The sizes are odd, and on both sides of where kernels for small matrice
 """
 
 import math
-import random
 from collections.abc import Callable, Iterator
+from random import Random
 from typing import Any
 
 import numpy as np
@@ -26,7 +26,7 @@ def bits_of(library: str) -> bytes:
 
 
 def _python() -> Iterator[object]:
-    draws = random.Random(0)
+    draws = Random(0)
     values = [draws.uniform(0.01, 9) for _ in range(999)]
     yield sum(values), draws.gauss(), *draws.sample(values, 9)
     yield [[*map(getattr(math, name), values)] for name in (*FUNCTIONS, "erf")]
