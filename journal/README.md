@@ -14,6 +14,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [step-protocol](step-protocol.md) | Where does the protocol differ from the starting design, and why? |
 | [exchanges](exchanges.md) | Should pieces travel, or only their sums? |
 | [short-sums](short-sums.md) | Where do the bytes between machines go, and how few can they be? |
+| [probes](probes.md) | What must a machine reproduce before it computes for a run? |
+| [repeaters](repeaters.md) | How is an input caught that depends on its process? |
 | [step-speed](step-speed.md) | Where does a step's time go? |
 | [step-order](step-order.md) | In which order should a step's work get the cores, and how can that be measured? |
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |

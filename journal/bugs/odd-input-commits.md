@@ -13,7 +13,7 @@
   sources (clocks, `os.urandom`, threads) cannot see a race or unset memory in native code.
 - **Open:** a plug-in that is wrong twice alike, as one is that depends on its process. Any fixed set of computations is passed by code that is wrong
   in exactly those, so no check is complete. Computing each input in two processes would narrow it, which is what `audit.peers` equal to
-  the number of workers does, but that changes the experiment. tests/test_known_issues.py shows it.
+  the number of workers does, but that changes the experiment. tests/test_known_issues.py shows it. [Repeaters](../repeaters.md) have since closed the ordinary case.
 - **An attack's own `write_input`** was repeated only in a sample of its calls, and an odd one between those committed. Now each is, at twice its time.
   `test_an_odd_input_of_an_attack_ends_the_run_and_is_not_committed` shows it.
 - **`craft`, `learn` and an optimizer's `update`** were also repeated only in a sample. Several machines compare their results, but one machine and `simulate`

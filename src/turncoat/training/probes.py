@@ -12,7 +12,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from turncoat.spec.frozen.modules import _imports
+from turncoat.spec.frozen.modules import imports_among
 from turncoat.training.forked import in_fork
 from turncoat.training.library_bits import LIBRARIES, bits_of
 from turncoat.training.stored import Digests
@@ -30,7 +30,7 @@ def parts_to_probe(plugins: Iterable[Path], root_size: int) -> list[str]:
 
 
 def _may_reach_pytorch(text: bytes) -> bool:
-    imports = _imports(list(ast.walk(ast.parse(text))))
+    imports = imports_among(list(ast.walk(ast.parse(text))))
     is_open = any(level or name.partition(".")[0] not in WITHOUT_PYTORCH for level, name in imports)
     return is_open or bool(GETS_TENSORS.search(text))
 

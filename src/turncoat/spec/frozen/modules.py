@@ -30,7 +30,7 @@ def imported_by(
         with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
             nodes = list(ast.walk(ast.parse(Path(place).read_bytes() if place.endswith(".py") else "")))
             added.update(_may_be_added(nodes, Path(place), roots))
-            for level, name in _imports(nodes):
+            for level, name in imports_among(nodes):
                 if level:
                     files += filter(os.path.isfile, (f"{up}/__init__.py" for up in Path(place).parents))
                     files += _modules(map(str, Path(place).parents[level - 1 : level]), name)
@@ -43,7 +43,7 @@ def imported_by(
     return sorted(found)
 
 
-def _imports(nodes: list[ast.AST]) -> Iterator[tuple[int, str]]:
+def imports_among(nodes: list[ast.AST]) -> Iterator[tuple[int, str]]:
     for node in nodes:
         match node:
             case ast.Import(names):
