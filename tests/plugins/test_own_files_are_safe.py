@@ -12,11 +12,12 @@ import pytest
 
 import turncoat
 from tests.lab.small_runs import small_spec
-from tests.plugins.files import UNNOTED, write
+from tests.plugins.files import SOURCES, UNNOTED, write
 from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make, outcome
 from turncoat.bundle.bundle import build_bundle, check_spec
 from turncoat.bundle.held import contents_held
 from turncoat.process.clean_process import run_apart
+from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.simulate.command import simulate
 from turncoat.system.scratch import tidy
 
@@ -84,19 +85,22 @@ class Disk:
 
     def spec(self, tables):
         top = "\n".join([PRELUDE, *self.lines])
-        sources = {"model": MODEL.format(1), "defense": IN_A_STEP.format(1)}
+        sources = {"model": MODEL.format(1), "defense": IN_A_STEP.format(1), "data": SOURCES["data"]}
         plugins = {table: {"file": write(self.project, table, sources[table], top)} for table in tables}
         far = [file for file in self.files if not file.startswith(str(self.project))]
         return small_spec(self.project, steps=1, workers=4, files=far, **plugins)
 
 
-@pytest.mark.parametrize("table", ["model", "defense"])
+@pytest.mark.parametrize("table", ["model", "defense", "data"])
 def test_a_check_changes_nothing(tmp_path, flag, table):
     disk = Disk(tmp_path, flag.parent, IN_PYTHON | NATIVELY)
     spec = disk.spec([table])
     before = disk.state()
     check_spec(spec, disk.project)
-    run_apart(build_bundle, spec, disk.project, tmp_path / "run/bundle", "run", bytes(32))
+    if table == "data":  # whose call for a bundle is the run's own
+        assert run_apart(try_tasks, [spec], disk.project)
+    else:
+        run_apart(build_bundle, spec, disk.project, tmp_path / "run/bundle", "run", bytes(32))
     assert disk.state() == before
 
 

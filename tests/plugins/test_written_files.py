@@ -14,6 +14,9 @@ from tests.service.test_submitted_files import held
 from turncoat.bundle.bundle import build_bundle
 from turncoat.process.clean_process import run_apart
 from turncoat.results.evaluator import Evaluator
+from turncoat.simulate.batch import check_sweep
+from turncoat.spec import spec_to_dict
+from turncoat.spec.sweep import expand
 from turncoat.training.stored import INITIAL_MODEL, map_array
 
 DRAWS = """
@@ -88,3 +91,37 @@ def test_what_a_metric_saves_is_kept_only_when_it_first_scores(tmp_path):
         with closing(Evaluator(bundle, is_first)) as evaluator:
             evaluator.evaluate(map_array(bundle, INITIAL_MODEL))
         assert any(tmp_path.rglob("kept")) == is_first
+
+
+def test_each_fork_reads_back_what_it_wrote(tmp_path):
+    source = """
+import functools
+@functools.cache
+def saved(pid):
+    Path("draft").write_text(str(pid)), os.replace("draft", "moved"), torch.save(pid, HERE / "native")
+    return pid
+def is_own():
+    pid = saved(os.getpid())
+    return "moved" in os.listdir() and int(os.popen("cat moved").read()) == torch.load("native") == pid
+"""
+    finished(tmp_path, source + MODEL.format("1 / is_own()"), table="model", steps=3)
+    assert turncoat.Run(tmp_path / "run").verify([3])
+
+
+def test_a_download_lasts_and_a_run_goes_on_after_another_has_written_over_its_file(tmp_path):
+    unpacking = "os.makedirs('new', exist_ok=True); os.chdir('new'); open('got', 'a'); os.chdir(HERE)"
+    data = {"file": write(tmp_path, "e", DRAWS, HERE, unpacking), "normalize": False}
+    model = "K = 1 / int(open('k').read())" + MODEL.format("K")
+    finished(tmp_path, model, table="model", data=data)
+    assert (tmp_path / "new/got").exists()
+    [file] = make(tmp_path, {"k": "of another"})
+    finished(tmp_path, model, table="model", data=data, steps=2)
+    assert file.read_text() == "of another"
+
+
+def test_a_sweeps_check_gives_the_model_what_load_writes_and_the_folder_nothing(tmp_path):
+    model = {"file": write(tmp_path, "m", "K = 1 / int(open('k').read())" + MODEL.format("K"))}
+    spec = small_spec(tmp_path, model=model, data={"file": write(tmp_path, "e", DRAWS, HERE)})
+    cells = expand(spec_to_dict(spec) | {"sweep": {"workers": [4, 5]}}, tmp_path, ())
+    check_sweep(cells, tmp_path, tmp_path / "out")
+    assert not (tmp_path / "k").exists()

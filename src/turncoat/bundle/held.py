@@ -5,6 +5,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from turncoat.bundle.loaded import as_loaded
 from turncoat.spec.frozen.index import FOLDER, HUBS, digest_of, read_index
 from turncoat.spec.frozen.pinned import Pinned
 
@@ -39,6 +40,6 @@ def changed_file(bundle: Path, base: Path, table: str | None = None) -> str | No
         held = dict.fromkeys(filter(frozen.is_beside, frozen.absent), "") | held
     for place, digest in sorted(held.items()):
         now = os.path.normpath(base.resolve() / frozen.shown(place)) if frozen else place
-        if not place.startswith(f"{HUBS}/") and digest_of(now) not in (digest, None):
+        if not place.startswith(f"{HUBS}/") and digest_of(as_loaded(now)) not in (digest, None):
             return now
     return None

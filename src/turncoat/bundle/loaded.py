@@ -7,11 +7,12 @@ import stat
 import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
 from turncoat.spec.frozen.index import LOADER_FILE
 from turncoat.system.hangs import held_up
-from turncoat.system.scratch import written_in
+from turncoat.system.scratch import new_scratch, temporary_root, written_in
 
 MAX_BYTES = 256 << 20  # the smallest files first, since each process of a check copies them
 
@@ -48,6 +49,29 @@ def written_in_copy(watch: Path) -> dict[str, str]:
     if not (watch / LOADER_FILE).exists():
         return {}
     return written_in(Path(os.fsdecode((watch / LOADER_FILE).read_bytes())))
+
+
+@cache
+def shadow_of_checks() -> Path:
+    """Takes what data plug-ins write in this process's checks. One for all, so that their caches work."""
+    return new_scratch(temporary_root())[0]
+
+
+def written_in_shadow() -> dict[str, str]:
+    files = stamps(map(str, shadow_of_checks().rglob("*")))
+    return {file.removeprefix(str(shadow_of_checks())): file for file in files}
+
+
+def has_spared_a_file() -> bool:
+    """Whether a `load` has tried to change or remove one that exists. system/c/shadow.h leaves the mark."""
+    is_marked = (shadow_of_checks() / ".has-spared-a-file").exists()
+    return is_marked or any(map(os.path.lexists, written_in_shadow()))
+
+
+def as_loaded(place: str) -> str:
+    """Where that file is as a `load` would now leave it."""
+    is_kept = shadow_of_checks.cache_info().currsize and Path(f"{shadow_of_checks()}{place}").exists()
+    return f"{shadow_of_checks()}{place}" if is_kept else place
 
 
 def within_limit(files: dict[str, str]) -> dict[str, str]:

@@ -15,11 +15,20 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from turncoat.bundle.loaded import set_aside, stamps, turn_in, within_limit, written_in_copy
+from turncoat.bundle.loaded import (
+    has_spared_a_file,
+    set_aside,
+    shadow_of_checks,
+    stamps,
+    turn_in,
+    within_limit,
+    written_in_copy,
+    written_in_shadow,
+)
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, survey
 from turncoat.spec import PluginError, Spec, SpecError
-from turncoat.spec.frozen.boundary import SCRATCH, may_poison
+from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, may_poison
 from turncoat.spec.frozen.index import (
     FOLDER,
     HUBS,
@@ -35,6 +44,7 @@ from turncoat.spec.frozen.index import (
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import sandbox
 from turncoat.system.file_calls import LOOK, WRITE
+from turncoat.system.plugin_process import OURS
 from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy, written_in
 
 T = TypeVar("T")
@@ -53,6 +63,7 @@ class Watcher:
             str, tuple[int | None, int | None]
         ] = {}  # sizes and dates that a job's has replaced
         self._once_loaded: set[str] = set()
+        self._is_check = False  # whether a data plug-in's calls are only trials
         uploaded = read_index(base / UPLOADED)
         self._store = base.absolute() / UPLOADED if uploaded else None
         self.frozen = frozen = uploaded or survey(base, plugins, named)
@@ -87,6 +98,7 @@ class Watcher:
         watch = Watch(
             frozen=replace(frozen, plugins=plugins, files=files),
             loaded=self._loaded,
+            shadow=str(shadow_of_checks()) if self._is_check else "",
             store=str(self._store or ""),
             offered=[]
             if self._store or is_job
@@ -104,7 +116,9 @@ class Watcher:
         publish()
         if is_for_job or self._store or sandbox.MARK in os.environ:
             examples = load()
-            self._take_from_copy()
+            self._take(written_in_copy(self._folder))
+        elif self._is_check:
+            examples = self._load_in_shadow(load, publish)
         else:
             examples = self._load_in_place(load)
         self._once_loaded.update(self._loaded)
@@ -120,14 +134,36 @@ class Watcher:
                 table.pop(place) if value is None else table.update({place: value})
         self._loaded, self._covered = {}, {}
 
-    def _take_from_copy(self) -> None:
-        frozen, written = self.frozen, written_in_copy(self._folder)
+    def use_shadow(self) -> None:
+        """A sweep is checked in several blocks, of which only one may load the data."""
+        self._is_check = True
+        self._take(written_in_shadow())
+        self._once_loaded.update(self._loaded)
+
+    def _take(self, written: Mapping[str, str]) -> None:
+        frozen = self.frozen
         for place in sorted(written, key=lambda each: (each.count("/"), each))[:MAX_LISTED]:
             self._covered[place] = frozen.others.get(place), frozen.dates.get(place)
             found = os.stat(written[place])
             frozen.others[place], frozen.dates[place] = found.st_size, found.st_mtime_ns
         frozen.absent = [each for each in frozen.absent if each not in written]
-        self._loaded = within_limit({place: written[place] for place in self._covered})
+        self._loaded = {place: written[place] for place in self._covered}
+        if sandbox.MARK in os.environ:  # a job may make no links
+            self._loaded = within_limit(self._loaded)
+
+    def _load_in_shadow(self, load: Callable[[], T], publish: Callable[[], None]) -> T:
+        """Not every download can be unpacked there. So one that fails, and only adds files, is let out."""
+        try:
+            examples = load()
+        except PluginError:
+            if has_spared_a_file():
+                raise
+            shadow_of_checks.cache_clear()
+            self._is_check = False
+            publish()
+            return self._load_in_place(load)
+        self._take(written_in_shadow())
+        return examples
 
     def _load_in_place(self, load: Callable[[], T]) -> T:
         """If files change meanwhile, it is called again while no other is, as of a sweep's cells."""
@@ -266,6 +302,9 @@ def watching(
     before = {name: os.environ.get(name) for name in (*changes, *hub_caches())}
     try:
         watcher = Watcher(base, list(paths.values()), list(named), folder)
+        is_local = not (is_for_job or sandbox.MARK in os.environ) and OURS in os.environ
+        if is_local and not any(map(is_in_draft, paths)):
+            watcher.use_shadow()
         (publish := partial(watcher.publish, base, paths, readable, is_for_job))()
         around_data.append(partial(watcher.load, publish, is_for_job))
         for name, cache in hub_caches().items():

@@ -10,6 +10,7 @@ import mmap
 import os
 import resource
 import threading
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -48,7 +49,7 @@ class FileCalls:
 
         The sticky bit marks a file there that only stands in for one, and a folder that lacks no entry.
         """
-        self._root, self._pid = _joined([root]), 0
+        self._root, self._pid = root, 0
         limits = resource.getrlimit(_RLIMIT_LOCKS)
         folder, own = shadow or ("", [])
         paths = _joined([Path(root).parent, *unwatched]), _joined(absent)
@@ -63,7 +64,9 @@ class FileCalls:
         if self.is_watching and self._pid != (pid := os.getpid()):
             notes = os.memfd_create("turncoat-file-calls", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
             fcntl.fcntl(notes, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-            self._at, self._notes, self._pid = os.write(notes, self._root), notes, pid
+            of_fork = f"{self._root}/.forks/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
+            head = os.fsencode(f"{self._root}\0{of_fork}\0")
+            self._at, self._notes, self._pid = os.write(notes, head), notes, pid
             self._lock = threading.Lock()
             resource.setrlimit(_RLIMIT_LOCKS, (pid << 32 | notes, resource.RLIM_INFINITY))
 

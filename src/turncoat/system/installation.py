@@ -29,7 +29,7 @@ def is_installed(folder: str) -> bool:
     return _is_for_libraries(folder) or bool(_records(folder))
 
 
-def is_pythons(folder: str) -> bool:
+def _is_pythons(folder: str) -> bool:
     return Path(folder).is_relative_to(sysconfig.get_path("stdlib")) or Path(folder).match(
         "lib*/python3*.zip"
     )
@@ -38,7 +38,7 @@ def is_pythons(folder: str) -> bool:
 def _is_for_libraries(folder: str) -> bool:
     path = Path(folder)
     has_ours = any(os.access(path / name / "__init__.py", os.F_OK) for name in OUR_NEEDS)
-    return is_pythons(folder) or has_ours or any(part.endswith("-packages") for part in path.parts)
+    return _is_pythons(folder) or has_ours or any(part.endswith("-packages") for part in path.parts)
 
 
 def _records(folder: str) -> list[Path]:
@@ -55,10 +55,14 @@ def libraries_in(folder: str) -> list[str]:
     )
 
 
+def python_path() -> list[str]:
+    given = os.environ.get("PYTHONPATH")
+    return [*map(os.path.abspath, given.split(os.pathsep))] if given else []
+
+
 def own_folders() -> tuple[list[str], list[str]]:
     """The researcher's: those of PYTHONPATH, and those after the libraries, as of `pip install -e`."""
-    given = os.environ.get("PYTHONPATH")
-    early = [*map(os.path.abspath, given.split(os.pathsep))] if given else []
+    early = python_path()
     after = dropwhile(lambda each: not each.endswith("-packages"), _FIRST_PATH)
     late = [each for each in (*after, *map(os.path.dirname, _editable().values())) if each not in early]
     own = [each for each in (*early, *late) if each.startswith("/") and not _is_for_libraries(each)]

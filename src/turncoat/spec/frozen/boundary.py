@@ -87,6 +87,11 @@ def _is_replay(bundle: Path) -> bool:
     return not (_makes_steps(bundle) or sandbox.MARK in os.environ or bundle.name.endswith(PARTIAL_SUFFIX))
 
 
+def is_in_draft(plugin: Path) -> bool:
+    """Whether it lies in a bundle that is being built."""
+    return plugin.match(f"*{PARTIAL_SUFFIX}/{PLUGINS}/*/*")
+
+
 def may_poison(plugin: Path) -> bool:
     """Of one in a bundle. That call is made as the bundle is built, and is the run's own, not a check's."""
     return plugin.parent.name.startswith("attack.")
@@ -114,6 +119,8 @@ def bind(path: Path, role: Role = "model") -> None:
             place = watch.frozen.plugins[str(path)]
             _sources[path] = Source(place, _read(path), partial(enter, watch.frozen, "", place))
             _work_in(watch.frozen.folder)
+            if watch.shadow and _is_ours():
+                _divert(_shadow([], _downloads(), watch.frozen.folder, watch.shadow), is_replay=False)
         else:
             _bind_to(
                 _view_in_check(watch, path, role), path, bundle, role, watch.readable * (role == "model")
@@ -183,14 +190,13 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     shadow = None
     if not (sandbox.MARK in os.environ or (bundle and _makes_steps(bundle))):  # a job has its own sandbox
         drafts = []
-        if bundle and bundle.name.endswith(PARTIAL_SUFFIX):
+        if bundle and is_in_draft(path):
             drafts = [bundle] if role == "model" else [sandbox.ROOT] if may_poison(path) else []
-        downloads = [hugging_face_home(), *caches] if is_check else []
-        shadow = _shadow([Path(view.root).parent, *drafts], downloads, frozen.folder)
+        shadow = _shadow([Path(view.root).parent, *drafts], _downloads() if is_check else [], frozen.folder)
     if not view.watch(readable, is_replay, shadow).is_watching and shadow:
         divert_changes(shadow)
     if role == "model":  # a check's links lead to the researcher's files
-        keep_positions_apart((f"{view.root}/", *map(real_path, view.sources()[1:]), os.environ["TMPDIR"]))
+        keep_positions_apart((f"{view.root}/", *map(real_path, view.sources()[1:]), str(_temporary_folder())))
     import_from(view, unfrozen)
     sys.addaudithook(view.audit)
     redirect_reads(view.redirect)
@@ -209,11 +215,9 @@ def _bind_to_pins(path: Path, bundle: Path, role: Role) -> None:
     if role == "other":
         _shut_in(["/", bundle / PLUGINS, *pinned.folders], _runs_folder(bundle))
     if is_first and _is_replay(bundle):
-        shadow, nothing_held = _shadow(), str(new_scratch(temporary_root())[0])
-        if not FileCalls(nothing_held, ["/"], [], True, shadow).is_watching:
-            divert_changes(shadow)
+        _divert(_shadow(), is_replay=True)
     if is_first and sandbox.MARK in os.environ and _makes_steps(bundle):
-        pinned.refuse_others([*installation(), _temporary_root(), *_runs_folder(bundle)], _unpinned)
+        pinned.refuse_others([*installation(), _temporary_folder(), *_runs_folder(bundle)], _unpinned)
     if is_first:
         redirect_reads(pinned.redirect)
 
@@ -233,25 +237,39 @@ def _bundle_files(bundle: Path | None, role: Role) -> list[Path]:
 
 def _shut_in(needed: Iterable[str | Path], hidden: Iterable[str | Path]) -> tuple[str, ...]:
     """Returns all that can still be read, each with a final slash."""
-    readable = [*installation(), _temporary_root(), *map(Path, needed)]
+    os.environ["TMPDIR"] = str(_temporary_folder())
+    readable = [*installation(), _temporary_folder().parent, *map(Path, needed)]
     return tuple(f"{path}/" for path in sandbox.read_only(readable, [*map(Path, hidden), *secrets_folders()]))
 
 
-def _shadow(ours: Iterable[Path] = (), caches: Iterable[Path] = (), project: str = "") -> Shadow:
+def _shadow(
+    ours: Iterable[Path] = (), caches: Iterable[Path] = (), project: str = "", folder: str = ""
+) -> Shadow:
     """From now on this process can change only those, its temporary folder and the caches of compilers."""
-    folder = new_scratch(root := _temporary_root())[0]
+    root = _temporary_folder().parent
     kept = [
         each for each in (*caches, *compilers_caches()) if not Path(project).is_relative_to(each.resolve())
     ]
     devices = [*HARMLESS_DEVICES, *gpu_files(), *map(Path, NO_FILES)]
-    return Shadow(str(folder), sandbox.change_only([root, *ours, *kept, *devices]))
+    return Shadow(folder or str(new_scratch(root)[0]), sandbox.change_only([root, *ours, *kept, *devices]))
+
+
+def _downloads() -> list[Path]:
+    return [hugging_face_home(), *hub_caches().values()]
+
+
+def _divert(shadow: Shadow, is_replay: bool) -> None:
+    """For a process without a frozen copy."""
+    nothing_held = str(new_scratch(_temporary_folder().parent)[0])
+    if not FileCalls(nothing_held, ["/"], [], is_replay, shadow).is_watching:
+        divert_changes(shadow)
 
 
 @cache
-def _temporary_root() -> Path:
-    """In which this process now has a temporary folder of its own."""
-    tempfile.tempdir = os.environ["TMPDIR"] = str(new_scratch(root := temporary_root())[0])
-    return root
+def _temporary_folder() -> Path:
+    """This process's own, from now on."""
+    tempfile.tempdir = str(folder := new_scratch(temporary_root())[0])
+    return folder
 
 
 def _read(path: Path) -> bytes:

@@ -19,7 +19,7 @@ from turncoat.spec.frozen.redirection import real_stat
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
-from turncoat.system.installation import is_installed, is_pythons, libraries_in, own_folders
+from turncoat.system.installation import is_installed, libraries_in, own_folders, python_path
 
 LOADERS = (
     (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
@@ -28,7 +28,6 @@ LOADERS = (
 )
 
 _entered: dict[str, list[str]] = {}  # the places of this process's plug-ins, by their root
-_early: list[str] = []  # their folders
 
 
 def enter(frozen: Frozen, root: str, place: str) -> str:
@@ -38,12 +37,11 @@ def enter(frozen: Frozen, root: str, place: str) -> str:
             _refuse_clash(frozen, root, other, place)
         entered.append(place)
         early = [root + folder for folder in frozen.roots(place) if folder not in frozen.late_path]
-        rest = [each for each in sys.path if each not in early]
-        pythons = [each for each in rest if is_pythons(each) and not each.endswith("-packages")]
-        sys.path[:] = dict.fromkeys(
-            [*pythons, *_early, *early, *rest, *(root + it for it in frozen.late_path)]
-        )
-        _early.extend(early)
+        given = [each for each in sys.path if each in python_path() and each not in early]
+        rest = [each for each in sys.path if each not in (*early, *given)]
+        at = next((at for at, each in enumerate(rest) if each.endswith("-packages")), len(rest))
+        late = [root + folder for folder in frozen.late_path]
+        sys.path[:] = dict.fromkeys([*rest[:at], *early, *given, *rest[at:], *late])
     return _package(root, Path(root + place).parent, *(root + each for each in frozen.roots(place)))
 
 

@@ -85,6 +85,7 @@ class Watch(Struct, kw_only=True):
     scratch: str = ""  # a job's own, since jobs share the temporary folders
     readable: list[str] = []  # by Turncoat's own code in a model's process
     loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
+    shadow: str = ""  # where a data plug-in's changes go, if it works in the researcher's folder
     is_for_job: bool = False
 
 

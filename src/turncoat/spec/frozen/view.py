@@ -112,7 +112,8 @@ class FrozenCopy:
     def _put(self, place: str) -> None:
         copy, mode = self.root + place, 0o700 if place in self.frozen.programs else 0o600
         if place in self.loaded:
-            shutil.copyfile(self.loaded[place], copy)
+            is_tried = self.loaded[place].endswith(place) and not self._is_job  # and so is never stored
+            (os.symlink if is_tried else shutil.copyfile)(self.loaded[place], copy)
         elif self._store and (digest := self.frozen.files.get(place)):
             try:
                 shutil.copyfile(self._store / digest, copy)

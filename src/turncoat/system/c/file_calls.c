@@ -24,10 +24,11 @@
 
 #include "asked.h"
 #include "shadow.h"
+#include "forks.h"
 
 static sem_t is_filtered;
 
-/* The notes that the caller's limit on locks leads to. They begin with the root of its copy. */
+/* The notes that the caller's limit on locks leads to. They begin with its copy's root and its own folder. */
 static int open_notes(char *root) {
     struct rlimit mark;
     char link[64];
@@ -46,22 +47,6 @@ static bool is_written(const char *path, bool writes) {
     while (*path) hash = hash * 1000003 + *path++;
     if (writes) hashes[hash % 4093] = hash;
     return hashes[hash % 4093] == hash;
-}
-
-/* Make the call on that file instead. */
-static int serve(const Call *call, const char *file, int flags, struct stat *found) {
-    struct statx more;
-    switch (call->kind) {
-    case OPEN: /* a link gets the caller nothing that only this process may read, such as the manifest */
-        file = resolved(file);
-        bool is_ours = is_within(file, unwatched) || (*shadow && is_within(file, shadow));
-        if (!is_ours && is_among(file, unwatched) && !is_among("/", unwatched)) return -EACCES;
-        return hand_over(file, flags | O_NOFOLLOW, 0600);
-    case ACCESS: return access(file, flags & X_OK) ? -errno : 0;
-    case STAT: return put_result(call->name.path + 1, found, sizeof *found);
-    case STATX: return statx(AT_FDCWD, file, 0, STATX_BASIC_STATS, &more) ? -errno : put_result(4, &more, sizeof more);
-    }
-    return GO_ON;
 }
 
 /* Returns `answer`, unless the note cannot be made. */
@@ -145,6 +130,9 @@ static int answer_asked(void) {
         answer = use != READ ? 0 : notes < 0 ? -EACCES : noted(notes, READ, true, path, -EACCES);
     }
     if (notes >= 0) close(notes);
+    const char *of_fork = root + strlen(root) + 1;
+    if (answer == GO_ON && notes >= 0 && of_fork < root + PATH_MAX && *of_fork && use != LIST)
+        answer = answer_fork(call, path, flags, root, of_fork);
     if (answer != GO_ON || !*shadow) return answer;
     if (use == WRITE || (kind == OPEN && use == READ && flags & CHANGING)) return divert(call, path);
     return is_in_shadow(path, kept, &found) ? serve(call, kept, flags, &found) : GO_ON;

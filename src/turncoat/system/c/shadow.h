@@ -15,6 +15,22 @@ static bool is_stand_in(const struct stat *found) {
     return S_ISREG(found->st_mode) && found->st_mode & S_ISVTX;
 }
 
+/* Make the call on that file instead. */
+static int serve(const Call *call, const char *file, int flags, struct stat *found) {
+    struct statx more;
+    switch (call->kind) {
+    case OPEN: /* a link gets the caller nothing that only this process may read, such as the manifest */
+        file = resolved(file);
+        bool is_ours = is_within(file, unwatched) || (*shadow && is_within(file, shadow));
+        if (!is_ours && is_among(file, unwatched) && !is_among("/", unwatched)) return -EACCES;
+        return hand_over(file, flags | O_NOFOLLOW, 0600);
+    case ACCESS: return access(file, flags & X_OK) ? -errno : 0;
+    case STAT: return put_result(call->name.path + 1, found, sizeof *found);
+    case STATX: return statx(AT_FDCWD, file, 0, STATX_BASIC_STATS, &more) ? -errno : put_result(4, &more, sizeof more);
+    }
+    return GO_ON;
+}
+
 /* Of a resolved path. A pipe or a file in memory lies in nobody's folder. */
 static bool is_own(const char *real) {
     return *real && (*real != '/' || !strncmp(real, "/memfd:", 7) || is_among(real, own));
@@ -39,8 +55,8 @@ static bool is_checks_link(const char *link, Path target) {
     return is_within(link, unwatched) && !strcmp(link + strlen(link) - strlen(target), target);
 }
 
-static void make_folders(Path path) {
-    for (char *end = path + strlen(shadow); (end = strchr(end + 1, '/')) && end[1]; *end = '/') {
+static void make_folders(Path path, const char *below) {
+    for (char *end = path + strlen(below); (end = strchr(end + 1, '/')) && end[1]; *end = '/') {
         *end = 0;
         mkdir(path, 0700);
     }
@@ -94,8 +110,10 @@ static int move_aside(Path path, int needs) {
         if (needs & FOLLOWS && is_own(resolved(path))) return answer;
         if (!is_own(place)) {
             join(other, is_among(path, own) ? place : path, "", "");
+            if (!stat(other, &found) && !S_ISDIR(found.st_mode) && join(path, shadow, "/.has-spared-a-file", ""))
+                mkdir(path, 0700);
             if (!join(path, shadow, other, "")) return -ENAMETOOLONG;
-            make_folders(path);
+            make_folders(path, shadow);
             answer = needs & NEEDS_FILE && lstat(path, &found) ? copy_up(other, path, needs & NEEDS_CONTENTS) : 0;
             if (answer) return answer;
             continue;
