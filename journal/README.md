@@ -58,6 +58,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [own-modes](own-modes.md) | Which processes load a model, and what do its first lines reach? |
 | [frozen-folder](frozen-folder.md) | Which files does a plug-in see? |
 | [file-calls](file-calls.md) | Who sees a look at a far file, or a native read? |
+| [shadow-folder](shadow-folder.md) | How are a researcher's files kept from a check or a replay? |
+| [authors-task](authors-task.md) | How does a node know that it builds the author's task? |
 | [plugin-processes](plugin-processes.md) | Where do a defense, an attack and an optimizer run, and how are they called? |
 | [audit-key](audit-key.md) | How is the draw hidden from an attack that knows the spec, and still repeatable? |
 | [attack-tuning](attack-tuning.md) | How does an attack find its strength against a defense? |

@@ -5,6 +5,7 @@ import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -21,10 +22,10 @@ from turncoat.queue.submission import pack
 from turncoat.server.http import checking, wire
 
 HANGS = """
-import pathlib, time
+import time
 
 def load(path):
-    pathlib.Path({begun!r}).touch()
+    print("begun", flush=True)
     time.sleep(3600)
 """
 
@@ -43,7 +44,7 @@ def test_a_place_is_given_up_only_if_its_client_has_gone_and_another_waits():
     again.join()
 
 
-def test_a_hanging_check_without_a_client_is_killed_for_the_next(tmp_path, monkeypatch):
+def test_a_hanging_check_without_a_client_is_killed_for_the_next(tmp_path, monkeypatch, capfd):
     monkeypatch.setattr(places_module, "PLACES", 1)
     builder = BundleBuilder()
 
@@ -54,10 +55,8 @@ def test_a_hanging_check_without_a_client_is_killed_for_the_next(tmp_path, monke
         return builder.check(package, tmp_path / name, asker)
 
     with ThreadPoolExecutor(1) as threads:
-        hanging = threads.submit(
-            check, "hangs", HANGS.format(begun=str(tmp_path / "begun")), Asker("ann", lambda: True)
-        )
-        eventually((tmp_path / "begun").exists)
+        hanging = threads.submit(check, "hangs", HANGS, Asker("ann", lambda: True))
+        eventually(lambda: "begun" in Path("/proc/self/fd/1").read_text())
         assert check("sound", "import numpy\ndef load(path): return dict(numpy.load(path))", Asker("bob"))
         with pytest.raises(Killed):
             hanging.result()
