@@ -16,6 +16,7 @@ from turncoat.exchange.mesh import Mesh
 from turncoat.host import real_ports
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.network import parcels
+from turncoat.protocol.record import decode_record
 
 done, turn = set(), threading.Semaphore(0)
 
@@ -55,7 +56,13 @@ def pack_rows(values, like, sound=parcels.pack_rows):
 def put(self, keeper, request, parts, *more, sound=Ledger._put):
     return sound(self, keeper, request, flipped(type(request).__name__, parts), *more)
 
-real_ports.RealPorts.adopt, parcels.pack_rows, Ledger._put = adopt, pack_rows, put
+def put_step(self, keeper, files, is_ahead=False, sound=Ledger.put_step):
+    # By itself a host sends an aggregate ahead only if the keeper happens to be free.
+    shape = 8, memoryview(files.aggregate).nbytes // 4 // 8
+    self.put_aggregate(keeper, decode_record(files.record).step, files.aggregate, shape)
+    return sound(self, keeper, files, is_ahead)
+
+real_ports.RealPorts.adopt, parcels.pack_rows, Ledger._put, Ledger.put_step = adopt, pack_rows, put, put_step
 Mesh.send_bulk, Mesh.send_background = sending(Mesh.send_bulk), sending(Mesh.send_background)
 """
 ALWAYS = {"Part", "join", "Lent", "PutStep", "PutAggregate"}
