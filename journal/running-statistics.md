@@ -24,12 +24,22 @@ each copy of an input holds them as float32, five times an 8-bit input for one s
 
 ## How they are combined
 
-Attackers can be almost half of a seal, so a mean that trims a third would not hold. The median does.
+A layer moves by the mean of the changes of those who passed it, without the reports that lie beyond a wide reach of the median.
+Up to 0.6.0 it was the median itself, which loses whatever under half of the batches hold: a rare feature's variance, or a whole layer.
 
-The fear was that a median of small, skewed batches scores worse than their mean. It did not. This is a `resnet` of depth 8 on Fashion-MNIST with 8 workers,
+| Option | Why not |
+| --- | --- |
+| The median, or a trimmed mean | Both drop the one batch in which a rare feature occurs |
+| A reach in units of the channel's own spread | That spread is 0 for a rare feature. So the layer's largest counts, and at least 1 |
+| A reach in units of the running variance | Attackers would widen it with each step |
+| Clipping far reports | A wild report would then spoil the score. Left out, it does nothing |
+
+The reach admits a rare feature of size 1,000 in batches of 8. It is wide because a poisoned shard and an odd honest client look alike, and a clean run must be right.
+
+The median had seemed safe on dense features. This is a `resnet` of depth 8 on Fashion-MNIST with 8 workers,
 batches of 16 and 150 steps, on one seed. The last two columns measure the statistics anew on the final weights, over 20 steps' batches.
 
-| Dirichlet's alpha | The run's median | Mean of the workers' | Of the pooled batches |
+| Dirichlet's alpha | Median | Mean of the workers' | Of the pooled batches |
 | --- | --- | --- | --- |
 | 0.1 | 65.6% | 65.3% | 65.2% |
 | 100 | 71.8% | 72.0% | 71.9% |
@@ -39,13 +49,14 @@ So a report begins with a mark, and an input without one has no say.
 
 ## Limits
 
-A step in which half of the reports are false can set the statistics to anything. They then return at BatchNorm's own rate: 3·10³⁸ takes 840 steps.
-No built-in attack forges a report.
+Reports cannot be forged, whatever the audits: lab/screen.py clears any that no pass through the step's model has measured.
+What is left is a true pass on poisoned data.
 
-With partial participation a draw can be such a step. If a third of many workers attack, half or more of a draw do so in 41% of the steps
-for 4 drawn, 21% for 10, and 4% for 32. With the default audits no forged report commits then: all inputs of up to 16 are recomputed, and in a larger draw
-16 spot checks miss a forging half less than once in 65,000 times. What is left is a run that turns the audits or their effect off, to measure a
-defense alone. No rule on the reports is sound there, so the median stays.
+- A minority can move a mean by up to 200 spreads in a step, and a variance by 40,000. The median kept both within the honest range.
+- An honest batch beyond that reach is left out for that layer, without a note. It takes a rare feature in the thousands, in a layer whose other channels are small.
+- If about half of the workers pass a layer, the spread grows with the running value. The bound is then on each step, and not on their sum.
+- A draw of which half is poisoned can set the statistics to anything, and 3·10³⁸ takes 840 steps to fade. If a third of many workers attack, they hold half of
+  41% of draws of 4, 21% of 10, and 4% of 32. No rule on the reports is sound there.
 
 | Option (none built) | Why not |
 | --- | --- |

@@ -3,17 +3,19 @@
 import copy
 import runpy
 from itertools import count
+from operator import methodcaller
 
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
+from torch import nn
 from torch.nn import functional
 
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.training.bundles import make_spec, make_task, new_input
-from turncoat.host.aggregation.statistics import next_statistics
+from turncoat.host.aggregation.statistics import VARIANCE_REACH, next_statistics
 from turncoat.kernels.examine import examine
 from turncoat.protocol.participation import line
 from turncoat.spec import SpecError, spec_to_dict
@@ -21,6 +23,7 @@ from turncoat.spec.layout import Layout
 from turncoat.spec.schema import ModelSpec
 from turncoat.training.models import build_model, built_in_size
 from turncoat.training.prepare import check_task
+from turncoat.training.statistics import Statistics
 from turncoat.training.stored import Form
 from turncoat.training.task import Task
 
@@ -47,17 +50,36 @@ class attack(Attack):
         job.task.layout.report(job.out)[1:] = [-1e30, 3e38, float("nan"), -5][job.worker]
         return loss
 """
+FORGER = WRECKER.replace('[-1e30, 3e38, float("nan"), -5][job.worker]', "7")
+PULL = """
+import numpy as np
+from turncoat.kernels.codec import encode_input
+from turncoat.lab.attacks import Attack
+
+class attack(Attack):
+    def write_input(self, job, turn):
+        vector = job.model * np.float32(10 / np.linalg.norm(job.model))
+        vector[job.task.layout.size :] = 1
+        encode_input(job.task.layout, vector, job.out, turn.seed)
+        return 0.0
+"""
 
 
 @pytest.fixture
 def base(tmp_path):
-    for name, text in {"model": MODEL, "own": OWN_SGD, "wrecker": WRECKER}.items():
+    for name, text in {
+        "model": MODEL,
+        "own": OWN_SGD,
+        "wrecker": WRECKER,
+        "pull": PULL,
+        "forger": FORGER,
+    }.items():
         (tmp_path / f"{name}.py").write_text(text)
     return tmp_path
 
 
 @pytest.mark.parametrize(("local_steps", "optimizer"), [(1, {"file": "own.py"}), (3, {})])
-def test_a_run_and_its_branch_have_the_median_of_the_workers_statistics(base, local_steps, optimizer):
+def test_a_run_and_its_branch_have_the_mean_of_the_workers_statistics(base, local_steps, optimizer):
     tables = {
         "workers": 4,
         "steps": 3,
@@ -84,9 +106,7 @@ def test_a_run_and_its_branch_have_the_median_of_the_workers_statistics(base, lo
         for name, value in model.state_dict().items():
             ends = torch.stack([local.state_dict()[name].float() for local in workers])
             is_buffer = name in dict(model.named_buffers())
-            value.copy_(
-                ends.quantile(0.5, dim=0) if is_buffer else ends.mean(0) - 0.025 * local_steps * value
-            )
+            value.copy_(ends.mean(0) if is_buffer else ends.mean(0) - 0.025 * local_steps * value)
     torch.testing.assert_close(run.state_dict(), dict(model.state_dict()))
     tests = {name: torch.from_numpy(array) for name, array in np.load(base / "data.npz").items()}
     loss = functional.cross_entropy(model.eval()(tests["test_x"]), tests["test_y"])
@@ -132,6 +152,75 @@ def test_a_minority_keeps_each_statistic_within_the_honest_range_and_an_empty_re
     values = np.frombuffer(section, np.float32)
     assert ((1 + honest.min(0) <= values) & (values <= 1 + honest.max(0))).all()
     assert [section] == list(next_statistics(layout, state, inputs[8::-1], None).values())
+
+
+def combined(module, passes, forged=()):
+    """The module's statistics after a step in which each worker makes one of these passes, and PyTorch's."""
+    statistics, ends = Statistics(module), []
+    for run in passes:
+        run(local := copy.deepcopy(module))
+        ends.append(Statistics(local).values())
+    layout = Layout(4, 10, statistics=statistics.size, norms=statistics.norms)
+    changes = [*(ends - statistics.values()), *(np.full(statistics.size, each) for each in forged)]
+    state = np.zeros((2, layout.padded), np.float32)
+    inputs = np.zeros((len(changes) + 1, layout.input_bytes), np.uint8)
+    statistics.within(state[1])[:] = statistics.values()
+    for data, change in zip(inputs, changes, strict=False):
+        layout.report(data)[:] = [1, *change]
+    [section] = next_statistics(layout, state, inputs, None).values()
+    assert [section] == list(next_statistics(layout, state, inputs[::-1], None).values())
+    return np.frombuffer(section, np.float32), np.array(ends)
+
+
+@pytest.mark.parametrize("forged", [(), [3e38] * 7, [-1e6, 1e6, np.nan, np.inf]])
+@pytest.mark.parametrize(("rare", "usual"), [(1, 0), (1000, 1), (1e5, 1e4)])
+def test_a_feature_that_one_worker_meets_counts_as_in_pytorch_and_wild_reports_do_not(rare, usual, forged):
+    batches = usual * torch.randn(16, 8, 3, generator=torch.Generator().manual_seed(0))
+    batches[:, :, 0] = 0
+    batches[5, 0, 0] = rare
+    forged = [each * max(1, usual) ** 2 if abs(each) < 1e7 else each for each in forged]
+    got, ends = combined(nn.BatchNorm1d(3), [methodcaller("forward", x) for x in batches], forged)
+    np.testing.assert_allclose(got, ends.mean(0), rtol=1e-5)
+
+
+def test_a_layer_moves_by_the_mean_of_the_few_who_pass_it_but_not_without_bound():
+    batches = 5 + torch.randn(8, 8, 3, generator=torch.Generator().manual_seed(0))
+    passes = [lambda layers, k=k: layers[k // 6](batches[k]) for k in range(8)]
+    layers = nn.ModuleList(nn.BatchNorm1d(3) for _ in range(3))
+    got, ends = combined(layers, passes)
+    np.testing.assert_allclose(got, [*ends[:6, :7].mean(0), *ends[6:, 7:].mean(0)], rtol=1e-5)
+    batches[6:] *= 1e15
+    assert abs(combined(layers, passes)[0]).max() <= 1 + VARIANCE_REACH
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_an_attack_neither_sees_statistics_in_the_model_nor_sends_padding(base, encoding):
+    tables = {"model": {"file": "model.py"}, "workers": 4, "steps": 3, "defense": {"name": "mean"}}
+    tables |= {"exchange": {"encoding": encoding}, "audit": {"expel": False}}
+    folder, _ = simulated(base, **tables, attack=[{"file": "pull.py", "ids": [0]}])
+    run = turncoat.Run(folder)
+    model = runpy.run_path(base / "model.py")["build"]((40,), 3)
+    model.load_state_dict(run.state_dict(2))
+    weights, sent = nn.utils.parameters_to_vector(model.parameters()).detach(), run.inputs(3)
+    torch.testing.assert_close(sent[0], 10 * weights / weights.norm(), rtol=0, atol=0.01)
+    rows = torch.stack([sent[worker] for worker in range(4)])
+    distance = (rows.mean(0) - rows[1:].mean(0)).norm().item()
+    assert run.metrics.distance[3] == pytest.approx(distance, rel=0.01)
+
+
+@pytest.mark.parametrize("attack", [{"name": "rush"}, {"file": "forger.py"}])
+def test_half_of_the_inputs_have_no_say_without_a_pass_even_without_audits(base, attack):
+    audit = {"expel": False, "peers": 0, "spot": 0, "outliers": 0}
+    tables = {"model": {"file": "model.py"}, "workers": 4, "steps": 2, "audit": audit}
+    folder, _ = simulated(base, **tables, attack=[attack | {"ids": [0, 1], "from_step": 2}])
+    run, task, ends = turncoat.Run(folder), Task(folder / "bundle"), []
+    model = runpy.run_path(base / "model.py")["build"]((40,), 3)
+    for worker in (2, 3):
+        model.load_state_dict(run.state_dict(1))
+        model(torch.from_numpy(task.batch(2, worker)[0]))
+        ends.append(Statistics(model).values())
+    model.load_state_dict(run.state_dict(2))
+    np.testing.assert_allclose(Statistics(model).values(), np.mean(ends, 0), atol=1e-5)
 
 
 def test_an_inputs_digest_covers_every_byte_of_its_report(tmp_path):

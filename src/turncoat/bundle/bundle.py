@@ -319,6 +319,7 @@ def _write_manifest(
         spec=spec,
         size=task.size,
         statistics=read_description(folder).statistics,
+        norms=read_description(folder).norms,
         arithmetic=1 if "term_sums" in spec.flaws else VERSION,
         probe=task.probe,
         model=hash_of(initial_state(spec, folder)[1]),

@@ -12,6 +12,7 @@ from turncoat.lab.attacks.noise import normal
 from turncoat.lab.plugin import worker_calls
 from turncoat.lab.plugin.guard import Guard
 from turncoat.lab.roster import Coalition, Crafting, Roster, StrikePlan
+from turncoat.lab.screen import Screen
 from turncoat.lab.witness import Witness
 from turncoat.protocol.statements import Kind, hash_of
 from turncoat.spec import PluginError
@@ -107,17 +108,22 @@ class Attacker(Conduct):
         return coalition, next((each for each in plan.craftings if each.coalition is coalition), None)
 
     def _write_by_plug_in(self, guard: Guard, job: InputJob, turn: Turn) -> float | None:
+        screen = None if "loose_statistics" in turn.flaws else Screen(job)
+        job = screen.job() if screen else job
+
+        def write(job: InputJob, anew: bool = False) -> bool:
+            if (has_written := worker_calls.write_input(guard, job, turn, anew)) and screen:
+                screen.clean(job.out)
+            return has_written
+
         witness = Witness(job, self._roster.spec.optimizer.worker_momentum)
-        if not worker_calls.write_input(guard, replace(job, task=cast(Any, witness)), turn):
+        if not write(replace(job, task=cast(Any, witness))):
             guard.said(None)
             return None
         is_own = worker_calls.has_own_input(guard)
         told_truth = is_own and witness.finds_truth()
         if guard.is_due(told_truth):
-            guard.repeat(
-                lambda anew: worker_calls.write_input(guard, job, turn, anew) and hash_of(job.out),
-                hash_of(job.out),
-            )
+            guard.repeat(lambda anew: write(job, anew) and hash_of(job.out), hash_of(job.out))
         return TOLD_TRUTH if told_truth else NO_LOSS
 
     def _write_draft(self, job: InputJob) -> float:

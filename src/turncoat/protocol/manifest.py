@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from turncoat.protocol.statements import Hash, hash_of
 from turncoat.spec.flaws import EDITION, as_of
-from turncoat.spec.layout import FEW_STRIPES, Layout, layout_of
+from turncoat.spec.layout import FEW_STRIPES, Layout, Norm, layout_of
 from turncoat.spec.schema import MAX_STEPS, Column, Spec
 
 FORMAT = 1
@@ -39,6 +39,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     trunk_seeds: list[int] = []  # the `seeds` of that origin
     examples: str = ""  # which examples a data plug-in gives, whatever the run's seed
     statistics: int = 0  # the model's running ones
+    norms: tuple[Norm, ...] = ()  # the layers that have them
     columns: list[Column] = []  # of its metrics
     probes: dict[str, Hash] = {}  # of all else that a machine must reproduce (training/probes.py)
 
@@ -49,7 +50,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def layout(self) -> Layout:
-        return layout_of(self.spec, self.size, self.most_stripes, self.statistics)
+        return layout_of(self.spec, self.size, self.most_stripes, self.statistics, self.norms)
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self, order="sorted")) + b"\n"

@@ -128,6 +128,11 @@ def _takes_short_cuts(spec: Spec) -> bool:
     return may_be_sliced and defense.name in ("krum", "multi_krum", "geometric_median") and not defense.file
 
 
+def _may_have_statistics(spec: Spec) -> bool:
+    model = spec.model
+    return bool(model.file) or (model.name == "resnet" and model.settings.get("norm") != "group")
+
+
 FLAWS = (
     Flaw(
         "rounded_portion",
@@ -350,6 +355,18 @@ FLAWS = (
     ),
     Flaw(
         "twice_augmented", "data", lambda spec: bool(spec.data.file) and "augment" in spec.data.settings, ""
+    ),
+    Flaw(
+        "median_statistics",
+        "model",
+        _may_have_statistics,
+        "any running statistics move by the median, which loses rare features and layers that few pass",
+    ),
+    Flaw(
+        "loose_statistics",
+        "attack",
+        lambda spec: any(t.file or (t.name == "rush" and _may_have_statistics(spec)) for t in spec.attack),
+        "an attack may take running statistics or padding for parameters, or report stale ones",
     ),
 )
 EDITION = len(FLAWS)

@@ -6,7 +6,7 @@ Its digest covers the extras, and no defense sees them.
 """
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
 
@@ -17,6 +17,7 @@ from turncoat.spec.schema import Encoding, Spec
 
 Bytes = NDArray[np.uint8]
 Floats = NDArray[np.float32]
+Norm = tuple[tuple[str, int], ...]  # the name and the size of each of one layer's running statistics
 
 ALIGN = 64  # a cache line, and one 512-bit vector of 8-bit values
 LARGEST_GROUP = 8
@@ -47,6 +48,7 @@ class Layout:
     statistics: int = 0  # running ones, which lie at the end of a model's padding
     group: int = 1  # workers, by id, whose sum is rounded as one. 0 in a run of arithmetic version 1
     slots: int = 0  # vectors that a worker's own step keeps
+    norms: tuple[Norm, ...] = field(default=(), compare=False)  # none under the flaw `median_statistics`
 
     @cached_property
     def width(self) -> int:
@@ -120,8 +122,10 @@ class Layout:
         return values.reshape(*inputs.shape[:-1], self.slices, self.width)
 
 
-def layout_of(spec: Spec, size: int, most_stripes: int = FEW_STRIPES, statistics: int = 0) -> Layout:
+def layout_of(
+    spec: Spec, size: int, most_stripes: int = FEW_STRIPES, statistics: int = 0, norms: tuple[Norm, ...] = ()
+) -> Layout:
     """Of 8 bits, while the encoding is not chosen."""
     encoding = "int8" if spec.exchange.encoding == "auto" else spec.exchange.encoding
     group = group_for(spec.workers, spec.flaws)
-    return Layout(spec.workers, size, encoding, most_stripes, statistics, group, spec.worker.slots)
+    return Layout(spec.workers, size, encoding, most_stripes, statistics, group, spec.worker.slots, norms)

@@ -226,6 +226,8 @@ def _write_model(
 def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Description) -> Description:
     network = _new_network(spec, folder, examples, draft.model_seed)
     draft = replace(draft, size=network.size, statistics=network.statistics.size)
+    if "median_statistics" not in spec.flaws:
+        draft = replace(draft, norms=network.statistics.norms)
     write_array(folder, INITIAL_MODEL, network.vector(draft.layout.padded))
     fixed = {name: tensor.detach().contiguous().clone() for name, tensor in network.fixed_tensors().items()}
     (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))

@@ -4,11 +4,13 @@ A run keeps that at the end of the model's padding, where no defense or optimize
 how its worker's passes changed it, apart from the pieces, and host/aggregation/statistics.py combines them.
 """
 
+from itertools import groupby
+
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from turncoat.spec.layout import Floats
+from turncoat.spec.layout import Floats, Norm
 
 BUFFERS = ("running_mean", "running_var", "num_batches_tracked")
 
@@ -25,6 +27,13 @@ class Statistics:
         ]
         self._sizes = [tensor.numel() for tensor in self.tensors()]
         self.size = sum(self._sizes)
+
+    @property
+    def norms(self) -> tuple[Norm, ...]:
+        return tuple(
+            tuple((name, getattr(layer, name).numel()) for _, name in places)
+            for layer, places in groupby(self._places, lambda place: place[0])
+        )
 
     def tensors(self) -> list[Tensor]:
         return [getattr(layer, name) for layer, name in self._places]

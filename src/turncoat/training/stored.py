@@ -16,7 +16,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
-from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout
+from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout, Norm
 from turncoat.spec.schema import ComputeSpec, Encoding, LossSpec, ModelSpec, Spec, WorkerSpec
 from turncoat.spec.seeds import derive
 
@@ -79,6 +79,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     loss: LossSpec = LossSpec()
     sizes: tuple[int, ...] = ()  # of the parameters, in the vector's order
     statistics: int = 0  # the model's running ones
+    norms: tuple[Norm, ...] = ()  # the layers that have them, as in the manifest
     form: Form
     handling: Handling = Handling()
     model_seed: bytes

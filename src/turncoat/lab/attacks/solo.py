@@ -90,4 +90,6 @@ class Rush(Attack):
             clear(job.task.layout, job.out)
         else:
             np.copyto(job.out, job.parent)
+            if "loose_statistics" not in turn.flaws:
+                job.task.layout.report(job.out)[:] = 0
         return NO_LOSS
