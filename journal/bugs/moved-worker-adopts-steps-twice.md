@@ -11,6 +11,9 @@ after which step workers last moved to it, and they take that state as a whole, 
 
 **Not done.** To stop the workers on a `Begin` that moves them is not enough: a paused host is sent none, and the next that it hears has them home again.
 
+**A wrong guess.** At first any record that a host had a part in counted. In the simulator's seed 1582 a deposed leader gave it more workers before that
+record committed. So a host forgets its proposals when workers move.
+
 **Cost.** One field in `Begin`. After an election by a host that had missed the last step, workers of machines that missed steps rejoin though they may not have moved.
 
 **Test.** The simulator's checker of Ordered now follows each worker over all machines, and tests/simulation/test_planted.py plants this bug.

@@ -50,6 +50,7 @@ class Host:
         self.leader = machine  # of that attempt
         self._head = 0  # the step to restore up to
         self.moved_at: dict[int, int] = {}  # as in the latest attempt
+        self._placement: list[int] = []  # likewise
         self.told_step = -1  # the last that its workers were told of
         self._restoring = False
         self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
@@ -205,7 +206,8 @@ class Host:
         self._latest_attempt = begin.attempt
         self._leave()
         self.on_committed(Committed(begin.step, begin.record_hash))
-        self._head, self.moved_at = max(self._head, begin.step), begin.moved_at
+        self._note_moves(begin)
+        self._head = max(self._head, begin.step)
         self._catch_up()
         if not any((member.machine, member.boot) == (self._machine, self._boot) for member in begin.members):
             return
@@ -221,6 +223,14 @@ class Host:
             self._silence(round_, round_.shown_to)
             round_.restart()
         self._ask()
+
+    def _note_moves(self, begin: Begin) -> None:
+        """A deposed leader may move workers on top of a step whose successor commits without that move."""
+        self.moved_at = begin.moved_at
+        if begin.placement != self._placement:
+            self._placement, self._proposals = begin.placement, {}
+        if begin.step < self.told_step:
+            self.moved_at = dict.fromkeys(begin.placement, self.told_step)
 
     def on_found(self, found: Found) -> None:
         if found.step > self.step and found not in self._found:
