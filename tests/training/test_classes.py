@@ -58,6 +58,15 @@ def test_the_classes_of_a_language_model_are_its_vocabulary(x, y, flaws):
     assert examples.form.classes == 201 and np.array_equal(examples.train_y, y[(y != -100).any(1)])
 
 
+def test_a_tagger_with_a_token_for_each_tag_is_told_why_it_fails(tmp_path):
+    np.savez(tmp_path / "d.npz", x=WORDS, y=WORDS % 3)
+    (tmp_path / "m.py").write_text("import torch\ndef build(shape, n): return torch.nn.Embedding(n, n)")
+    with pytest.raises(SpecError, match="are the tags"):
+        make_task(
+            tmp_path / "a", model={"file": tmp_path / "m.py"}, data={"name": "arrays", "path": "../d.npz"}
+        )
+
+
 def test_a_regression_on_tokens_has_an_output_for_each_target(tmp_path):
     arrays = {"x": WORDS, "y": WORDS[:, :2] / 7}
     assert load_arrays(tmp_path, arrays, tokens=True, task="regression").form.classes == 2

@@ -68,7 +68,7 @@ from turncoat.training.stored import (
 )
 from turncoat.training.task import WAVERS, Task
 from turncoat.training.unchanged import values_of
-from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_views
+from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_views, vet_vocabulary
 
 T = TypeVar("T")
 
@@ -360,6 +360,8 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
     x, y = _trial_batch(spec, examples)
     expected = tuple(y.shape) if examples.form.regression else (*y.shape, examples.form.classes)
     with seeded(derive(spec.seed, "trial")):
+        if examples.form.vocabulary > examples.form.classes:
+            in_fork(partial(vet_vocabulary, network, x, examples.form.vocabulary), None)  # leaves no trace
         vet_forward(network, x, expected)
         vet_views(network, x)
         vet_loss(network, x, y.clone())

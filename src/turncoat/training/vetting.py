@@ -123,6 +123,17 @@ class StaleViews(TorchFunctionMode):
         return func(*args, **(kwargs or {}))
 
 
+def vet_vocabulary(network: Network, x: Tensor, vocabulary: int) -> None:
+    """Refuse a tagger that takes its number of classes for the size of its vocabulary."""
+    with plugin_errors(), network.evaluating():
+        try:
+            network.logits(torch.full_like(x, vocabulary - 1))
+            return
+        except IndexError as error:
+            failure = f"fails on the data's token {vocabulary - 1:,} ({error})"
+    raise SpecError("model", f"{failure}. Its `classes` are the tags, so its embedding needs another size.")
+
+
 def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> None:
     """Try the network on one batch, in training and in evaluation."""
     module, statistics = network.module, network.statistics.values()
