@@ -49,3 +49,25 @@ def test_it_is_refused_if_it_is_written_and_not_if_it_is_filled_in(spec_with, tm
 def test_keys_that_no_setting_shadows_are_taken(spec_with):
     assert spec_with("optimizer", worker_momentum=0.9, momentum=0).optimizer.settings == {"momentum": 0}
     assert spec_with("attack", from_step=1).attack[0].from_step == 1
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "from lib.rules import update",
+        "from lib import *",
+        "from lib import rules\nupdate = rules.update",
+        "import lib.rules as r, functools\nupdate = functools.partial(r.update, momentum=0)",
+        "try:\n    from lib import update as rule\nfinally:\n    update = rule",
+        "import lib.rules\ndef update(*given, **settings):\n    return lib.rules.update(*given, **settings)",
+    ],
+)
+def test_a_setting_is_found_in_another_file(spec_with, tmp_path, source):
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib/__init__.py").write_text("from .rules import update, Own")
+    (tmp_path / "lib/rules.py").write_text(SOURCE)
+    (tmp_path / "own.py").write_text(f"{source}\nimport lib\nclass attack(lib.Own): ...")
+    for table, key, value in (("optimizer", "warmup", 0), ("attack", "chance", 1)):
+        with pytest.raises(SpecError, match=rf"{key}: is a key of Turncoat's own"):
+            spec_with(table, **{key: value})
+    assert spec_with("optimizer", worker_momentum=0.9).optimizer.worker_momentum == 0.9

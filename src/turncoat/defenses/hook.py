@@ -177,7 +177,8 @@ class Hook:
                 given["sample"] = given[ROWS][:, self._columns(layout.size, context)]
             if "root" in wanted:
                 given["root"] = context.root()[: layout.size]
-            return with_section(*self._call(call, given, len(pieces), context.memory.get(self.where, b"")))
+            section, is_loose = context.memory.get(self.where, b""), "loose_defense_state" in context.flaws
+            return with_section(*self._call(call, given, len(pieces), section, is_loose))
 
         def choose(values: Callable[[Take], Floats]) -> Array:
             return self.own.call(partial(decide, values), step, context.seed)
@@ -232,13 +233,20 @@ class Hook:
         return (inputs, size) if self.is_stage else (size,)
 
     def _call(
-        self, call: PluginCall, offered: dict[str, Any], inputs: int, section: Buffer = b""
+        self,
+        call: PluginCall,
+        offered: dict[str, Any],
+        inputs: int,
+        section: Buffer = b"",
+        is_loose: bool = False,
     ) -> tuple[Array, bytes]:
         """Its result, and its new section."""
         given = {name: offered[name] for name in self.wanted - {"state"}}
         shape = self._shape(inputs, given[self.first].shape[-1])
         first, dtype = given.pop(self.first), np.dtype(self._dtype).str
-        result, kept = call(_ask, first, given | self.settings, section, "state" in self.wanted, dtype)
+        result, kept = call(
+            _ask, first, given | self.settings, section, "state" in self.wanted, dtype, is_loose
+        )
         what = f'"{self.own.name}" in {self.path.name}'
         if result.shape != shape:
             raise PluginError(f"{what} must return an array of shape {shape}, not {result.shape}.")
@@ -259,11 +267,12 @@ def _ask(
     section: bytes,
     has_state: bool,
     dtype: str,
+    is_loose: bool,
 ) -> tuple[Array, bytes]:
     """This and the next run in the plug-in's process."""
     state = unpack_state(section)
     answer = function(first, **given, **({"state": state} if has_state else {}))
-    return np.atleast_1d(np.asarray(answer, dtype)), pack_state(state)
+    return np.atleast_1d(np.asarray(answer, dtype)), pack_state(state, is_loose)
 
 
 def _ask_columns(function: Callable[..., Any], given: dict[str, Any]) -> Array:

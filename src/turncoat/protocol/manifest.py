@@ -53,7 +53,18 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return layout_of(self.spec, self.size, self.most_stripes, self.statistics, self.norms)
 
     def encode(self) -> bytes:
-        return msgspec.json.format(msgspec.json.encode(self, order="sorted")) + b"\n"
+        """Sorted, but for the spec's tables that name a plug-in, which gets its settings as written."""
+        tables = msgspec.to_builtins(self, order="sorted")
+        if "sorted_tables" not in self.spec.flaws:
+            written = msgspec.to_builtins(self.spec).items()
+            tables["spec"] |= {name: table for name, table in written if _names_file(table)}
+        return msgspec.json.format(msgspec.json.encode(tables)) + b"\n"
+
+
+def _names_file(table: object) -> bool:
+    if isinstance(table, dict):
+        return bool(table.get("file")) or any(map(_names_file, table.values()))
+    return isinstance(table, list | tuple) and any(map(_names_file, table))
 
 
 _held: dict[Path, tuple[Manifest, bytes]] = {}

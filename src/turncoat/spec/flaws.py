@@ -368,6 +368,9 @@ FLAWS = (
         lambda spec: any(t.file or (t.name == "rush" and _may_have_statistics(spec)) for t in spec.attack),
         "an attack may take running statistics or padding for parameters, or report stale ones",
     ),
+    Flaw("loose_defense_state", "defense", _has_plugin, ""),
+    Flaw("loose_attack_state", "attack", lambda spec: bool(spec.attack), ""),
+    Flaw("sorted_tables", "attack", lambda spec: _has_plugin(spec) or any(t.file for t in spec.metric), ""),
 )
 EDITION = len(FLAWS)
 

@@ -222,7 +222,7 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
     if isinstance(file, str):
         if not (base / file).is_file():
             raise SpecError(dotted(where, "file"), f"{base / file} is not a file.")
-        check_defaults(cls, common, where, base / file)
+        check_defaults(cls, common, where, base / file, base)
         common.setdefault("name", Path(file).stem)
         if cls is OptimizerSpec and common.get("momentum") == 0:  # which the plug-in is given, unlike none
             settings["momentum"] = 0
@@ -243,6 +243,10 @@ def _storable(value: Any, where: str, depth: int = 0, is_own: bool = False) -> A
     if depth > MAX_DEPTH:
         raise SpecError(where, f"is nested more than {MAX_DEPTH} deep.")
     if isinstance(value, Mapping):
+        for key in value if is_own else ():
+            if not isinstance(key, str):
+                advice = "Write it as text, or give a list of pairs."
+                raise SpecError(where, f"has the key {key!r}, and a spec stores only text as keys. {advice}")
         given = {str(key): item for key, item in value.items()}
         has_plugin = _may_have_plugin(where) and any(key.lower() == "file" and given[key] for key in given)
         own = {

@@ -8,7 +8,6 @@ The extra rows end in the memory's length and a mark. The mark is a signalling N
 gives, so a state shows by itself where its fixed rows end.
 """
 
-import io
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -16,6 +15,7 @@ import msgspec
 import numpy as np
 
 from turncoat.spec.errors import PluginError
+from turncoat.spec.exact_values import array_extension, exact, from_extension
 from turncoat.spec.layout import Bytes, Floats
 
 Buffer = bytes | memoryview
@@ -25,15 +25,16 @@ Take = Callable[[tuple[int, int], type[np.float32]], Floats]
 MAX_MEMORY_BYTES = 256 << 20
 MARK = 0x7F8C0A75
 TRAILER_BYTES = 8
-ARRAY_TYPE = 1  # of a MessagePack extension
 
 
-def pack_state(state: dict[Any, Any]) -> bytes:
-    """A plug-in's `state` as its section."""
+def pack_state(state: dict[Any, Any], is_loose: bool = False) -> bytes:
+    """A plug-in's `state` as its section. It `is_loose` with types in runs of releases up to 0.6.0."""
     try:
-        return msgspec.msgpack.encode(state, enc_hook=_pack_value) if state else b""
+        return (
+            msgspec.msgpack.encode(state if is_loose else exact(state), enc_hook=_loosely) if state else b""
+        )
     except (TypeError, ValueError, OverflowError, RecursionError) as error:
-        kinds = "numbers, text, lists, dicts and NumPy arrays"
+        kinds = "numbers, text, lists, tuples, sets, dicts and NumPy arrays"
         raise PluginError(f"A plug-in's `state` can hold only {kinds}: {error}.") from error
 
 
@@ -41,17 +42,15 @@ def unpack_state(section: Buffer) -> dict[Any, Any]:
     """A fresh copy, which its owner may change."""
     if not section:
         return {}
-    return msgspec.msgpack.decode(section, type=dict, ext_hook=lambda _, data: np.load(io.BytesIO(data)))
+    return dict(msgspec.msgpack.decode(section, ext_hook=from_extension))
 
 
-def _pack_value(value: Any) -> Any:
+def _loosely(value: Any) -> Any:
     if isinstance(value, np.generic):
         return value.item()
     if not isinstance(value, np.ndarray):
         raise TypeError(f"it has a {type(value).__name__}")
-    file = io.BytesIO()
-    np.save(file, value, allow_pickle=False)
-    return msgspec.msgpack.Ext(ARRAY_TYPE, file.getbuffer())
+    return array_extension(value)
 
 
 def fixed_rows(state: Floats) -> Floats:

@@ -129,7 +129,7 @@ def learn(attack: Attack, told: dict[str, Any]) -> bytes:
 def new_section(attack: Attack, view: SealedView) -> bytes:
     state = unpack_state(view.section)
     attack.learn(view, state)
-    return pack_state(state)
+    return pack_state(state, "loose_attack_state" in view.spec.flaws)
 
 
 def remember(attack: CraftedAttack, told: dict[str, Any]) -> None:

@@ -233,7 +233,7 @@ def _without_filled_in_momentum(tables: dict[str, Any]) -> dict[str, Any]:
 
 def _check_momentum(spec: Spec, tables: dict[str, Any], base: Path) -> None:
     file = spec.optimizer.file if _without_filled_in_momentum(tables) != tables else None
-    if file and "momentum" in settings_in(base / file, "update"):
+    if file and "momentum" in settings_in(base / file, "update", base):
         reason = "is 0 from a client of 0.4.0, also if it was left out, and the plug-in takes it"
         raise SpecError("optimizer.momentum", f"{reason}. Upgrade Turncoat where you submit.")
 
