@@ -17,11 +17,12 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import FILE_NAME, read_manifest
 from turncoat.replay.inheritance import Inheritance
-from turncoat.replay.rebuild import last_admitted, replayed
+from turncoat.replay.rebuild import admitted_and_expelled, replayed
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, SpecError
 from turncoat.system.room import usable_cores
 from turncoat.training.deal import POISONED_ROWS
+from turncoat.training.precedent import PRECEDENT_FILES
 from turncoat.training.stored import (
     ARRAYS_FOLDER,
     FIXED_TENSORS_FILE,
@@ -55,8 +56,10 @@ def with_origin(spec: Spec, base: Path, fork: Fork | None, out: Path) -> Spec:
         inheritance = _inheritance(spec, base, fork.run)
         inheritance.check(fork.run)
         theirs = fork.run / BUNDLE  # no replay need read all that a branch copies
+        manifest = read_manifest(theirs)[0]
         dealt = [name for name in [f"{ARRAYS_FOLDER}/{POISONED_ROWS}.npy"] if (theirs / name).exists()]
-        refuse_rotten(theirs, read_manifest(theirs)[0], FLAG, (FIXED_TENSORS_FILE, *dealt))
+        read = [name for name in PRECEDENT_FILES if name in manifest.files]
+        refuse_rotten(theirs, manifest, FLAG, (FIXED_TENSORS_FILE, *dealt, *read))
         return inheritance.branch(fork.step, record_hash)
     stored = read_manifest(out / BUNDLE)[0].spec.origin
     is_gone = fork and stored and stored.step == fork.step and not fork.run.exists()
@@ -93,14 +96,14 @@ def _inheritance(spec: Spec, base: Path, run: Path) -> Inheritance:
 
 
 def _start(spec: Spec, base: Path, source: Path, step: int) -> BranchStart:
-    wanted = last_admitted(source, step) if spec.has_parents else {}
+    wanted, expelled = admitted_and_expelled(source, step) if spec.has_parents else ({}, ())
     inheritance = _inheritance(spec, base, source)
     with replayed(source, step, min(usable_cores(), spec.workers), wanted) as engine:
         nothing = zero_input(engine.layout)
         has_parents = read_description(source / BUNDLE).has_parents
         theirs = map_array(source / BUNDLE, INITIAL_PARENTS) if has_parents else [nothing] * spec.workers
         found = (
-            engine.parent(worker) if worker in wanted else theirs[worker]
+            engine.parent(worker) if worker in wanted else nothing if worker in expelled else theirs[worker]
             for worker in range(spec.workers if wanted else 0)
         )
         return BranchStart(
@@ -108,6 +111,7 @@ def _start(spec: Spec, base: Path, source: Path, step: int) -> BranchStart:
             spec=engine.spec,
             sharers=Roster(engine.spec, source / BUNDLE).sharers,
             keeps_split=inheritance.keeps_split,
+            keeps_loss="loss" in inheritance.kept,
             unset_keys=inheritance.unset_keys,
             state=inheritance.state(engine.state),
             parents=[inheritance.parent(engine.layout, each) for each in found],

@@ -1,10 +1,12 @@
 """What a branch inherits from its origin: every part that its spec does not change.
 
-A plug-in is known by its code, whatever its file is called. Attacks, audits and convictions are no part:
-they start afresh. What a running branch must know of this is in its `Origin`, and the rest in its bundle.
+A plug-in is known by its code and by what that imports and reads, whatever its file is called.
+Attacks, audits and convictions are no part: they start afresh.
+What a running branch must know of this is in its `Origin`, and the rest in its bundle.
 """
 
 import dataclasses
+import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -13,13 +15,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import plugin_files
-from turncoat.bundle.held import changed_file
+from turncoat.bundle.held import changed_file, held_by_table
 from turncoat.defenses import RULES, STAGES
 from turncoat.defenses.tables import stages_by_key
 from turncoat.lab.attacks.encoded import zero_input
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, SpecError, build, choose
 from turncoat.spec.flaws import flaws_of
+from turncoat.spec.frozen.index import FOLDER, HUBS, digest_of, read_index
 from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.spec.memory import fixed_rows, memory_of, next_state
 from turncoat.spec.schema import Origin
@@ -31,9 +34,13 @@ class Inheritance:
 
     def __init__(self, spec: Spec, base: Path, theirs: Spec, bundle: Path) -> None:
         self._spec, self._theirs, self._bundle = spec.or_encoding(theirs.exchange.encoding), theirs, bundle
-        self._base = base
         ours, had = _parts(spec, base), _parts(theirs, bundle)
-        self.kept = {part for part in ours if ours[part] == had[part]}
+        self._changed = {
+            where.partition(".")[0]: changed
+            for where, file in plugin_files(spec).items()
+            if (changed := _changed_source(bundle, base, where, file))
+        }
+        self.kept = {part for part in ours if ours[part] == had[part] and part not in self._changed}
 
     def check(self, run: Path) -> None:
         spec, theirs = self._spec, self._theirs
@@ -49,7 +56,7 @@ class Inheritance:
             raise SpecError(
                 "model", f"a branch must keep that of {run}: {code} with {theirs.model.settings}."
             )
-        if changed := changed_file(self._bundle, self._base, "model"):
+        if changed := self._changed.get("model"):
             raise SpecError("model", f"a branch must keep that of {run}, and {changed} has changed since.")
 
     def branch(self, step: int, record_hash: str) -> Spec:
@@ -66,6 +73,7 @@ class Inheritance:
             steps_before=step + before.steps_before,
             updates_before=step + before.updates_before if "optimizer" in self.kept else 0,
             defenses_before=step + before.defenses_before if "defense" in self.kept else 0,
+            sends_from=before.sends_from if "worker" in self.kept else step + before.steps_before,
             planned_updates=(had.settings.decay_steps or had.planned_updates) if keeps_plan else None,
         )
         flaws = [flaw.name for flaw in flaws_of(theirs) if flaw.part in self.kept]
@@ -118,6 +126,21 @@ class Inheritance:
         start = next_state(rows, {name: part for name, part in memory.items() if name.startswith("defense")})
         start[: len(rows)] = rows
         return start
+
+
+def _changed_source(bundle: Path, base: Path, where: str, file: str) -> str | None:
+    """A file that the origin's plug-in of that table imported or read, and that `file` finds otherwise."""
+    frozen = read_index(bundle / FOLDER)
+    if frozen is None:
+        return changed_file(bundle, base, where)
+    folders = {Path(name).parent.name: Path(place).parent for name, place in frozen.plugins.items()}
+    for place, digest in sorted(held_by_table(bundle).get(where, {}).items()):
+        beside = (base / file).parent / os.path.relpath(place, folders[where])  # it may lie in a new folder
+        has_moved = Path(place).is_relative_to(folders[where]) and beside.exists()
+        now = beside if has_moved else os.path.normpath(base.resolve() / frozen.shown(place))
+        if not place.startswith(f"{HUBS}/") and digest_of(now) not in (digest, None):
+            return str(now)
+    return None
 
 
 def _parts(spec: Spec, folder: Path) -> dict[str, object]:

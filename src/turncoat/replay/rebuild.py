@@ -72,16 +72,21 @@ def replayed(run: Path, step: int, cores: int, workers: Collection[int] = ()) ->
 
 def last_admitted(run: Path, step: int) -> dict[int, int]:
     """The workers who have a parent to go on from after a step, each with the step that admitted it."""
+    return admitted_and_expelled(run, step)[0]
+
+
+def admitted_and_expelled(run: Path, step: int) -> tuple[dict[int, int], Collection[int]]:
+    """`last_admitted`, and those who have lost their parents. Any others have what they began with."""
     manifest, genesis = read_manifest(run / BUNDLE)
     if not manifest.spec.has_parents:
-        return {}
+        return {}, ()
     history, standing = FolderHistory(run), Standing.initial(manifest, genesis)
     admitted: dict[int, int] = {}
     for record in (decode_record(history.record(each)) for each in range(1, step + 1)):
         standing = standing.after_record(record)
         admitted |= {entry.worker: record.step for entry in record.entries}
     expelled = standing.expelled(manifest.spec)
-    return {worker: at for worker, at in admitted.items() if worker not in expelled}
+    return {worker: at for worker, at in admitted.items() if worker not in expelled}, expelled
 
 
 def _replay_state(run: Path, step: int, cores: int) -> bytes:

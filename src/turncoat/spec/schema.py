@@ -171,6 +171,7 @@ class Origin(Table, frozen=True, kw_only=True):
     steps_before: Count
     updates_before: Count
     defenses_before: Count = 0
+    sends_from: Count = 0  # how many of `steps_before` came before the workers' plug-in
     planned_updates: Positive | None = None  # the length of its origin's schedule, if it goes on with that
 
 

@@ -26,8 +26,11 @@ TRIED_STEPS = 3
 
 
 class OwnStep:
-    def __init__(self, table: WorkerSpec, base: Path, sizes: Sequence[int], seed: bytes) -> None:
-        self._table, self._seed = table, seed
+    def __init__(
+        self, table: WorkerSpec, base: Path, sizes: Sequence[int], seed: bytes, sends_from: int = 0
+    ) -> None:
+        """A plug-in that is new in a branch counts its steps after `sends_from`."""
+        self._table, self._seed, self._sends_from = table, seed, sends_from
         if table.file:
             self._path = path = base / table.file
             with seeded(derive(0, "worker")), plugin_errors():  # for its top level
@@ -51,6 +54,7 @@ class OwnStep:
         if not table.file:
             return slots
         (model := model[: len(gradient)]).flags.writeable = False
+        step -= self._sends_from
         first, second = (
             self._call(gradient, slots, seed, model=model, step=step, worker=worker) for _ in "12"
         )

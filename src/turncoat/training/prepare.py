@@ -31,6 +31,8 @@ from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.training.data.examples import Array, Examples
 from turncoat.training.data.names import blocks_of
+from turncoat.training.data.overlap import refuse_trained
+from turncoat.training.data.reading import Precedent
 from turncoat.training.data.shards import Poison, write_shards
 from turncoat.training.data.sources import load_examples
 from turncoat.training.data.splits import check_groups, check_split
@@ -45,6 +47,7 @@ from turncoat.training.models import build_model, built_in_size, load_model, set
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
 from turncoat.training.own_step import vet_own_step
+from turncoat.training.precedent import has_reading, precedent_of, write_reading
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
 from turncoat.training.served import kind_here
@@ -67,7 +70,7 @@ from turncoat.training.stored import (
     write_description,
 )
 from turncoat.training.task import WAVERS, Task
-from turncoat.training.unchanged import values_of
+from turncoat.training.unchanged import are_stored, values_of
 from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_views, vet_vocabulary
 
 T = TypeVar("T")
@@ -137,7 +140,11 @@ def prepare_task(
     source = _hash_of(examples) if spec.data.file else b""
     _built_in_size(spec, examples)
     encoding, remarks = _encoding(spec, folder, examples)
-    if spec.data.file:  # last, since the model gets what this call writes
+    before = None
+    if start is not None:
+        del examples
+        examples, before = _branch_examples(spec, folder, base or folder, drawn_from, start.bundle)
+    elif spec.data.file:  # last, since the model gets what this call writes
         del examples
         examples = _checked_examples(spec, folder, base or folder, drawn_from)
     if before_0_4:
@@ -147,6 +154,7 @@ def prepare_task(
     with seeded(derive(spec.seed, "poison")):
         write_shards(folder, examples, shards, poison)
     note_poisoned_rows(folder, shards)
+    write_reading(folder, examples.reading, before)
 
     description = Description(
         workers=spec.workers,
@@ -167,6 +175,7 @@ def prepare_task(
         mixes_tests=True,
         contains_floats=True,
         steps_before=spec.origin.steps_before if spec.origin else 0,
+        sends_from=spec.origin.sends_from if spec.origin else 0,
         has_parents=bool(start and start.parents),
     )
     probe = _own(spec, partial(_write_model, spec, folder, examples, description, start), bytes)
@@ -212,7 +221,7 @@ def _write_model(
     description = _own(spec, partial(_stored_model, spec, folder, examples, draft), Description)
     if start is not None:
         _take_over(start, folder, examples.form, description.size)
-    if start is not None and _loss_of(start.spec, start.bundle) == _loss_of(spec, folder):
+    if start is not None and start.keeps_loss:
         description = replace(description, shortcuts=read_description(start.bundle).shortcuts)
     elif description.shortcuts not in ("loose", "none"):
         description = replace(description, shortcuts=tried_shortcuts(folder, description))
@@ -252,12 +261,42 @@ def _take_over(start: BranchStart, folder: Path, form: Form, size: int) -> None:
         write_array(folder, INITIAL_PARENTS, np.stack(start.parents))
 
 
-def _checked_examples(spec: Spec, plugins: Path, base: Path, seed: bytes) -> Examples:
+def _branch_examples(
+    spec: Spec, plugins: Path, base: Path, seed: bytes, origin: Path
+) -> tuple[Examples, Precedent]:
+    """Read as the run with the bundle `origin` read its own, and with no test example that it trained on."""
+    where = "data.file" if spec.data.file else "data.path"
+    is_stream = not spec.data.file and spec.data.name in ("text", "tokens")
+    before = precedent_of(origin) if has_reading(origin) else None
+    load = partial(_checked_examples, spec, plugins, base, seed, before)
+    examples = load()
+    own_sets = ("train_x", "train_y", "test")
+    if (
+        spec.data.file
+        and not are_stored(examples, origin, own_sets)
+        and _hash_of(load()) != _hash_of(examples)
+    ):
+        advice = "Draw only from the global generators, which are seeded, or load the origin's examples."
+        raise SpecError(where, f"does not repeat itself, so a branch would get other examples. {advice}")
+    if not (before or is_stream or are_stored(examples, origin, own_sets[:2])):
+        raise SpecError(
+            where,
+            "gives other training examples than this branch's origin had, whose release did not store their "
+            "scale, labels and columns. Branch for one step with the data as it was, and then from that run.",
+        )
+    before = before or precedent_of(origin, examples.reading)
+    refuse_trained(examples.test_x, examples.scaling.apply, before, is_stream, where)
+    return examples, before
+
+
+def _checked_examples(
+    spec: Spec, plugins: Path, base: Path, seed: bytes, before: Precedent | None = None
+) -> Examples:
     if spec.data.batch > MAX_BATCH:
         raise SpecError("data.batch", f"accepts at most {MAX_BATCH:,}.")
     check_split(spec.data)
     with seeded(seed):
-        examples = load_examples(spec.data, plugins, base, spec.flaws)
+        examples = load_examples(spec.data, plugins, base, spec.flaws, before)
     if examples.was_misread and "misread_data" in spec.flaws:
         raise SpecError("data", "was misread by an earlier release, and gives other examples now.")
     if len(examples.train_x) < spec.workers:
@@ -265,10 +304,6 @@ def _checked_examples(spec: Spec, plugins: Path, base: Path, seed: bytes) -> Exa
     check_groups(spec, examples.train_group)
     check_loss(spec.loss, examples.form)
     return examples
-
-
-def _loss_of(spec: Spec, folder: Path) -> object:
-    return spec.loss, spec.loss.file and (folder / spec.loss.file).read_bytes()
 
 
 def encoding_of(spec: Spec, base: Path) -> Encoding:

@@ -93,6 +93,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     every_product: bool = False  # whether it has products worth serving natively outside stock Linear layers
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin
+    sends_from: int = 0  # how many of those came before its workers' plug-in
     has_parents: bool = False  # whether its workers begin with momentum
 
     @property
@@ -113,6 +114,7 @@ class BranchStart(NamedTuple):
     spec: Spec  # likewise
     sharers: Collection[int]  # who shared the data there
     keeps_split: bool
+    keeps_loss: bool
     unset_keys: Collection[str]  # which keep the defaults of an earlier release
     state: Floats
     parents: Sequence[Bytes]  # one for each worker, or none

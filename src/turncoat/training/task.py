@@ -101,7 +101,9 @@ class Task:
         self._stack = self._as_stack()
         table, self._own_step = description.worker, None
         if table.has_own_step:
-            self._own_step = OwnStep(table, folder, description.sizes, description.data_seed)
+            self._own_step = OwnStep(
+                table, folder, description.sizes, description.data_seed, description.sends_from
+            )
         self._calling = partial(_calling, take_floats()) if self._is_own or table.file else nullcontext
 
     @property

@@ -14,9 +14,11 @@ import numpy as np
 
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.schema import Spec
+from turncoat.training.data.examples import Examples
 from turncoat.training.data.names import Array, blocks_of
 from turncoat.training.data.sources import load_examples
 from turncoat.training.forked import in_fork
+from turncoat.training.precedent import has_reading, precedent_of
 from turncoat.training.randomness import seeded
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
@@ -43,26 +45,30 @@ def data_has_changed(spec: Spec, base: Path, bundle: Path) -> bool:
         import_module("torch")  # so that its generator is seeded too
 
         loading = seeded(loading_seed(spec, bundle))
+    before = precedent_of(bundle) if spec.origin and has_reading(bundle) else None
     try:
         with loading:
-            examples = load_examples(spec.data, base, base, spec.flaws)
+            examples = load_examples(spec.data, base, base, spec.flaws, before)
     except (SpecError, PluginError) as error:
         path = base / Path(str(spec.data.settings.get("path", ""))).expanduser()
         is_gone = not path.exists() or isinstance(error.__cause__, FileNotFoundError)
         return not (is_gone or is_earlier)
     if is_earlier and examples.was_misread:
         return False
-    scales = [
-        (each.target_mean, each.target_deviation)
-        for each in (examples.handling, read_description(bundle).handling)
-    ]
+    return not are_stored(examples, bundle)
+
+
+def are_stored(examples: Examples, bundle: Path, part: str | tuple[str, ...] = "") -> bool:
+    """Whether the bundle has these numbers, in the arrays whose names begin with `part`."""
+    description = read_description(bundle)
+    scales = [(each.target_mean, each.target_deviation) for each in (examples.handling, description.handling)]
     if not _is_same(np.array(scales[0]), np.array(scales[1])):
-        return True
-    now = examples.to_store
+        return False
+    now = {name: array for name, array in examples.to_store.items() if name.startswith(part)}
     stored = {name: map_array(bundle, name) for name in now}
-    for arrays in () if examples.form.regression or examples.handling.windows else (now, stored):
-        arrays["y"] = _ranks(np.concatenate([arrays.pop("train_y"), arrays.pop("test_y")]))
-    return not all(_is_same(now[name], stored[name]) for name in now)
+    for arrays in () if description.sets_training_mode else (now, stored):
+        arrays["y"] = _ranks(np.concatenate([arrays.pop(name) for name in [*arrays] if name.endswith("_y")]))
+    return all(_is_same(now[name], stored[name]) for name in now)
 
 
 def model_has_changed(spec: Spec, bundle: Path) -> bool:

@@ -31,9 +31,11 @@ from turncoat.training.data.labels import (
     lone_classes,
     numbered,
     require_finite,
+    spelled,
 )
 from turncoat.training.data.names import Array as Array
 from turncoat.training.data.names import find_arrays
+from turncoat.training.data.overlap import fingerprints, held_as_before
 from turncoat.training.data.pictures import (
     LEAST_SIDE,
     Channels,
@@ -41,6 +43,7 @@ from turncoat.training.data.pictures import (
     place_of_channels,
     stored_black,
 )
+from turncoat.training.data.reading import Precedent, Reading, Scale
 from turncoat.training.stored import IGNORED, Augmentation, Form, Handling
 
 HELD_OUT_SHARE = 0.1  # of data that comes without a test set
@@ -104,6 +107,7 @@ class Examples:
     handling: Handling = field(default_factory=Handling)
     train_group: Array | None = None  # each training example's client, if the split goes by that
     windows: Array | None = None  # of a token file. `train_x` and `train_y` are views of these
+    reading: Reading = field(default_factory=Reading)
 
     def seen(self, x: Array, y: Array) -> tuple[Array, Array]:
         """Some of its examples and labels, as a model and a loss get them."""
@@ -148,8 +152,13 @@ def from_arrays(
     by_groups: bool = False,
     normalize: bool = True,
     tokens: bool = False,
+    before: Precedent | None = None,
 ) -> Examples:
-    """Check and convert train_x, train_y, test_x and test_y, or else x and y. Errors name `where`."""
+    """Check and convert train_x, train_y, test_x and test_y, or else x and y. Errors name `where`.
+
+    A branch reads them as its origin did `before`.
+    """
+    theirs, scale = before.reading if before else None, None
     keys, named, handling = keys or Labelled(), dict(named), Handling()
     ignore_label, is_regression = keys.ignore_label, keys.task == "regression"
     clients = take_clients(named, where, flaws) if by_groups else None
@@ -157,7 +166,6 @@ def from_arrays(
     count = len(x)
     if clients is not None and len(clients) != count:
         raise SpecError(where, f"has {count:,} examples, and the groups of {len(clients):,}.")
-    trained = np.arange(count)  # the rows of those that stay in the training set
     if test is not None:
         test_x, test_y = test
         if test_x.shape[1:] != x.shape[1:] or test_y.shape[1:] != y.shape[1:]:
@@ -168,7 +176,7 @@ def from_arrays(
         if (y.dtype.kind in "US") != (test_y.dtype.kind in "US"):
             raise SpecError(where, "has words as labels in one of its two sets, and numbers in the other.")
         x, y = np.concatenate([x, test_x]), np.concatenate([y, test_y])
-    x = _examples(x, where)
+    x, rows = _examples(x, where), np.arange(len(x))  # where each was given
     y = (checked_targets if is_regression else checked_labels)(y, where)
     is_whole = x.dtype.kind in "iu"
     tokens = tokens or (is_whole and x.ndim == 2 and x.shape == y.shape and not is_regression)
@@ -182,7 +190,7 @@ def from_arrays(
     else:
         keeps_ids = bool(keys.classes) or is_language
         y, classes, labels, remarks = numbered(
-            y, where, keeps_ids, None if counts_all else ignore_label, is_loose
+            y, where, keeps_ids, None if counts_all else ignore_label, is_loose, theirs
         )
     if unused:
         remarks["data.unused"] = f"the arrays {', '.join(unused)} are not used"
@@ -198,7 +206,12 @@ def from_arrays(
             if len(spared):
                 remarks["data.held_out"] = f"{len(spared):,} clients keep an example that would be held out"
         order = np.argsort(held, kind="stable")
-        x, y, count, trained = x[order], y[order], count - int(held.sum()), trained[~held]
+        x, y, rows, count = x[order], y[order], rows[order], count - int(held.sum())
+    if theirs and normalize != theirs.normalize and (is_regression or not tokens):
+        kept_value = str(theirs.normalize).lower()
+        raise SpecError(
+            "data.normalize", f"must stay {kept_value}, as for the model that this branch inherits."
+        )
 
     if tokens:
         if not is_whole or x.min() < 0 or x.max() >= MAX_CLASSES:
@@ -214,6 +227,7 @@ def from_arrays(
         axis = usual = 1 if x.ndim in (2, 4) else None
         if (
             normalize
+            and not theirs
             and may_be_series
             and "pooled_channels" not in flaws
             and (axis := _unlike_axis(x[:count]) or usual) != usual
@@ -223,18 +237,29 @@ def from_arrays(
             )
         is_padded = "crop" in keys.augment and "zero_as_black" not in flaws
         black = stored_black(x[:count]) if is_padded else np.zeros((1,) * x.ndim)
-        x, scaling, black, was_misscaled = _scaled(x, black, count, normalize, axis, where)
-        was_misread |= was_misscaled
+        if theirs:
+            scale = theirs.scale
+        elif normalize:
+            scale, was_misscaled = _scale_of(x, count, axis)
+            was_misread |= was_misscaled
+        x, scaling, black = _scaled(x, black, scale, where)
     if is_regression:
-        y, handling = _scaled_targets(y, count, normalize, where)
+        y, handling = _scaled_targets(y, count, normalize, where, before)
     elif not (kept := has_label(y)).all():  # so that every batch has one
         remarks["data.unlabelled"] = f"{(~kept).sum():,} examples have no label that counts, and are left out"
-        trained = trained[kept[:count]]
-        x, y, count = x[kept], y[kept], int(kept[:count].sum())
+        x, y, rows, count = x[kept], y[kept], rows[kept], int(kept[:count].sum())
         if not 0 < count < len(y):
             raise SpecError(
                 where, f"has no label but {ignore_label} in its {'test' if count else 'training'} set."
             )
+    if before and test is None:
+        held = held_as_before(fingerprints(x, scaling.apply), np.arange(len(x)) >= count, before)
+        if held.all() or not held.any():
+            side = "held out" if held.any() else "trained on"
+            raise SpecError(where, f"has too few examples besides those that this branch's origin {side}.")
+        order = np.lexsort((rows, held))
+        x, y, rows, count = x[order], y[order], rows[order], int((~held).sum())
+    trained = rows[:count]
     if not counts_all and (labels is not None or not (is_regression or is_language or is_loose)):
         remarks |= lone_classes(y[:count], y[count:], np.arange(classes) if labels is None else labels)
         if test is not None and not np.isin(y[count:], y[:count][y[:count] != IGNORED]).any():
@@ -254,7 +279,10 @@ def from_arrays(
     if clients is not None and "loose_clients" not in flaws:
         groups, on_clients = remaining(clients, trained)
         remarks |= on_clients
-    return Examples(*sets, form, scaling, remarks, labels, was_misread, handling, groups)
+    reading = Reading(labels=None if labels is None else spelled(labels), scale=scale, normalize=normalize)
+    return Examples(
+        *sets, form, scaling, remarks, labels, was_misread, handling, groups, reading=theirs or reading
+    )
 
 
 def held_out(count: int) -> NDArray[np.bool_]:
@@ -299,34 +327,53 @@ def _unlike_axis(x: Array) -> int | None:
     return max(ratios, key=ratios.__getitem__, default=None)
 
 
-def _scaled(
-    x: Array, black: Array, train_count: int, normalize: bool, by: int | None, where: str
-) -> tuple[Array, Scaling, Array, bool]:
-    """Standardise each column or channel along the axis `by`, or else all values together.
+def _scale_of(x: Array, train_count: int, by: int | None) -> tuple[Scale, bool]:
+    """What standardises each column or channel along the axis `by`, or else all values together.
 
-    It also says what `black` has become, and whether releases up to 0.4.0 gave other values.
+    It also says whether releases up to 0.4.0 gave other values.
     """
-    unchanged, was_misread = Scaling(np.zeros(1, np.float32), np.ones(1, np.float32)), False
-    if normalize:
-        axes = tuple(axis for axis in range(x.ndim) if axis != by)
-        if x.dtype == np.uint8:
-            scaling, was_misread = _scaling_of_bytes(x[:train_count], axes, max(1, x.size // SAMPLE_VALUES))
-            return x, scaling, scaling.apply(np.zeros_like(x[:1])), was_misread
+    axes = tuple(axis for axis in range(x.ndim) if axis != by)
+    if of_bytes := x.dtype == np.uint8:
+        scaling, was_misread = _scaling_of_bytes(x[:train_count], axes, max(1, x.size // SAMPLE_VALUES))
+        mean, gain = map(np.asarray, scaling)
+    else:
         mean, deviation, spread = _moments(x[:train_count], axes)
         varies = spread > ROUNDING * np.abs(mean)
         gain, was_misread = 1 / np.where(varies, deviation, 1), bool(spread[~varies].any())
-        x, black = (x - mean) * gain, (black - mean) * gain
+    return Scale(mean.shape, mean.ravel().tolist(), gain.ravel().tolist(), of_bytes), was_misread
+
+
+def _scaled(x: Array, black: Array, scale: Scale | None, where: str) -> tuple[Array, Scaling, Array]:
+    """The examples to store, what is left to do for a batch, and what `black` has become."""
+    if scale:
+        if len(scale.shape) != x.ndim or any(
+            a not in (1, b) for a, b in zip(scale.shape, x.shape, strict=True)
+        ):
+            raise SpecError("--from", f"that run has examples of another shape than {x.shape[1:]}.")
+        mean, gain = np.reshape(scale.mean, scale.shape), np.reshape(scale.gain, scale.shape)
+        if scale.of_bytes:
+            scaling = Scaling(mean.astype(np.float32), gain.astype(np.float32))
+            black = scaling.apply(np.zeros_like(x[:1]))
+            if x.dtype == np.uint8:
+                return x, scaling, black
+            x = scaling.apply(x)
+        else:
+            x, black = (x - mean) * gain, (black - mean) * gain
     if x.dtype != np.uint8:
         with np.errstate(over="ignore"):
             x = x.astype(np.float32)
         require_finite(x, "example", where)
-    return x, unchanged, black, was_misread
+    return x, Scaling(np.zeros(1, np.float32), np.ones(1, np.float32)), black
 
 
-def _scaled_targets(y: Array, train_count: int, normalize: bool, where: str) -> tuple[Array, Handling]:
+def _scaled_targets(
+    y: Array, train_count: int, normalize: bool, where: str, before: Precedent | None
+) -> tuple[Array, Handling]:
     """Each is standardised, so that one rate and one radius serve prices as well as shares."""
     mean, deviation = np.zeros((1, y.shape[1])), np.ones((1, y.shape[1]))
-    if normalize:
+    if before and len(before.target_mean) == y.shape[1]:  # a branch with other targets is refused later
+        mean, deviation = np.array([before.target_mean]), np.array([before.target_deviation])
+    elif normalize:
         mean, deviation, spread = _moments(y[:train_count], (0,))
         deviation = np.where(spread > ROUNDING * np.abs(mean), deviation, 1)
     with np.errstate(over="ignore"):

@@ -8,6 +8,7 @@ import numpy as np
 
 from turncoat.spec.errors import SpecError
 from turncoat.training.data.names import Array
+from turncoat.training.data.reading import Reading
 from turncoat.training.stored import IGNORED
 
 MAX_CLASSES = 1 << 18
@@ -90,9 +91,17 @@ def _commonest(values: Array) -> int:
 
 
 def numbered(
-    y: Array, where: str, keeps_ids: bool, ignore_label: int | str | None, is_loose: bool
+    y: Array,
+    where: str,
+    keeps_ids: bool,
+    ignore_label: int | str | None,
+    is_loose: bool,
+    before: Reading | None = None,
 ) -> Numbered:
-    """Number the labels that occur from 0, in sorted order. An empty class would mislead every attack."""
+    """Number the labels that occur from 0, in sorted order. An empty class would mislead every attack.
+
+    A branch keeps the numbers that they had `before`.
+    """
     are_words, labels, remarks = y.dtype.kind in "US", None, {}
     counts = np.ones(y.shape, np.bool_)
     if ignore_label is not None and (are_words or isinstance(ignore_label, int)):
@@ -102,8 +111,21 @@ def numbered(
     kept = y[counts]
     if y.dtype.kind == "U" and not is_loose and all(map(INTEGER.fullmatch, np.unique(kept))):
         kept, are_words = kept.astype(np.int64), False
+    if before and before.labels is None:
+        if are_words:
+            raise SpecError(where, "has words as labels, and those of this branch's origin were numbers.")
+        keeps_ids = True
+    elif before and before.labels and keeps_ids and before.labels != spelled(np.arange(len(before.labels))):
+        theirs = _listed(np.array(before.labels))
+        raise SpecError(
+            "data.classes", f"would keep the labels' ids, and this branch's origin numbered {theirs} from 0."
+        )
     if are_words or not keeps_ids:
         labels, kept = np.unique(kept, return_inverse=True)
+        if before and before.labels:
+            kept = _classes_among(labels, before.labels, where)[kept]
+            are_words = not all(map(INTEGER.fullmatch, before.labels))
+            labels = np.array(before.labels).astype(str if are_words else np.int64)
         if are_words or not np.array_equal(labels, np.arange(len(labels))):
             remarks["data.classes"] = f"classes 0 to {len(labels) - 1} are the labels {_listed(labels)}"
     least, most = (int(kept.min()), int(kept.max())) if len(kept) else (0, 0)
@@ -119,7 +141,26 @@ def numbered(
         )
     y = np.full(y.shape, IGNORED) if len(kept) < y.size else np.empty(y.shape, np.min_scalar_type(most))
     y[counts] = kept
-    return Numbered(y, most + 1, labels, remarks)
+    return Numbered(y, most + 1 if labels is None else len(labels), labels, remarks)
+
+
+def spelled(labels: Array) -> list[str]:
+    """The same for a label of any type."""
+    if labels.dtype.kind == "S":
+        return [each.decode(errors="backslashreplace") for each in labels]
+    return [str(each if labels.dtype.kind == "U" else int(each)) for each in labels]
+
+
+def _classes_among(labels: Array, known: list[str], where: str) -> Array:
+    numbers = {label: number for number, label in enumerate(known)}
+    classes = np.array([numbers.get(label, -1) for label in spelled(labels)], np.int64)
+    if (classes < 0).any():
+        raise SpecError(
+            where,
+            f"has the labels {_listed(labels[classes < 0])}, for which the model that this branch inherits "
+            f"has no class. Its labels are {_listed(np.array(known))}.",
+        )
+    return classes
 
 
 def has_label(y: Array) -> Array:

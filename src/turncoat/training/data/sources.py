@@ -38,6 +38,7 @@ from turncoat.training.data.examples import (
 from turncoat.training.data.images import CIFAR_10, CIFAR_100, read_cifar, read_idx_folder
 from turncoat.training.data.labels import given_classes
 from turncoat.training.data.names import as_array
+from turncoat.training.data.reading import Precedent
 from turncoat.training.data.tables import TableFormat, read_table
 from turncoat.training.data.token_files import Context, TokenFormat, read_tokens
 from turncoat.training.debian import package_root, unpack_package
@@ -70,12 +71,18 @@ READ_ERRORS = (
 class FashionMnist(Labelled, frozen=True, kw_only=True):
     path: str | None = None
 
-    def load(self, base: Path, flaws: Collection[str] = (), by_groups: bool = False) -> Examples:
+    def load(
+        self,
+        base: Path,
+        flaws: Collection[str] = (),
+        by_groups: bool = False,
+        before: Precedent | None = None,
+    ) -> Examples:
         keys = structs.asdict(self)
         if self.path is not None:
-            return Mnist(**keys).load(base, flaws, by_groups)
+            return Mnist(**keys).load(base, flaws, by_groups, before)
         keys["path"] = str(_packaged_folder())
-        return _packaged_examples(Mnist(**keys))
+        return Mnist(**keys).load(Path(), (), False, before) if before else _packaged_examples(Mnist(**keys))
 
 
 def _packaged_folder() -> Path:
@@ -93,7 +100,7 @@ def fetch_examples(spec: DataSpec) -> None:
 @cache
 def _packaged_examples(source: "Mnist") -> Examples:
     """A package's files do not change, so a process reads them once."""
-    return source.load(Path(), (), False)
+    return source.load(Path(), (), False, None)
 
 
 def preload_default() -> None:
@@ -105,20 +112,20 @@ def preload_default() -> None:
 class Mnist(Labelled, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
             arrays = _read_arrays(path) if path.is_file() else read_idx_folder(path)
         with_channel = {name: array[:, None] if array.ndim == 3 else array for name, array in arrays.items()}
-        return from_arrays(with_channel, PATH_FIELD, self, flaws, by_groups)
+        return from_arrays(with_channel, PATH_FIELD, self, flaws, by_groups, before=before)
 
 
 class Cifar10(Labelled, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
             arrays, was_misread = read_cifar(path, CIFAR_10)
-            examples = from_arrays(arrays, PATH_FIELD, self, flaws)
+            examples = from_arrays(arrays, PATH_FIELD, self, flaws, before=before)
         return replace(examples, was_misread=examples.was_misread or was_misread)
 
 
@@ -126,10 +133,10 @@ class Cifar100(Labelled, frozen=True, kw_only=True):
     path: str
     labels: Literal["fine", "coarse"] = "fine"
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
             arrays, _ = read_cifar(path, CIFAR_100, int(self.labels == "fine"))
-            return from_arrays(arrays, PATH_FIELD, self, flaws)
+            return from_arrays(arrays, PATH_FIELD, self, flaws, before=before)
 
 
 class Arrays(Labelled, frozen=True, kw_only=True):
@@ -137,10 +144,10 @@ class Arrays(Labelled, frozen=True, kw_only=True):
     normalize: bool = True
     tokens: bool = False
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
             return from_arrays(
-                _read_arrays(path), PATH_FIELD, self, flaws, by_groups, self.normalize, self.tokens
+                _read_arrays(path), PATH_FIELD, self, flaws, by_groups, self.normalize, self.tokens, before
             )
 
 
@@ -148,13 +155,15 @@ class Csv(TableFormat, frozen=True, kw_only=True):
     path: str
     normalize: bool = True
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
-            arrays, remarks = read_table(path, self, by_groups, flaws)
+            theirs = before.reading.columns if before else None
+            arrays, remarks, columns = read_table(path, self, by_groups, flaws, theirs)
             label = folded(self.ignore_label) if isinstance(self.ignore_label, str) else self.ignore_label
             keys = structs.replace(self, ignore_label=label)
-            examples = from_arrays(arrays, PATH_FIELD, keys, flaws, by_groups, self.normalize)
-        return replace(examples, remarks=examples.remarks | remarks)
+            examples = from_arrays(arrays, PATH_FIELD, keys, flaws, by_groups, self.normalize, before=before)
+        reading = structs.replace(examples.reading, columns=columns)
+        return replace(examples, remarks=examples.remarks | remarks, reading=reading)
 
 
 class Text(Table, frozen=True, kw_only=True):
@@ -164,7 +173,7 @@ class Text(Table, frozen=True, kw_only=True):
     context: Context = 32
     classes: Classes | None = None
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
             text = unicodedata.normalize("NFC", path.read_text(encoding="utf-8-sig"))
         tokens = np.frombuffer(text.encode(), np.uint8)
@@ -180,7 +189,7 @@ class Text(Table, frozen=True, kw_only=True):
 class Tokens(TokenFormat, frozen=True, kw_only=True):
     path: str
 
-    def load(self, base: Path, flaws: Collection[str], by_groups: bool) -> Examples:
+    def load(self, base: Path, flaws: Collection[str], by_groups: bool, before: Precedent | None) -> Examples:
         with _reading(base, self.path) as path:
             return read_tokens(path, self, flaws)
 
@@ -198,28 +207,34 @@ SOURCES: dict[str, type[Source]] = {
 }
 
 
-def load_examples(spec: DataSpec, plugins: Path, base: Path, flaws: Collection[str] = ()) -> Examples:
+def load_examples(
+    spec: DataSpec, plugins: Path, base: Path, flaws: Collection[str] = (), before: Precedent | None = None
+) -> Examples:
     """`data.file` lies relative to `plugins`, and `data.path` relative to `base`."""
     by_groups = spec.split == "groups"
     if spec.file is None:
         source = build(choose(SOURCES, spec.name, "data.name"), spec.settings, "data")
-        return source.load(base, flaws, by_groups)
+        return source.load(base, flaws, by_groups, before)
     settings = dict(spec.settings)
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    load = partial(in_fork, partial(_own_examples, plugins / spec.file, settings, flaws, by_groups), Examples)
+    load = partial(
+        in_fork, partial(_own_examples, plugins / spec.file, settings, flaws, by_groups, before), Examples
+    )
     examples: Examples = around_data[0](load) if around_data else load()
     return examples
 
 
-def _own_examples(path: Path, settings: dict[str, Any], flaws: Collection[str], by_groups: bool) -> Examples:
+def _own_examples(
+    path: Path, settings: dict[str, Any], flaws: Collection[str], by_groups: bool, before: Precedent | None
+) -> Examples:
     bind(path, "data")
     keys = _take_our_keys(path, settings, flaws)
     arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):
         raise SpecError("data.file", f"load() must return a dict of arrays, not {type(arrays).__name__}.")
     with plugin_errors(), with_floats():
-        return from_arrays(arrays, "data.file", keys, flaws, by_groups, keys.normalize, keys.tokens)
+        return from_arrays(arrays, "data.file", keys, flaws, by_groups, keys.normalize, keys.tokens, before)
 
 
 def _take_our_keys(path: Path, settings: dict[str, Any], flaws: Collection[str]) -> Arrays:

@@ -15,6 +15,7 @@ from turncoat.spec.errors import suggestion
 from turncoat.spec.schema import Positive
 from turncoat.training.data.cells import NUMBER, QUOTE_ADVICE, Row, bare_rows, folded, headed_rows
 from turncoat.training.data.examples import Array, Labelled, held_out
+from turncoat.training.data.reading import Feature
 
 NO_VALUE = frozenset({"", "?", "??", "na", "n/a", "n.a.", "<na>", "nan", "null", "#n/a"})
 NO_NUMBER = NO_VALUE | {"-", "--", "–", "—", ".", "none"}  # these can be words, and so classes
@@ -44,9 +45,16 @@ class TableFormat(Labelled, frozen=True, kw_only=True):
 
 
 def read_table(
-    path: Path, form: TableFormat, by_groups: bool, flaws: Collection[str] = ()
-) -> tuple[dict[str, Array], dict[str, str]]:
-    """The arrays x, y and any group, and remarks on what was skipped, filled in or taken as words."""
+    path: Path,
+    form: TableFormat,
+    by_groups: bool,
+    flaws: Collection[str] = (),
+    before: list[Feature] | None = None,
+) -> tuple[dict[str, Array], dict[str, str], list[Feature]]:
+    """The arrays x, y and any group, remarks on what was skipped, filled in or taken as words, and how.
+
+    A branch takes each column as its origin did `before`.
+    """
     header, rows, label = _cut(path.read_text(encoding="utf-8-sig"), form)
     ignored = {_column(name, header, "ignore") for name in form.ignore}
     as_words = {_column(name, header, "categories") for name in form.categories}
@@ -63,7 +71,15 @@ def read_table(
     # pandas and R put row numbers in a column without a name
     columns = [column for column, name in enumerate(header) if name and column not in {label, *ignored}]
     total, rows = len(rows), _labelled(rows, label, form)
-    as_words |= {column for column in columns if _holds_words(rows, column)}
+    known = _matched(columns, header, before) if before else {}
+    for column in as_words & {column for column in known if known[column].words is None}:
+        raise ValueError(
+            f'data.categories lists "{header[column]}", which this branch\'s origin took as numbers'
+        )
+    if known:
+        columns, as_words = list(known), {column for column in known if known[column].words is not None}
+    else:
+        as_words |= {column for column in columns if _holds_words(rows, column)}
     numbers = {
         column: _numbers(rows, column, header[column], form) for column in columns if column not in as_words
     }
@@ -74,19 +90,42 @@ def read_table(
     if not rows or not columns:
         raise ValueError(f"no {'column of features' if rows else 'row without a missing cell'} is left")
 
-    filled = sum(_fill(values, header[column]) for column, values in numbers.items())
+    is_trained = ~held_out(len(rows))
+    known = known or {
+        column: Feature(folded(header[column]), words=_words(rows, column, header[column]))
+        if column in as_words
+        else Feature(folded(header[column]), fill=_mean(numbers[column][is_trained]))
+        for column in columns
+    }
+    filled = sum(_fill(values, header[column], known[column].fill) for column, values in numbers.items())
     if filled or len(rows) < total:
         remarks["data.missing"] = f"{total - len(rows)} of {total} rows skipped, and {filled} cells filled in"
     if words := [header[column] for column in columns if column in as_words]:
         remarks["data.categories"] = f"one feature for each word of the columns {', '.join(words)}"
     features = [
-        _one_hot(rows, column, header[column]) if column in as_words else numbers[column]
+        _one_hot(rows, column, header[column], known[column].words or [])
+        if column in as_words
+        else numbers[column]
         for column in columns
     ]
     is_regression = form.task == "regression"
     y = _numbers(rows, label, header[label], form) if is_regression else _labels(rows, label, form, flaws)
     groups = {"group": _clients(rows, group, is_loose)} if by_groups else {}
-    return {"x": np.column_stack(features), "y": y, **groups}, remarks
+    return {"x": np.column_stack(features), "y": y, **groups}, remarks, list(known.values())
+
+
+def _matched(columns: list[int], header: list[str], before: list[Feature]) -> dict[int, Feature]:
+    """By their names, in the origin's order."""
+    left, matched = list(columns), {}
+    for feature in before:
+        column = next((each for each in left if folded(header[each]) == feature.name), None)
+        if column is None:
+            raise ValueError(f'it has no feature "{feature.name}", which this branch\'s origin had')
+        left.remove(column)
+        matched[column] = feature
+    if left:
+        raise ValueError(f'this branch\'s origin had no feature "{header[left[0]]}". List it in data.ignore')
+    return matched
 
 
 def _cut(text: str, form: TableFormat) -> tuple[list[str], list[Row], int]:
@@ -170,27 +209,47 @@ def _numbers(rows: list[Row], column: int, name: str, form: TableFormat) -> Arra
     return values
 
 
-def _fill(values: Array, name: str) -> int:
-    """Put the mean of the training rows into the missing cells, and count those."""
+def _mean(values: Array) -> float | None:
+    known = values[~np.isnan(values)]
+    return float(known.mean()) if len(known) else None
+
+
+def _fill(values: Array, name: str, mean: float | None) -> int:
+    """Put the mean into the missing cells, and count those."""
     missing = np.isnan(values)
     if missing.any():
-        known = values[~missing & ~held_out(len(values))]
-        if not len(known):
+        if mean is None:
             raise ValueError(f'column "{name}" has no value to fill in from. List it in data.ignore')
-        values[missing] = known.mean()
+        values[missing] = mean
     return int(missing.sum())
 
 
-def _one_hot(rows: list[Row], column: int, name: str) -> Array:
-    """A missing word is one more word. A column of only one word says nothing, and gives no feature."""
-    cells = ["" if (word := folded(cells[column])) in NO_VALUE else word for _, cells in rows]
-    words, numbers = np.unique(cells, return_inverse=True)
+def _word_cells(rows: list[Row], column: int) -> list[str]:
+    """A missing word is one more word."""
+    return ["" if (word := folded(cells[column])) in NO_VALUE else word for _, cells in rows]
+
+
+def _words(rows: list[Row], column: int, name: str) -> list[str]:
+    cells = _word_cells(rows, column)
+    words = sorted(set(cells))
     if len(words) > min(MAX_CATEGORIES, max(2, len(rows) // 2)):
         raise ValueError(
             f'column "{name}" has {len(words):,} different words in {len(rows):,} rows, as names or dates '
             f"would. The limit is half the rows, or {MAX_CATEGORIES:,}. List it in data.ignore"
         )
     _refuse_lookalikes(cells, rows, f'in column "{name}", the words')
+    return words
+
+
+def _one_hot(rows: list[Row], column: int, name: str, words: list[str]) -> Array:
+    """A column of only one word says nothing, and gives no feature."""
+    places, numbers = {word: place for place, word in enumerate(words)}, []
+    for word, (line, _) in zip(_word_cells(rows, column), rows, strict=True):
+        if word not in places:
+            raise ValueError(
+                f'this branch\'s model has no input for "{word}" in line {line}, column "{name}"'
+            )
+        numbers.append(places[word])
     return np.eye(len(words))[numbers] if len(words) > 1 else np.empty((len(rows), 0))
 
 
