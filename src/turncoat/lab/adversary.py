@@ -130,7 +130,7 @@ class Adversary(Lab):
         return self.roster.plan(step).drafts
 
     def copies(self, step: int) -> Mapping[int, int]:
-        copying = (each for each in self.roster.plan(step).craftings if each.attack.only_copies())
+        copying = (each for each in self.roster.plan(step).craftings if each.only_copies)
         return {worker: each.vectors.start for each in copying for worker in each.senders}
 
     def craft(self, step: int, pieces: Pieces, start: Floats, before: Before = AT_FIRST) -> list[Floats]:

@@ -38,7 +38,7 @@ class Attacker(Conduct):
             decides = frozenset(kind for kind in get_args(Kind) if plan.deciding(worker, kind))
             speaks = any(coalition.attack.overrides("speak") for coalition in plan.striking(worker))
             crafting = self._deciding_input(step)[1]
-            copies = crafting.vectors.start if crafting and crafting.attack.only_copies() else None
+            copies = crafting.vectors.start if crafting and crafting.only_copies else None
             self._part = plan, Part(decides, speaks, copies, bool(crafting and crafting.coalition.guard))
         return self._part[1]
 
@@ -56,8 +56,15 @@ class Attacker(Conduct):
         memory = memory_of(job.state) if job.state is not None and coalition.attack.learns() else {}
         turn = coalition.turn(job.step, self._worker, memory.get(coalition.name, b""))
         if coalition.guard is None:
-            return coalition.attack.write_input(job, turn)
-        return self._write_by_plug_in(coalition.guard, job, turn)
+            loss = coalition.attack.write_input(job, turn)
+        else:
+            loss = self._write_by_plug_in(coalition.guard, job, turn)
+        if crafting and crafting.keeps_slots and loss is not None:
+            layout, truth = job.task.layout, zero_input(job.task.layout)
+            super().write_input(replace(job, out=truth))
+            layout.kept(job.out)[:] = layout.kept(truth)
+            return TOLD_TRUTH if coalition.guard and hash_of(job.out) == hash_of(truth) else loss
+        return loss
 
     def repeats(self, job: InputJob) -> bool:
         crafting = self._deciding_input(job.step)[1]
@@ -127,10 +134,13 @@ class Attacker(Conduct):
         return TOLD_TRUTH if told_truth else NO_LOSS
 
     def _write_draft(self, job: InputJob) -> float:
-        """A bare gradient. The worker's parent is an earlier false input, so it is of no use here."""
+        """What goes into the momentum. The parent may be a false input, so only its slots are of use."""
         spec = self._roster.spec
         # In a branch, no parent means the one that it took over.
         parent = zero_input(job.task.layout) if spec.origin and "stale_drafts" not in spec.flaws else None
+        if job.parent is not None and spec.worker.slots and "empty_slots" not in spec.flaws:
+            parent = zero_input(job.task.layout)
+            job.task.layout.kept(parent)[:] = job.task.layout.kept(job.parent)
         loss = job.task.compute_input(job.model, job.step, job.worker, parent, job.out)
         rescale(job.task.layout, job.out, 1 / (1 - spec.optimizer.worker_momentum))
         return loss

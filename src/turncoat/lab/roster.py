@@ -40,6 +40,7 @@ class Coalition:
     guard: Guard | None  # for a plug-in
     name: str  # of its table in the spec, and of its section in the run's memory
     flaws: list[str]
+    has_slots: bool = False  # whether the workers' own step keeps any
 
     @property
     def poisons(self) -> bool:
@@ -90,6 +91,19 @@ class Crafting:
     attack: CraftedAttack
     senders: frozenset[int]
     vectors: slice  # its place among the step's crafted vectors
+
+    @property
+    def keeps_slots(self) -> bool:
+        """Whether its senders go on with their own step beside the false input, for their next drafts."""
+        coalition = self.coalition
+        return (
+            coalition.has_slots and self.attack.sees == "coalition" and "empty_slots" not in coalition.flaws
+        )
+
+    @property
+    def only_copies(self) -> bool:
+        """Whether each sender's input is the crafted one, byte for byte."""
+        return self.attack.only_copies() and not self.keeps_slots
 
     @property
     def reads_company(self) -> bool:
@@ -160,7 +174,11 @@ class Roster:
             attack = guard.attack if guard else make_attack(table, where)
             members = self._members(table, attack, sorted(free), table_seed, where)
             free -= members
-            self.coalitions.append(Coalition(table, attack, members, table_seed, guard, where, spec.flaws))
+            self.coalitions.append(
+                Coalition(
+                    table, attack, members, table_seed, guard, where, spec.flaws, bool(spec.worker.slots)
+                )
+            )
         self.attackers = sorted(set(range(spec.workers)) - free)
         self.honest = frozenset(free)
         self.sharers = self.honest if spec.data.among == "honest" else frozenset()  # none means everyone

@@ -71,7 +71,7 @@ class Scorer:
         self._manifest, self._genesis = read_manifest(self._bundle)
         self._spec = self._manifest.spec
         self._roster = Roster(self._spec, self._bundle)
-        self._tolerated = make_defense(self._spec, self._bundle).tolerated(self._spec.drawn)
+        self._tolerated = make_defense(self._spec, self._bundle).tolerated
         self._steps = StepLog(run / STEPS_FILE, StepLine)
         self._metrics = StepLog(run / METRICS_FILE, Metrics, most=self._steps.steps)
         self._lines = read_steps(run)
@@ -185,10 +185,11 @@ class Scorer:
             self._manifest,
             self._genesis,
             self._roster.attackers,
-            self._tolerated,
+            self._tolerated(self._spec.drawn),
             status,
             self._lines,
             metrics,
+            tolerated_among=self._tolerated,
         )
         self.sync_lines()  # a summary must not outlast the lines that it sums up
         write_json(self._run / SUMMARY_FILE, summary)

@@ -4,7 +4,7 @@ The scorer writes their results, and `verify` calls them again to check what was
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -98,9 +98,11 @@ def summarize(
     lines: Sequence[StepLine],
     metrics: Sequence[Metrics],
     as_before: bool = False,
+    tolerated_among: Callable[[int], int] | None = None,
 ) -> Summary:
     """`tolerated` is the defense's breakdown point. `metrics` is short if the store went away too soon.
 
+    `tolerated_among` gives that point for the number of inputs that a step has admitted.
     `as_before` counts the time between resumes towards a conviction, as releases up to 0.4.0 did.
     """
     spec = manifest.spec
@@ -155,8 +157,9 @@ def summarize(
         notes=[
             *_task_notes(manifest, metrics),
             *_notes(spec, len(attackers), tolerated, len(lines), len(metrics), len(void)),
+            *_breakdown_notes(spec, tolerated, tolerated_among, metrics),
             *(
-                _draw_notes(spec, tolerated, metrics)
+                _draw_notes(spec, metrics)
                 if spec.is_partial
                 else _share_notes(len(attackers) / spec.workers, worst, metrics)
             ),
@@ -198,13 +201,25 @@ def _share_notes(planned: float, worst: Metrics | None, metrics: Sequence[Metric
     return [note]
 
 
-def _draw_notes(spec: Spec, tolerated: int, metrics: Sequence[Metrics]) -> list[str]:
+def _breakdown_notes(
+    spec: Spec, tolerated: int, among: Callable[[int], int] | None, metrics: Sequence[Metrics]
+) -> list[str]:
+    among = None if "fixed_breakdown" in spec.flaws else among
+    over = sum(step.attackers_admitted > tolerated for step in metrics)
+    if not spec.is_partial and (not among or over == len(metrics)):  # `_notes` says so of a whole run
+        return []
+    if among:
+        over = sum(step.attackers_admitted > max(0, among(step.inputs)) for step in metrics)
+    if not over:
+        return []
+    return [
+        f"The defense has a bound for up to {tolerated} attackers among {spec.drawn} inputs, and {over} of "
+        f"{len(metrics)} steps had more{' than their admitted inputs allow' if among else ''}."
+    ]
+
+
+def _draw_notes(spec: Spec, metrics: Sequence[Metrics]) -> list[str]:
     notes = []
-    if over := sum(step.attackers_admitted > tolerated for step in metrics):
-        notes.append(
-            f"The defense has a bound for up to {tolerated} attackers among {spec.drawn} inputs, "
-            f"and {over} of {len(metrics)} steps had more."
-        )
     if topped_up := sum(step.inputs + len(step.left_out) > spec.drawn for step in metrics):
         notes.append(f"The draw lacked its quorum in {topped_up} of {len(metrics)} steps, and was topped up.")
     return notes

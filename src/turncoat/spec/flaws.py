@@ -128,6 +128,14 @@ def _takes_short_cuts(spec: Spec) -> bool:
     return may_be_sliced and defense.name in ("krum", "multi_krum", "geometric_median") and not defense.file
 
 
+def _may_lack_z(spec: Spec, table: AttackSpec) -> bool:
+    """A plug-in may extend an attack that has one. `same_as` counts as few attackers."""
+    z = table.settings.get("z", "auto" if table.file or table.name in ("alie", "rop") else None)
+    count = len(table.ids or ()) or table.count or int((table.share or 0) * spec.workers + 0.5)
+    is_few = count <= 2 - spec.workers % 2 or spec.workers - count <= 2
+    return str(z).lower() == "auto" and (spec.is_partial or is_few)
+
+
 def _may_have_statistics(spec: Spec) -> bool:
     model = spec.model
     return bool(model.file) or (model.name == "resnet" and model.settings.get("norm") != "group")
@@ -371,6 +379,30 @@ FLAWS = (
     Flaw("loose_defense_state", "defense", _has_plugin, ""),
     Flaw("loose_attack_state", "attack", lambda spec: bool(spec.attack), ""),
     Flaw("sorted_tables", "attack", lambda spec: _has_plugin(spec) or any(t.file for t in spec.metric), ""),
+    Flaw(
+        "empty_slots",
+        "attack",
+        lambda spec: bool(spec.worker.slots) and any(_sees_coalition(table) for table in spec.attack),
+        "a coalition sees what its workers would send from empty slots",
+    ),
+    Flaw(
+        "vanishing_z",
+        "attack",
+        lambda spec: any(_may_lack_z(spec, table) for table in spec.attack),
+        "with one or two attackers in a step, an automatic z may be 0 or negative",
+    ),
+    Flaw("fixed_breakdown", "attack", lambda spec: bool(spec.attack), ""),
+    Flaw(
+        "scored_apart",
+        "loss",
+        lambda spec: (
+            spec.compute.device != "cpu"
+            and bool(spec.model.file and (spec.loss.file or any(table.file for table in spec.metric)))
+        ),
+        "on a device, the test loss and the metrics lack what the model's pass leaves for them",
+    ),
+    Flaw("stray_tensors", "model", lambda spec: spec.has_own_gradient, ""),
+    Flaw("constant_targets", "data", lambda spec: any(table.name == "r2" for table in spec.metric), ""),
 )
 EDITION = len(FLAWS)
 

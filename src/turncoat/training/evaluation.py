@@ -78,7 +78,7 @@ class TestSet:
 
         def loss(copies: int) -> Tensor:
             with seeded(bytes(32)):
-                return network.criterion(logits.repeat(copies, 1), y.repeat(copies))
+                return network.criterion(torch.cat([logits] * copies), torch.cat([y] * copies))
 
         before = loss(1)
         network.logits(ends[1][0])

@@ -12,6 +12,7 @@ from turncoat.spec.plugins import plugin_errors
 from turncoat.training.data.examples import Examples
 from turncoat.training.network import Network
 from turncoat.training.stored import IGNORED
+from turncoat.training.strays import leaves, untrained
 
 TRIED_LOGITS = 1 << 26  # over all the labels that are tried
 FEWEST_TRIED, MOST_TRIED = 4, 256  # of the commonest classes
@@ -21,28 +22,14 @@ NO_LABEL = 1 << 40
 def refuse_untrained(network: Network, x: Tensor, y: Tensor) -> None:
     """A tensor that asks for a gradient is no parameter if each pass makes its own, as for a penalty."""
     with plugin_errors(), torch.enable_grad():
-        first, second = (_leaves(network.loss(x.clone(), y.clone())) for _ in range(2))
+        first, second = (leaves(network.loss(x.clone(), y.clone())) for _ in range(2))
     held = [each for layer in network.module.modules() for each in tree_leaves(vars(layer))]
     held += [each for layer in held if isinstance(layer, nn.Module) for each in layer.parameters()]
     found = {each for each in (*first, *held) if isinstance(each, nn.Parameter)} | (first & second)
     if left := [
         each for each in found - set(network.module.parameters()) if each.requires_grad and each.numel()
     ]:
-        raise SpecError(
-            "model",
-            f"a parameter of shape {max(tuple(each.shape) for each in left)} is not among the model's, and "
-            "would never be trained. Register it in the model as it is built (a list needs nn.ModuleList), "
-            "where a loss finds it through its argument `model`. Or freeze it with requires_grad_(False).",
-        )
-
-
-def _leaves(loss: Tensor) -> set[Tensor]:
-    seen, waiting = set(), [loss.grad_fn]
-    while waiting:
-        if (node := waiting.pop()) is not None and node not in seen:
-            seen.add(node)
-            waiting += [after for after, _ in node.next_functions]
-    return {node.variable for node in seen if hasattr(node, "variable")}
+        raise SpecError("model", untrained(left))
 
 
 def refuse_own_ignoring(network: Network, examples: Examples, rows: int) -> None:

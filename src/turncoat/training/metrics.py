@@ -117,15 +117,23 @@ class Error(Tally):
     def figures(self) -> Figures:
         outputs, y = self.joined()
         squares, name = (outputs - y).square().mean(0), self.metric.spec.name
+        varies = slice(None) if "constant_targets" in self.metric.flaws else _varies(y)
         found = {
             "rmse": squares.mean().sqrt(),
             "mae": (outputs - y).abs().mean(),
-            "r2": (1 - squares / y.var(0, correction=0)).mean(),
+            "r2": (1 - squares / y.var(0, correction=0))[varies].mean(),
         }
         return {name: found[name].item()}
 
     def columns(self, y: Tensor) -> list[Column]:
-        return [self.column(name := self.metric.spec.name, higher_is_better=name == "r2")]
+        metric = self.metric
+        if metric.spec.name == "r2" and not _varies(y).any() and "constant_targets" not in metric.flaws:
+            raise SpecError(metric.where, "r2 is undefined, since every target is constant in the test set.")
+        return [self.column(name := metric.spec.name, higher_is_better=name == "r2")]
+
+
+def _varies(targets: Tensor) -> Tensor:
+    return (targets != targets[0]).any(0)
 
 
 class OwnKeys(Table, frozen=True, kw_only=True):
@@ -195,8 +203,10 @@ METRICS: dict[str, type[Tally]] = {
 class Metric:
     """A [[metric]] table, whose plug-in lies relative to `base`. Making it runs the plug-in's top level."""
 
-    def __init__(self, spec: MetricSpec, index: int, base: Path, form: Form, handling: Handling) -> None:
-        self.spec, self.form, self.handling = spec, form, handling
+    def __init__(
+        self, spec: MetricSpec, index: int, base: Path, form: Form, handling: Handling, flaws: Collection[str]
+    ) -> None:
+        self.spec, self.form, self.handling, self.flaws = spec, form, handling, flaws
         self.where = where = f"metric.{index}"
         self._kind = Own if spec.file else choose(METRICS, spec.name, f"{where}.name")
         if self._kind.for_regression not in (None, form.regression):
@@ -226,7 +236,7 @@ def make_metrics(
     """The spec's, and `also` the built-in ones of these names, unless it has them."""
     named = {table.name for table in spec.metric}
     tables = [*spec.metric, *(MetricSpec(name=name) for name in dict.fromkeys(also) if name not in named)]
-    return [Metric(table, index, base, form, handling) for index, table in enumerate(tables)]
+    return [Metric(table, index, base, form, handling, spec.flaws) for index, table in enumerate(tables)]
 
 
 def columns_of(

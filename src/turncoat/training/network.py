@@ -22,6 +22,7 @@ from turncoat.system.vigil import note_progress
 from turncoat.training.losses import Loss
 from turncoat.training.statistics import Statistics
 from turncoat.training.stored import IGNORED
+from turncoat.training.strays import Strays
 
 MAX_KNOWN_ADDRESSES = 16
 
@@ -48,6 +49,7 @@ class Network:
         self._address = 0
         self.autocasts = False  # whether `loss` runs the module in bfloat16
         self.elsewhere: Callable[[NDArray[Any]], NDArray[Any]] | None = None  # in place of the module
+        self.strays: Strays | None = None
         self._aligned: Tensor | None = None
 
     def vector(self, padded: int) -> Floats:
@@ -118,7 +120,10 @@ class Network:
             logits = self.logits(x)
         logits, y = counted(logits.float() if self.autocasts else logits, y, selects)
         note_progress()
-        return self.criterion(logits, y) if len(y) else logits.sum()
+        loss = self.criterion(logits, y) if len(y) else logits.sum()
+        if self.strays:
+            self.strays.refuse_in(loss)
+        return loss
 
     def forget_gradients(self) -> None:
         for parameter in self.parameters:

@@ -71,7 +71,14 @@ from turncoat.training.stored import (
 )
 from turncoat.training.task import WAVERS, Task
 from turncoat.training.unchanged import are_stored, values_of
-from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_views, vet_vocabulary
+from turncoat.training.vetting import (
+    vet_forward,
+    vet_layers,
+    vet_left_memory,
+    vet_loss,
+    vet_views,
+    vet_vocabulary,
+)
 
 T = TypeVar("T")
 
@@ -240,6 +247,10 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     write_array(folder, INITIAL_MODEL, network.vector(draft.layout.padded))
     fixed = {name: tensor.detach().contiguous().clone() for name, tensor in network.fixed_tensors().items()}
     (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))
+    if spec.model.file and "scored_apart" not in spec.flaws:
+        draft = replace(draft, scores_here=bool(spec.loss.file) or any(table.file for table in spec.metric))
+    if {"stray_tensors", "untrained_parameters"}.isdisjoint(spec.flaws):
+        draft = replace(draft, refuses_strays=spec.has_own_gradient)
     if spec.model.file and draft.sets_training_mode:
         draft = replace(draft, every_product=_needs_every_product(spec, network, examples))
     if spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
@@ -400,6 +411,8 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
         vet_forward(network, x, expected)
         vet_views(network, x)
         vet_loss(network, x, y.clone())
+        if spec.has_own_gradient and "stray_tensors" not in spec.flaws:
+            vet_left_memory(network, x, y)
         if spec.has_own_gradient and "untrained_parameters" not in spec.flaws:
             refuse_untrained(network, x, y)
         if spec.loss.file and "loss_by_batches" not in spec.flaws:

@@ -61,6 +61,7 @@ from turncoat.training.stored import (
     read_description,
     read_file,
 )
+from turncoat.training.strays import Strays
 
 Pass = Callable[[Encode, Bytes], float]  # encodes one batch's gradient, and returns its loss
 
@@ -330,8 +331,8 @@ class Task:
     def _evaluating(self, model: Floats) -> Iterator[None]:
         self._network.bind(model)
         seed = self._seed("evaluation", 0, 0)
-        if self.device and not self.device.why_not_here:  # a score may differ by rounding
-            self._network.elsewhere = self.device.forward(model, seed)
+        if self.device and not (self._description.scores_here or self.device.why_not_here):
+            self._network.elsewhere = self.device.forward(model, seed)  # a score may differ by rounding
         with seeded(seed), self._calling(), plugin_errors(), self._network.evaluating():
             yield
 
@@ -542,6 +543,7 @@ def load_network(folder: Path, description: Description, digests: Digests | None
         with plugin_errors():
             set_training_mode(module)
     network = Network(module, make_loss(description.loss, module, folder))
+    network.strays = Strays(module) if description.refuses_strays else None
     network.autocasts = description.compute.dtype == "bfloat16"
     stored = load(read_file(folder, folder / FIXED_TENSORS_FILE, digests).tobytes())
     fixed = network.fixed_tensors()

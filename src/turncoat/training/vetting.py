@@ -5,7 +5,7 @@ one call to the next but `Statistics`, and may not write to its parameters, whic
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-from turncoat.spec.errors import SpecError
+from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import plugin_errors
 from turncoat.training.network import Network
@@ -81,6 +81,45 @@ def vet_views(network: Network, x: Tensor) -> None:
             parameter.data = home
 
 
+def vet_left_memory(network: Network, x: Tensor, y: Tensor) -> None:
+    """As `vet_views`, for what the loss or NumPy reads: no result may depend on where a parameter was."""
+    names = {parameter: name for name, parameter in network.module.named_parameters()}
+    homes, statistics = {each: each.data for each in network.parameters}, network.statistics.values()
+
+    def results(spoilt: Sequence[nn.Parameter]) -> list[bytes]:
+        try:
+            for parameter in spoilt:
+                homes[parameter].numpy()[...] = np.nan
+            with seeded(bytes(32)), plugin_errors():
+                losses = [network.loss(x.clone(), y.clone())]
+                with network.evaluating():
+                    losses.append(network.loss(x.clone(), y.clone()))
+            return [_fingerprint(loss)[1] for loss in losses]
+        except PluginError:  # NaN may raise it, and any other cause shows in a later trial
+            return []
+        finally:
+            network.statistics.load(statistics)
+            for parameter in spoilt:
+                homes[parameter].numpy()[...] = parameter.detach().numpy()
+
+    try:
+        for parameter, home in homes.items():
+            parameter.data = home.clone()
+        if (sound := results([])) != results(network.parameters):
+            for parameter in network.parameters:
+                if results([]) == results([]) == sound != results([parameter]) == results([parameter]):
+                    raise _kept_view(names[parameter])
+    finally:
+        for parameter, home in homes.items():
+            parameter.data = home
+
+
+def _kept_view(name: str) -> SpecError:
+    return SpecError(
+        "model", f'it keeps a view of "{name}", which would stay at its initial values. {TYING_ADVICE}'
+    )
+
+
 class Places:
     """Where in memory some named tensors lie."""
 
@@ -118,8 +157,7 @@ class StaleViews(TorchFunctionMode):
     ) -> Any:
         for argument in tree_leaves((args, kwargs)):
             if isinstance(argument, Tensor) and (name := self._left.name_of(argument)):
-                message = f'it keeps a view of "{name}", which would stay at its initial values.'
-                raise SpecError("model", f"{message} {TYING_ADVICE}")
+                raise _kept_view(name)
         return func(*args, **(kwargs or {}))
 
 

@@ -161,6 +161,7 @@ class StoredFiles:
             status,
             lines,
             self.metrics,
+            tolerated_among=self._defense.tolerated,
         )
         expected = summed_up()
         if summary.convicted + summary.void_convictions != expected.convicted + expected.void_convictions:

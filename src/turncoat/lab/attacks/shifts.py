@@ -1,6 +1,7 @@
 """Attacks that send the honest mean, moved along one direction."""
 
 import math
+from collections.abc import Collection
 from statistics import NormalDist
 from typing import Annotated, Literal
 
@@ -39,16 +40,20 @@ def unit(view: View, vector: Floats) -> Floats:
     return (vector / np.float64(length or 1)).astype(np.float32)
 
 
-def standard_z(workers: int, attackers: int) -> float:
-    """The largest shift at which enough honest inputs lie beyond the attackers to give them a majority."""
+def standard_z(workers: int, attackers: int, flaws: Collection[str] = ()) -> float:
+    """The largest shift at which enough honest inputs lie beyond the attackers to give them a majority.
+
+    No shift gives one or two attackers that. They go half an input past the middle, the least that others do.
+    """
     honest = max(workers - attackers, 2)
     supporters = min(max(workers // 2 + 1 - attackers, 1), honest - 1)
-    return round(NormalDist().inv_cdf((honest - supporters) / honest), Z_DIGITS)
+    passed = max(honest - supporters, 0 if "vanishing_z" in flaws else (honest + 1) / 2)
+    return round(NormalDist().inv_cdf(passed / honest), Z_DIGITS)
 
 
 def _auto_z(view: View) -> float:
     spec = view.spec
-    return standard_z(spec.drawn, len(view.senders) if spec.is_partial else view.coalition_size)
+    return standard_z(spec.drawn, len(view.senders) if spec.is_partial else view.coalition_size, spec.flaws)
 
 
 class Alie(CraftedAttack, kw_only=True):
@@ -63,7 +68,7 @@ class Alie(CraftedAttack, kw_only=True):
         return self.z == "tuned"
 
     def conventions(self, spec: Spec, attackers: int) -> str:
-        auto = BY_DRAW if spec.is_partial else standard_z(spec.workers, attackers)
+        auto = BY_DRAW if spec.is_partial else standard_z(spec.workers, attackers, spec.flaws)
         z = auto if self.z == "auto" else self.z
         return f"mean - z * sample deviation, with z = {z}"
 
@@ -182,7 +187,7 @@ class Rop(CraftedAttack, kw_only=True):
         return False
 
     def conventions(self, spec: Spec, attackers: int) -> str:
-        auto = BY_DRAW if spec.is_partial else f"{standard_z(spec.workers, attackers):g}"
+        auto = BY_DRAW if spec.is_partial else f"{standard_z(spec.workers, attackers, spec.flaws):g}"
         length = auto if self.z == "auto" else f"{self.z:g}"
         return f"a step of length {length}, from the vector of ones made orthogonal"
 
