@@ -9,8 +9,10 @@ from tests.plugins.test_frozen_folder import make
 from tests.service.lasting import lasting_cluster
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.bundle.held import contents_held
+from turncoat.bundle.identity import parts_of
+from turncoat.process.clean_process import run_apart
 from turncoat.queue.errors import BadRequest, WrongState
-from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
 from turncoat.queue.submission import add_examples, pack
 from turncoat.results.files import read_summary
 from turncoat.spec import SpecError
@@ -81,6 +83,17 @@ def test_a_data_plug_in_that_never_repeats_itself_is_not_taken_for_an_edit(tmp_p
     assert submitted(tmp_path, small_spec(tmp_path, data=data))().is_dir()
 
 
+def test_a_file_that_only_another_job_of_its_submission_reads_does_not_count(tmp_path):
+    source = "def build(shape, classes, k): return open(k).read() and nn.Linear(shape[0], classes)"
+    parts = []
+    for names, text in [("ab", "1"), ("a", "1"), ("a", "2")]:
+        make(folder := tmp_path / (names + text), {"a": text, "b": text})
+        specs = [small_spec(folder, model={"file": write(folder, "m", source), "k": name}) for name in names]
+        (folder / "package").write_bytes(pack(specs, folder, None, run_apart(seen_in_checks, specs, folder)))
+        parts.append(parts_of(specs[0], prepared_from_package(folder, specs[0], edition=EDITION)))
+    assert parts[0] == parts[1] != parts[2]
+
+
 @pytest.mark.cluster
 def test_a_job_gets_what_its_check_reads_unasked_and_runs_as_submitted(tmp_path, tmp_path_factory):
     log, far = make(tmp_path_factory.mktemp("own"), {"log": "", "far": "1"})
@@ -97,8 +110,11 @@ def defend(rows, step):
         sets = [f"defense.file={write(folder, 'd', source)}", "steps=2", "workers=4"]
         expected = cluster.simulated_hash(*(f"--set={each}" for each in sets))
         [job] = cluster.admin.submit(cluster.spec, sets, key="once")
-        make(folder, {"factor": "2", "new": ""})
+        make(folder, {"new": ""})
         assert cluster.admin.submit(cluster.spec, sets, key="once") == [job]
+        factor.write_text("2")
+        with pytest.raises(WrongState, match="had other files"):
+            cluster.admin.submit(cluster.spec, sets, key="once")
         helper.write_text(f"K = float(open({str(far)!r}).read())")
         with pytest.raises(WrongState):
             cluster.admin.submit(cluster.spec, sets, key="once")

@@ -2,23 +2,28 @@
 
 import json
 import math
+import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from tests.lab.small_runs import simulated
 from tests.service.made_runs import make_run
 from tests.service.test_comparisons import IPM, planned
 from tests.service.test_report import ALIE, make_runs, read_csv
 from turncoat import Experiment, Run, Runs
 from turncoat.bundle.planned import write_planned
-from turncoat.report.compare import ACCURACY, LOSS, MEASURES
+from turncoat.report.compare import ACCURACY, BACKDOOR, LOSS, MEASURES
 from turncoat.report.contents import gather
 from turncoat.report.exports import export
 from turncoat.report.figures import heat_colours
 from turncoat.report.latex import latex_table
 from turncoat.report.own_files import RECORD_FILE
 from turncoat.report.page import render_report
+from turncoat.simulate.batch import simulate_all
 from turncoat.spec.flaws import EDITION
+from turncoat.spec.sweep import expand
 
 MEDIAN, MEAN = {"name": "median"}, {"name": "mean"}
 TINY = {"workers": 4, "steps": 2, "model": {"hidden": []}, "data": {"name": "arrays", "path": "a/d.npz"}}
@@ -278,3 +283,35 @@ def test_a_job_that_has_a_result_and_was_not_fetched_is_named_in_its_cell(base, 
     make_run(base / "runs" / "1", seed=1)
     write_planned(base / "runs", [planned(base, "2", state, seed=2)])
     assert set(Runs(base / "runs").table.caveat) == {f"1 {state} but absent"}
+
+
+def test_a_model_that_diverged_or_was_wrecked_is_not_the_best_against_a_backdoor(tmp_path):
+    attack = [{"name": "backdoor", "count": 1}]
+    real, _ = simulated(tmp_path, "real", 1, workers=4, steps=1)
+    for name, accuracy, state, rate in [
+        ("mean", 0.9, "diverged", 0.0),
+        ("krum", 0.35, "finished", 0.0),
+        ("median", 0.9, "finished", 0.08),
+    ]:
+        run = make_run(tmp_path / "runs" / name, accuracy, state, defense={"name": name}, attack=attack)
+        shutil.copytree(real / "bundle/arrays", run / "bundle/arrays")
+        shutil.copy(real / "bundle/task.json", run / "bundle")
+        change_summary(run, backdoor_rate=rate)
+    table = latex_table(gather([tmp_path / "runs"]).grids[0], BACKDOOR).decode()
+    assert r"0.0 {\scriptsize(1 diverged)} & 0.0 {\scriptsize(1 wrecked)} & \textbf{8.0}" in table
+
+
+def test_a_job_of_an_earlier_release_that_never_began_has_that_releases_flaws(tmp_path):
+    file = make_run(tmp_path / "1", defense=(bulyan := {"name": "bulyan"})) / "bundle/manifest.json"
+    file.write_bytes(replace(gather([tmp_path]).runs[0].manifest, edition=EDITION).encode())
+    write_planned(tmp_path, [replace(planned(tmp_path, "2", "cancelled", defense=bulyan, seed=1), edition=0)])
+    assert seeds_of_cells(tmp_path) == [[0, 1]]
+
+
+def test_a_folder_keeps_the_cells_that_an_earlier_sweep_never_began(base):
+    (out := base / "out").mkdir()
+    write_planned(out, [planned(base, "runs/earlier", "waiting", seed=7)])
+    for _ in range(2):
+        simulate_all(expand(TINY, base), base, out, cores=1)
+    assert [run.spec.seed for run in gather([out]).runs] == [0, 7]
+    assert [run.spec.seed for run in gather([out / "planned.json"]).runs] == [0]

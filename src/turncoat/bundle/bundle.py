@@ -9,15 +9,14 @@ import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path, PurePosixPath
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
 from turncoat.bundle.disk import with_storage_of, with_storage_that_fits
-from turncoat.bundle.held import changed_file, contents_held
-from turncoat.bundle.identity import experiment_of, shown
+from turncoat.bundle.identity import changed_source, details_of, differences, experiment_of, shown
 from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
@@ -37,7 +36,7 @@ from turncoat.protocol.manifest import (
 )
 from turncoat.protocol.statements import Signer, hash_of, key_seed
 from turncoat.results.files import TAKEN_NAMES
-from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
+from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.pinned import pin_as_submitted
@@ -171,10 +170,10 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     if with_delays_that_fit(manifest.spec, manifest.size) == manifest.spec:
         spec = with_delays_that_fit(spec, manifest.size)
     advice = "To resume it, give the same spec. For a new experiment, name another folder."
-    for field, stored, given in _differences(spec_to_dict(manifest.spec), spec_to_dict(_bundled(spec))):
+    for field, stored, given in differences(manifest.spec, folder, _bundled(spec)):
         if field in {f"{where}.name" for where in plugin_files(spec).keys() & plugin_files(manifest.spec)}:
             continue  # a plug-in is known by its code
-        raise SpecError(field, f"is {given!r}, but the run in {folder.parent} has {stored!r}. {advice}")
+        raise SpecError(field, f"is {given}, but the run in {folder.parent} has {stored}. {advice}")
     for where, file in plugin_files(spec).items():
         if _hash_file(base / file) != manifest.files.get(_place(where, file)):
             raise SpecError(f"{where}.file", f"has changed since the run in {folder.parent} began. {advice}")
@@ -183,7 +182,7 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
 
 def check_sources(spec: Spec, base: Path, folder: Path) -> None:
     """Refuse to go on with the run whose bundle is `folder`, if the spec's files now give another task."""
-    if spec.data.file or spec.model.file:
+    if spec.data.file or spec.model.file or _may_choose_anew(spec, read_manifest(folder)[0]):
         run_apart(check_sources_here, spec, base, folder, flaws=flaws_in(folder))
     else:
         check_sources_here(spec, base, folder)
@@ -192,7 +191,8 @@ def check_sources(spec: Spec, base: Path, folder: Path) -> None:
 def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
     from turncoat.training.unchanged import data_has_changed, model_has_changed
 
-    spec = replace(spec, flaws=read_manifest(folder)[0].spec.flaws)
+    manifest, _ = read_manifest(folder)
+    spec = replace(spec, flaws=manifest.spec.flaws)
     since = f"than when the run in {folder.parent} began. For a new experiment, name another folder."
     with watched(PREPARE_PATIENCE):
         with watching(base, {base / file: file for file in filter(None, [spec.data.file])}, ()):
@@ -200,10 +200,24 @@ def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
                 advice = "To go on with the data that the run holds, restore the file or move it away."
                 field = "data.file" if spec.data.file else "data.path"
                 raise SpecError(field, f"has changed: it gives other examples {since} {advice}")
-        if changed := changed_file(folder, base):
-            raise SpecError(changed, f"is read by a plug-in, and has other contents {since} Or restore it.")
+        if changed := changed_source(spec, base, folder):
+            advice = "Or restore it, or move it away if it is new."
+            raise SpecError(changed, f"is read by a plug-in, and has other contents {since} {advice}")
         if model_has_changed(spec, folder):
             raise SpecError("model.file", f"builds another initial model {since}")
+    if _may_choose_anew(spec, manifest):
+        chosen = with_encoding(spec, base).exchange.encoding
+        if chosen != manifest.spec.exchange.encoding:
+            raise SpecError("exchange.encoding", f'"auto" takes {chosen!r}, which is another {since}')
+
+
+def _may_choose_anew(spec: Spec, stored: Manifest) -> bool:
+    """Whether "auto" has taken the place of a named encoding. Up to 0.5.0 the default was int8."""
+    if spec.exchange.encoding != "auto" or stored.spec.origin:
+        return False
+    if stored.spec.exchange.encoding != "int8":
+        return "exchange.encoding" not in stored.conventions
+    return stored.names_encoding or bool(spec.worker.file and "term_sums" not in stored.spec.flaws)
 
 
 def build_bundle(
@@ -223,7 +237,7 @@ def build_bundle(
 
     The defaults, the edition and `freezes` are for jobs of earlier releases.
     """
-    unset = start.unset_keys if start else ()
+    unset, names_encoding = start.unset_keys if start else (), spec.exchange.encoding != "auto"
     if defaults_of_0_4 and spec.audit.key is None:
         spec = with_audit_key(spec, derive(secret, "audit key", run_id)[:AUDIT_KEY_BYTES].hex())
     if defaults_of_0_4 and spec.data.among is None and "data.among" not in unset:
@@ -254,7 +268,7 @@ def build_bundle(
                 from turncoat.training.prepare import move_to_device
 
                 task = move_to_device(draft, task)
-            manifest = _write_manifest(draft, spec, task, run_id, secret, start)
+            manifest = _write_manifest(draft, spec, task, run_id, secret, start, names_encoding)
         for path in [*draft.rglob("*"), draft] if durable else ():
             sync(path)
         draft.rename(folder)
@@ -311,7 +325,13 @@ def _fill(
 
 
 def _write_manifest(
-    folder: Path, spec: Spec, task: "TaskInfo", run_id: str, secret: bytes, start: BranchStart | None
+    folder: Path,
+    spec: Spec,
+    task: "TaskInfo",
+    run_id: str,
+    secret: bytes,
+    start: BranchStart | None,
+    names_encoding: bool,
 ) -> Manifest:
     root_size = make_defense(spec, folder).root_size
     manifest = Manifest(
@@ -329,9 +349,11 @@ def _write_manifest(
         made_with=made_with(read_description(folder).gpu),
         most_stripes=stripes_for(spec.workers),
         edition=EDITION,
-        trunk=experiment_of(read_manifest(start.bundle)[0], contents_held(start.bundle)) if start else "",
+        trunk=experiment_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
+        trunk_details=details_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],
         examples=shown(task.examples),
+        names_encoding=names_encoding,
         columns=task.columns,
         probes=probe_parts(parts_to_probe(plugins_of_steps(spec, folder), root_size), folder, root_size),
     )
@@ -382,16 +404,6 @@ def _bundled(spec: Spec) -> Spec:
         attack=[moved(f"attack.{index}", table) for index, table in enumerate(spec.attack)],
         metric=[moved(f"metric.{index}", table) for index, table in enumerate(spec.metric)],
     )
-
-
-def _differences(one: Any, other: Any, where: str = "") -> Iterator[tuple[str, Any, Any]]:
-    if isinstance(one, list) and isinstance(other, list) and len(one) == len(other):
-        one, other = dict(enumerate(one)), dict(enumerate(other))
-    if isinstance(one, dict) and isinstance(other, dict):
-        for key in one | other:
-            yield from _differences(one.get(key), other.get(key), f"{where}.{key}".lstrip("."))
-    elif one != other:
-        yield where, one, other
 
 
 def _hash_file(path: Path) -> bytes:

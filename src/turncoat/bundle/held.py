@@ -1,12 +1,11 @@
 """Which of a researcher's files a stored run holds, and whether those have changed since."""
 
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
-from blake3 import blake3
-
 from turncoat.bundle.loaded import as_loaded
-from turncoat.spec.frozen.index import FOLDER, HUBS, digest_of, read_index
+from turncoat.spec.frozen.index import FOLDER, HUBS, Frozen, digest_of, read_index
 from turncoat.spec.frozen.pinned import Pinned
 
 
@@ -14,32 +13,53 @@ def held_by_table(bundle: Path) -> dict[str, dict[str, str]]:
     """The hashes by place, but for the plug-ins' own. What the spec's `files` names has no table."""
     if not (frozen := read_index(bundle / FOLDER)):
         return Pinned(bundle).by_table()
-    used = {Path(name).parent.name: frozen.used_by(place) - {place} for name, place in frozen.plugins.items()}
+    used = {table: frozen.used_by(place) - {place} for table, place in plugin_places(frozen).items()}
     used[""] = set[str]().union(*frozen.named.values())
     return {table: {place: frozen.files[place] for place in places} for table, places in used.items()}
 
 
 def contents_held(bundle: Path) -> dict[str, str]:
-    return {place: digest for each in held_by_table(bundle).values() for place, digest in each.items()}
+    """But for the metrics', which bear on no step."""
+    held = (each for table, each in held_by_table(bundle).items() if not table.startswith("metric"))
+    return {place: digest for each in held for place, digest in each.items()}
 
 
-def contents_by_table(bundle: Path) -> dict[str, set[str]]:
-    """Their last names and hashes. Those of a frozen folder count as one, since all are fixed at once."""
-    tables = held_by_table(bundle).items()
-    found = {table: {f"{Path(place).name}:{each[place]}" for place in each} for table, each in tables}
-    if (bundle / FOLDER).exists():
-        return {table: {blake3(" ".join(sorted(each)).encode()).hexdigest()} for table, each in found.items()}
-    return found
+def changed_file(
+    bundle: Path, base: Path, table: str | None = None, plugins: Mapping[str, str] | None = None
+) -> str | None:
+    """One that has other contents beside the spec in `base`, or has appeared. Not one that is gone.
 
-
-def changed_file(bundle: Path, base: Path, table: str | None = None) -> str | None:
-    """One that has other contents beside the spec in `base`, or has appeared. Not one that is gone."""
+    `plugins` has the files that the spec now names, by table.
+    """
     frozen = read_index(bundle / FOLDER)
-    held = contents_held(bundle) if table is None else held_by_table(bundle).get(table, {})
-    if frozen and table is None:
-        held = dict.fromkeys(filter(frozen.is_beside, frozen.absent), "") | held
-    for place, digest in sorted(held.items()):
-        now = os.path.normpath(base.resolve() / frozen.shown(place)) if frozen else place
-        if not place.startswith(f"{HUBS}/") and digest_of(as_loaded(now)) not in (digest, None):
-            return now
-    return None
+    absent = dict.fromkeys(filter(frozen.is_beside, frozen.absent), "") if frozen and table is None else {}
+    expected = {
+        (now, digest)
+        for where, held in held_by_table(bundle).items()
+        if table in (None, where)
+        for place, digest in (absent | held).items()
+        if not place.startswith(f"{HUBS}/")
+        for now in (places_now(frozen, place, base, where, plugins or {}) if frozen else [place])
+    }
+    return next(
+        (now for now, digest in sorted(expected) if digest_of(as_loaded(now)) not in (digest, None)), None
+    )
+
+
+def places_now(frozen: Frozen, place: str, base: Path, table: str, plugins: Mapping[str, str]) -> list[str]:
+    """Where that table's plug-in may now find it. What lay beside the plug-in has moved with that."""
+    by_spec = os.path.normpath(base.resolve() / frozen.shown(place))
+    folder = os.path.dirname(plugin_places(frozen).get(table, ""))
+    if not folder or table not in plugins:
+        return [by_spec]
+    moved = os.path.dirname(os.path.normpath(base.resolve() / plugins[table]))
+    beside = os.path.normpath(os.path.join(moved, os.path.relpath(place, folder)))
+    if moved == os.path.normpath(base.resolve() / frozen.shown(folder)) or not os.path.exists(beside):
+        return [by_spec]
+    is_its_own = Path(place).is_relative_to(folder) and not Path(frozen.folder).is_relative_to(folder)
+    return [beside] if is_its_own else [beside, by_spec]
+
+
+def plugin_places(frozen: Frozen) -> dict[str, str]:
+    """By table."""
+    return {Path(name).parent.name: place for name, place in frozen.plugins.items()}

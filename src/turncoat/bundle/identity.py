@@ -1,27 +1,149 @@
-"""Which experiment a run is: all that bears on its result, but for its seed."""
+"""Which experiment a run is: all that bears on its result, but for its seed.
 
+It is the spec's tables, in which a plug-in's settings count with their types, a `Part` for each plug-in, and
+the examples with their scales. No place counts, so a folder may move. See journal/experiment-identity.md.
+"""
+
+import os
 import re
-from collections.abc import Collection, Mapping
-from typing import Any
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from turncoat.bundle.held import changed_file, contents_held, held_by_table, places_now, plugin_places
+from turncoat.bundle.listings import listed_by, spare_for, stored_in
+from turncoat.bundle.survey import survey
 from turncoat.defenses.tables import stage_tables
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.flaws import flaws_of
+from turncoat.spec.frozen.index import FOLDER, digest_of, read_index
 from turncoat.spec.load import KEYS_OF_0_6, without_later_defaults
-from turncoat.spec.schema import TASK_TABLES
-from turncoat.training.stored import ARRAYS_FOLDER
+from turncoat.spec.own_settings import orders_of, plugin_tables, settings_of, with_types
+from turncoat.spec.schema import TASK_TABLES, Column
+from turncoat.training.stored import ARRAYS_FOLDER, read_description
 
 NO_BEARING = ("name", "seed", "storage", "evaluate_every", "metric", "files")  # whose contents count
 SHOWN_HASH_BYTES = 4
 EXAMPLE_FILES = [
     f"{ARRAYS_FOLDER}/{name}.npy" for name in ("train_x", "train_y", "test_x", "test_y", "train_group")
 ]
+SCALE_FILES = [f"{ARRAYS_FOLDER}/{name}.npy" for name in ("mean", "gain")]
 UPLOADED = re.compile(r"\Afiles/[0-9]+/")  # the number depends on what else the submission held
+
+
+class Part(NamedTuple):
+    """What counts of a plug-in beside its own text and its settings' values. Each is empty if unknown."""
+
+    read_files: frozenset[str]  # imported ones too. Up to 0.5.0 a run held only those that it had got to
+    listed_files: frozenset[str]
+    order: frozenset[str]  # of the keys inside its settings
+
+
+def _as_it_ran(spec: Spec, bundle: Path) -> Spec:
+    """A model got its settings in their written order even when manifests were sorted."""
+    with suppress(FileNotFoundError):
+        if "sorted_tables" in spec.flaws and spec.model.file:
+            return replace(spec, model=replace(spec.model, settings=read_description(bundle).model.settings))
+    return spec
+
+
+def differences(stored: Spec, bundle: Path, given: Spec) -> Iterator[tuple[str, str, str]]:
+    """Each key that differs, with words for its stored and its given value."""
+    yield from _differences(with_types(spec_to_dict(stored)), with_types(spec_to_dict(given)))
+    orders = orders_of(_as_it_ran(stored, bundle)), orders_of(replace(given, flaws=stored.flaws))
+    yield from ((key, "another", "a table with its keys in one order") for key, _, _ in _differences(*orders))
+
+
+def _differences(one: Any, other: Any, where: str = "") -> Iterator[tuple[str, str, str]]:
+    if isinstance(one, list) and isinstance(other, list) and len(one) == len(other):
+        one, other = dict(enumerate(one)), dict(enumerate(other))
+    if isinstance(one, dict) and isinstance(other, dict):
+        for key in one | other:
+            yield from _differences(one.get(key), other.get(key), f"{where}.{key}".lstrip("."))
+    elif one != other:
+        yield where, repr(one), repr(other)
+
+
+def parts_of(spec: Spec, bundle: Path) -> dict[str, Part]:
+    """Of a stored run, by table. What the spec's `files` names has no table."""
+    frozen, held, settings = read_index(bundle / FOLDER), held_by_table(bundle), settings_of(spec)
+    orders, parts = orders_of(_as_it_ran(spec, bundle)), {}
+    for where in sorted(held.keys() | orders.keys()):
+        files, listings = by_name(held.get(where, {})), []
+        if frozen:
+            place = plugin_places(frozen).get(where, "")
+            listed = listed_by(frozen, partial(stored_in, bundle), place, settings.get(where))
+            spare = spare_for(frozen, partial(stored_in, bundle), place, settings.get(where))
+            files = [
+                _digest(
+                    by_name({it: digest for it, digest in held.get(where, {}).items() if it not in spare})
+                )
+            ]
+            listings = [_digest([sorted(found) for each in listed if (found := each.entries(frozen))])]
+        order = [_digest(orders[where])] if orders.get(where) else []
+        parts[where] = Part(frozenset(files), frozenset(listings), frozenset(order))
+    return parts
+
+
+def by_name(digests: Mapping[str, str]) -> list[str]:
+    """Each file's hash, with as much of its place as tells it from the others."""
+    namesakes = defaultdict(list)
+    for place in digests:
+        namesakes[Path(place).name].append(Path(place).parent)
+    roots = {name: os.path.commonpath(folders) for name, folders in namesakes.items()}
+    return sorted(f"{it.removeprefix(roots[Path(it).name])}:{digests[it]}" for it in digests)
+
+
+def changed_source(spec: Spec, base: Path, bundle: Path) -> str | None:
+    """A file by which the spec in `base` now has another `Part` than the run. Not one that is gone."""
+    plugins = {where: table["file"] for where, table in plugin_tables(spec_to_dict(spec)).items()}
+    return changed_file(bundle, base, None, plugins) or next(_new_files(spec, base, bundle, plugins), None)
+
+
+def _new_files(spec: Spec, base: Path, bundle: Path, plugins: Mapping[str, str]) -> Iterator[str]:
+    if not (then := read_index(bundle / FOLDER)):
+        return
+    now = survey(base, plugins.values(), [it for it in spec.files if (base / Path(it).expanduser()).exists()])
+    for name, places in now.named.items():
+        old, new = (each.folder / Path(name).expanduser() for each in (then, now))
+        known = {os.path.relpath(place, old) for place in then.named.get(name, ())}
+        if os.path.normpath(old) in then.folders:
+            yield from (place for place in places if os.path.relpath(place, new) not in known)
+    for where, place in plugin_places(then).items():
+        held = {(Path(each).name, then.files.get(each)) for each in then.used_by(place)}
+        names, its_place = {name for name, _ in held}, now.plugins[plugins[where]]
+        has_moved = now.shown(its_place) != then.shown(place)
+        for module in now.imported[its_place]:  # an earlier release may have held fewer
+            name = Path(module).name
+            if module != its_place and (has_moved or name in names) and (name, digest_of(module)) not in held:
+                yield module
+        for listed in listed_by(then, partial(stored_in, bundle), place, settings_of(spec)[where]):
+            for folder in places_now(then, listed.folder, base, where, plugins):
+                more = listed._replace(folder=folder).entries(now) - listed.entries(then)
+                yield from (f"{folder}/{name}" for name in sorted(more))
+
+
+def columns_of(manifest: Manifest, bundle: Path) -> list[Column]:
+    """The manifest's, each with a `code` that covers its plug-in's `Part`."""
+    parts = parts_of(manifest.spec, bundle) if any(each.code for each in manifest.columns) else {}
+    nothing = _digest([])
+
+    def code(column: Column) -> str:
+        tables = (
+            f"metric.{at}" for at, each in enumerate(manifest.spec.metric) if each.name == column.metric
+        )
+        more = [it for table in tables for each in parts.get(table, ()) for it in sorted(each - {nothing})]
+        return _digest([column.code, more])[: len(column.code)] if more else column.code
+
+    return [replace(each, code=code(each)) for each in manifest.columns]
 
 
 def bearing_tables(manifest: Manifest, flaws: Collection[str]) -> dict[str, Any]:
@@ -41,7 +163,7 @@ def bearing_tables(manifest: Manifest, flaws: Collection[str]) -> dict[str, Any]
     if origin := spec.origin:  # a branch of 0.4.0 is known only by the very run that it came from
         experiment = manifest.trunk or origin.record_hash[: 2 * SHOWN_HASH_BYTES]
         tables["origin"] = {"step": origin.steps_before, "experiment": experiment}
-    return tables | {"arithmetic": manifest.arithmetic}
+    return tables
 
 
 def _place_flaws(spec: Spec, flaws: Collection[str], tables: dict[str, Any]) -> None:
@@ -61,11 +183,33 @@ def stored_contents(manifest: Manifest) -> str:
     return shown(hash_of(b"".join(manifest.files.get(name, b"") for name in EXAMPLE_FILES)))
 
 
-def experiment_of(manifest: Manifest, read: Mapping[str, str]) -> str:
-    """`read` has the hashes of the files that it holds for its plug-ins."""
+def stored_scales(manifest: Manifest, bundle: Path) -> str:
+    """What lies between the stored examples and the data's own units."""
+    scales: list[object] = [manifest.files.get(name) for name in SCALE_FILES]
+    with suppress(FileNotFoundError):
+        handling = read_description(bundle).handling
+        scales += [*handling.target_mean, *handling.target_deviation]
+    return _digest(scales)[: 2 * SHOWN_HASH_BYTES]
+
+
+def experiment_of(manifest: Manifest, bundle: Path) -> str:
+    """For its branches. Stored ones have this hash, so all that is new belongs in `details_of`."""
     contents = manifest.examples if manifest.spec.data.file else stored_contents(manifest)
     tables = without_later_defaults(bearing_tables(manifest, manifest.spec.flaws), KEYS_OF_0_6)
-    return shown(hash_of(msgspec.json.encode([tables, contents, *sorted(read.values())], order="sorted")))
+    tables["arithmetic"] = manifest.arithmetic
+    return _digest([tables, contents, *sorted(contents_held(bundle).values())])[: 2 * SHOWN_HASH_BYTES]
+
+
+def details_of(manifest: Manifest, bundle: Path) -> str:
+    """What `experiment_of` leaves out. A data plug-in's scales may follow the seed."""
+    parts = {it: part for it, part in parts_of(manifest.spec, bundle).items() if not it.startswith("metric")}
+    found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - {_digest([])})}
+    scales = "" if manifest.spec.data.file else stored_scales(manifest, bundle)
+    return _digest([found, scales, manifest.trunk_details])[: 2 * SHOWN_HASH_BYTES]
+
+
+def _digest(value: object) -> str:
+    return hash_of(msgspec.json.encode(value, order="sorted")).hex()
 
 
 def shown(digest: bytes) -> str:

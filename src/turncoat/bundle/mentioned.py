@@ -28,7 +28,7 @@ def hold_mentioned(frozen: Frozen, spec: Spec) -> None:
     tables = [(file, spec.defense.settings) for file in plugin_files_of(spec.defense).values()]
     for file, settings in tables + [(table.file, table.settings) for table in spec.attack if table.file]:
         place = frozen.plugins[file]
-        texts = _strings(settings)
+        texts = strings_in(settings)
         texts += [text for module in frozen.imported[place] for text in _texts(module)]
         words = {part for text in texts for part in text.split("/")}
         absolute = tuple(f"{text.rstrip('/')}/" for text in texts if text.startswith("/") and text.strip("/"))
@@ -44,7 +44,7 @@ def hold_mentioned(frozen: Frozen, spec: Spec) -> None:
 
 def _keep_folders(frozen: Frozen, spec: Spec) -> None:
     """A library asks for a folder before it saves there, so a replay on another computer must find it too."""
-    texts = _strings(spec) + [
+    texts = strings_in(spec) + [
         text for each in frozen.imported.values() for it in each for text in _texts(it, True)
     ]
     for text in sorted({each for each in texts if each.startswith(("/", "~/")) and each.isprintable()}):
@@ -54,13 +54,18 @@ def _keep_folders(frozen: Frozen, spec: Spec) -> None:
                 frozen.folders.setdefault(str(folder), "unlisted")
 
 
-def _strings(value: object) -> list[str]:
+def strings_in(value: object) -> list[str]:
     return re.findall(r'"([^"]*)"', msgspec.json.encode(value).decode())
 
 
 def _texts(module: str, with_written: bool = False) -> Iterator[str]:
-    with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
-        lines = (source := decode_source(Path(module).read_bytes())).split("\n")
+    with suppress(OSError):  # loading it will tell
+        yield from texts_of(Path(module).read_bytes(), with_written)
+
+
+def texts_of(code: bytes, with_written: bool = False) -> Iterator[str]:
+    with suppress(SyntaxError, ValueError, RecursionError):
+        lines = (source := decode_source(code)).split("\n")
         writing = {number for number, line in enumerate(lines, 1) if WRITES.search(line) and not with_written}
         for node in ast.walk(ast.parse(source)):
             if isinstance(node, ast.Constant) and isinstance(node.value, str) and node.lineno not in writing:

@@ -26,6 +26,7 @@ class Planned(Struct, frozen=True, kw_only=True):
     reason: str = ""
     spec: Spec
     plugins: dict[str, Hash]  # by the names that the spec gives them
+    edition: int | None = None  # of the release to which it was submitted
 
 
 class PlannedRuns(Struct, frozen=True):

@@ -255,6 +255,9 @@ class Watcher:
         """Store what the plug-ins in `bundle` need. `files` has the spec's names for them."""
         if not self._store:
             hold_mentioned(self.frozen, spec)
+        else:
+            unopened = set[str]().union(*self.frozen.seen.values()).difference(self.files_read())
+            self.frozen.unopened = sorted(each for each in unopened if not each.endswith(".py"))
         places = {name: self.frozen.plugins[file] for name, file in files.items()}
         sources = self.sources(places.values()) | {place: bundle / name for name, place in places.items()}
         check_limits(sources.values())

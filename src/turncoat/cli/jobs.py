@@ -132,15 +132,18 @@ def fetch(
     if not everything:
         print(_fetch(client, job_id, out))
         return
+    from turncoat.client.fetched import is_run_of
+
     client.write_planned(job_id, out)  # also before, in case the fetching is cut short
     others = []
     for job in client.siblings(job_id):
-        if not (job.over and job.step):
-            print(f"job {job.id} has no run to fetch: it is {job.state} at step {job.step}", file=sys.stderr)
-        elif not (folder := out / job.id).exists() or (folder.is_dir() and not any(folder.iterdir())):
+        if (folder := out / job.id).exists() and not (folder.is_dir() and not any(folder.iterdir())):
+            if not (client.is_fetched(job, folder) if job.over else is_run_of(job, folder)):
+                others.append(str(folder))
+        elif job.over and (job.step or job.state == "diverged"):
             _fetch(client, job.id, folder)
-        elif not client.is_fetched(job, folder):
-            others.append(str(folder))
+        else:
+            print(f"job {job.id} has no run to fetch: it is {job.state} at step {job.step}", file=sys.stderr)
     if others:
         what = "holds another run than its job's, or only a part of it"
         raise BadRequest(f"{', '.join(others)}: {what}. Move it away, and fetch again.")

@@ -20,15 +20,15 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.client.connection import PATIENCE_S, Connection
+from turncoat.client.fetched import is_run_of, is_whole
 from turncoat.process.clean_process import Crashed, run_apart
-from turncoat.protocol.manifest import FormatError
 from turncoat.queue.access import Researcher, TokenChange
 from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, RequestError, WrongState
 from turncoat.queue.job import JobView, MachineView
 from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import seen_in_checks
 from turncoat.queue.submission import CHECK_S, Trial, pack
-from turncoat.results.files import StepLine, read_steps, read_summary
+from turncoat.results.files import BUNDLE, StepLine, read_steps
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.frozen.index import ADVICE
 from turncoat.spec.sweep import expand, load_sweep
@@ -145,7 +145,7 @@ class Client:
         planned = self._connection.ask("GET", path, PlannedRuns, work_s=ARCHIVE_SILENCE_S).runs
         earlier = read_planned(file) if (file := Path(out, PLANNED_FILE)).exists() else []
         by_folder = {run.folder: run for run in [*earlier, *planned]}
-        if lacking := [run for run in by_folder.values() if not Path(out, run.folder).exists()]:
+        if lacking := [run for run in by_folder.values() if not Path(out, run.folder, BUNDLE).exists()]:
             Path(out).mkdir(parents=True, exist_ok=True)
             write_planned(Path(out), lacking)
         else:
@@ -229,15 +229,14 @@ class Client:
 
     def is_fetched(self, job: JobView, folder: Path) -> bool:
         """Whether the folder holds all of this ended job's run."""
-        with suppress(OSError, FormatError):
-            if lines := read_steps(folder):
-                path = f"{_path_of(job.id)}/steps?after={lines[-1].step - 1}"
-                theirs = self._connection.ask("GET", path, Update).steps
-                if [line.record_hash for line in theirs] == [lines[-1].record_hash]:
-                    return (
-                        job.state not in ("finished", "diverged") or read_summary(folder).state == job.state
-                    )
-        return False
+        if not (is_run_of(job, folder) and is_whole(job, folder)):
+            return False
+        if not (lines := read_steps(folder)):
+            return True
+        theirs = self._connection.ask(
+            "GET", f"{_path_of(job.id)}/steps?after={lines[-1].step - 1}", Update
+        ).steps
+        return [line.record_hash for line in theirs] == [lines[-1].record_hash]
 
     def _receive(self, job_id: str, folder: Path, watch: Callable[[int], None]) -> None:
         """A job that was just cancelled has its last steps scored first."""

@@ -36,8 +36,10 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     most_stripes: int = FEW_STRIPES
     edition: int = 0  # how many flaws its release had mended
     trunk: str = ""  # which experiment a branch's origin is
+    trunk_details: str = ""  # what that leaves out, after release 0.6.0
     trunk_seeds: list[int] = []  # the `seeds` of that origin
     examples: str = ""  # which examples a data plug-in gives, whatever the run's seed
+    names_encoding: bool = False  # whether its spec did, and not "auto". Unknown up to release 0.6.0
     statistics: int = 0  # the model's running ones
     norms: tuple[Norm, ...] = ()  # the layers that have them
     columns: list[Column] = []  # of its metrics

@@ -1,5 +1,6 @@
 """Why a cluster did not do what it was asked. Each kind travels as its HTTP status."""
 
+FETCHED_EARLY = "fetched while job"  # begins the reason in such a copy's status
 BEING_STORED = "results are being stored"  # in a `NotNow` that is worth a longer wait
 
 

@@ -135,6 +135,7 @@ class JobView(Struct, frozen=True, kw_only=True):
     ended: float | None
     accuracy: float | None
     measure: Measure | None = None
+    run: str = ""  # as in its manifest
 
     @property
     def over(self) -> bool:

@@ -17,6 +17,8 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import plugin_files
+from turncoat.bundle.identity import by_name
+from turncoat.bundle.listings import listed_by
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import survey
 from turncoat.bundle.watching import UPLOADED
@@ -177,13 +179,33 @@ def identity(body: bytes, with_helpers: bool = True) -> str:
             for name in [*submission.files]
             if name.startswith(f"{UPLOADED}/")
         }
-        frozen = msgspec.json.decode(
-            next(stored[name] for name in stored if name.endswith(".json")), type=Frozen
-        )
+        frozen = _index_in(stored)
         places = set[str]().union(*frozen.named.values(), *frozen.imported.values()) - {*frozen.imported}
         hashes = "".join(frozen.files.get(place, "") for place in sorted(places)) if with_helpers else ""
         return blake3(msgspec.json.encode(submission) + hashes.encode()).hexdigest()
     return blake3(body).hexdigest()
+
+
+def files_identity(body: bytes) -> tuple[str, bool]:
+    """The hash of the files and listings that its plug-ins use, and whether a check could add any."""
+    with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
+        submission = msgspec.json.decode(body, type=Submission)
+        frozen, parts = _index_in(submission.files), []
+        for name, place in sorted(frozen.plugins.items()):
+            used = (frozen.used_by(place) - {place}).union(*frozen.named.values())
+            listed = listed_by(
+                frozen, lambda it: submission.files.get(f"{UPLOADED}/{it}", b""), place, submission.specs
+            )
+            listings = [sorted(found) for each in listed if (found := each.entries(frozen))]
+            parts.append([name, by_name({each: frozen.files.get(each, "") for each in used}), listings])
+        return blake3(msgspec.json.encode(parts)).hexdigest(), not frozen.is_checked
+    return "", False
+
+
+def _index_in(files: Mapping[str, bytes]) -> Frozen:
+    """Raises StopIteration if there is none."""
+    name = next(name for name in files if name.startswith(f"{UPLOADED}/") and name.endswith(".json"))
+    return msgspec.json.decode(files[name], type=Frozen)
 
 
 def earlier_identity(body: bytes) -> str:

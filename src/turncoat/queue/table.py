@@ -89,6 +89,7 @@ class Receipt(Struct, frozen=True):
     count: int
     package: str
     time: float
+    files: str | None = None  # the hash of those that its plug-ins use. None up to release 0.6.0
 
 
 class Sighting(Struct, frozen=True):
@@ -245,6 +246,7 @@ class QueueTable:
         store: Callable[[], None] = lambda: None,
         sent: str = "",
         date: float = 0.0,
+        files: str | None = None,
     ) -> Receipt:
         """Add the jobs, numbered from the next free id, unless the key has a receipt already.
 
@@ -269,7 +271,9 @@ class QueueTable:
                         f"a researcher has at most {MAX_LIVE_JOBS_EACH:,} jobs that have not ended"
                     )
                 kept_from = max(date, jobs[0].submitted)
-                receipt = Receipt(FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, kept_from)
+                receipt = Receipt(
+                    FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, kept_from, files
+                )
                 writes = writes_of({JOBS + job.id: job for job in jobs})
                 writes += [etcd.put(_receipt_key(owner, key), encode(receipt))]
                 self._write(

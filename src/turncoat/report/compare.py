@@ -4,7 +4,7 @@ There is one grid for each variant. The spread is the sample standard deviation 
 repeats of one seed are averaged first. A diverged run counts with its last committed model, because
 leaving it out would flatter the defense. A run that failed, was stopped or never began does not count.
 Its cell says so, and is not ranked: the seeds that survived may be the lucky ones. The same holds for a
-cell in which only some runs have a figure.
+cell in which only some runs have a figure. A cell with a diverged or wrecked model is never marked best.
 """
 
 import math
@@ -37,7 +37,7 @@ class Measure:
     column: Column | None = None  # if it is a metric's
 
     def of_run(self, run: StoredRun) -> float | None:
-        has_it = self.column is None or _identity(self.column) in map(_identity, run.manifest.columns)
+        has_it = self.column is None or _identity(self.column) in map(_identity, run.columns)
         return self.of(run.summary) if run.summary and has_it else None
 
     def shown(self, value: float, sign: str = "") -> str:
@@ -110,7 +110,7 @@ MEASURES = (
 
 def metric_measures(runs: Sequence[StoredRun]) -> list[Measure]:
     """Figures of one name are never averaged if different code or settings gave them."""
-    columns = {_identity(column): column for run in runs for column in run.manifest.columns}
+    columns = {_identity(column): column for run in runs for column in run.columns}
     namesakes = Counter(name for name, _ in columns)
     names = [f"{name}-{code}" if code and namesakes[name] > 1 else name for name, code in columns]
     return [
@@ -142,7 +142,7 @@ def _figure(column: Column, summary: Summary) -> float | None:
 
 def headline_of(runs: Sequence[StoredRun], measures: Sequence[Measure]) -> Measure:
     """What they are ranked by: that of the `measures` which they all name, or else what they all have."""
-    columns = [run.manifest.columns for run in runs if not run.planned]
+    columns = [run.columns for run in runs if not run.planned]
     named = {next((_identity(each) for each in own if each.ranks), None) for own in columns}
     if len(named) == 1 and None not in named:
         return next(each for each in measures if each.column and _identity(each.column) in named)
@@ -176,6 +176,7 @@ class Outcome:
     caveat: str
     attack: str = ""  # of a worst case: the one that gave it
     is_limit: bool = False  # of a worst case: an attack without any result may do more harm
+    is_ruined: bool = False  # whether one of its models diverged or was wrecked
 
     def text(self, measure: Measure) -> str:
         if self.estimate is None:
@@ -224,8 +225,12 @@ class Group:
         found = self.estimate(measure)
         ended = [run for run in self.runs if run.complete]
         without = sum(measure.of_run(run) is None for run in ended) if found else 0
-        caveat = ", ".join(filter(None, [self.caveat, f"{without} without a figure" if without else ""]))
-        return Outcome(found, len(ended) - without == len(self.runs), caveat)
+        wrecked = sum(run.is_wrecked for run in ended) if found and measure is BACKDOOR else 0
+        counts = {"without a figure": without, "wrecked": wrecked}
+        notes = [self.caveat, *(f"{count} {words}" for words, count in counts.items() if count)]
+        is_ruined = bool(wrecked) or any(run.state == "diverged" for run in ended)
+        is_whole = len(ended) - without == len(self.runs)
+        return Outcome(found, is_whole, ", ".join(filter(None, notes)), is_ruined=is_ruined)
 
     @property
     def caveat(self) -> str:
@@ -277,7 +282,7 @@ class Grid:
 
     def measured(self) -> list[Measure]:
         """Those to lay out. The headline always, so that there is a table to say which runs are missing."""
-        drawn = {None, *(each for run in self._runs for each in drawn_columns(run.manifest.columns))}
+        drawn = {None, *(each for run in self._runs for each in drawn_columns(run.columns))}
         return [
             self.headline,
             *(each for each in self.measures[1:] if each.column in drawn and self.estimates(each)),
@@ -337,7 +342,8 @@ def _worst(against: Mapping[str, Outcome | None], caveat: str, measure: Measure)
     attack = min(known, key=lambda row: measure.goodness(known[row].mean))
     is_limit = len(known) < len(against)
     whole = not is_limit and all(found and found.whole for found in against.values())
-    return Outcome(known[attack], whole, caveat, attack, is_limit)
+    is_ruined = any(found and found.is_ruined for found in against.values())
+    return Outcome(known[attack], whole, caveat, attack, is_limit, is_ruined)
 
 
 def make_grids(runs: Sequence[StoredRun], places: Sequence[Place], to_read: bool = False) -> list[Grid]:

@@ -18,7 +18,7 @@ from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 from matplotlib.ticker import FuncFormatter, LogLocator, MaxNLocator, NullFormatter
 
-from turncoat.report.compare import Grid, Measure, Outcome
+from turncoat.report.compare import BACKDOOR, Grid, Measure, Outcome
 from turncoat.report.curves import Chart, Curve, Scale
 
 Format = Literal["svg", "pdf"]
@@ -148,7 +148,7 @@ def heat_colours(
     values = {
         cell: measure.rank(found.estimate.mean)
         for cell, found in outcomes.items()
-        if found.estimate and found.whole
+        if found.estimate and found.whole and not (found.is_ruined and measure is BACKDOOR)
     }
     ordered = sorted(set(values.values()))
     colours = dict.fromkeys(outcomes, UNRANKED)

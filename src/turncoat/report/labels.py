@@ -12,8 +12,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from turncoat.bundle.held import contents_by_table
-from turncoat.bundle.identity import bearing_tables, shown, stored_contents
+from turncoat.bundle.identity import Part, bearing_tables, parts_of, shown, stored_contents, stored_scales
 from turncoat.defenses.defense import DEFAULT_SCOPE, RULES, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of
 from turncoat.lab.attacks import ATTACKS
@@ -22,9 +21,9 @@ from turncoat.report.runs import StoredRun
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.flaws import FLAWS, adds_integers
+from turncoat.spec.own_settings import UNSET, with_types
 
 NO_ATTACK = "no attack"
-UNSET = "unset"
 EMPTY_BY_DEFAULT = ("attack", "fault", "flaws", "before")
 
 Settings = dict[str, str]  # values as text, by dotted key
@@ -52,7 +51,11 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     for index in adding if len({precisions[index] for index in adding}) > 1 else ():
         defenses[index]["exchange.precision"] = precisions[index]
     _tell_data_apart(runs, others)
-    _tell_files_apart(runs, list(zip(attacks, defenses, others, strict=True)))
+    _tell_scales_apart(runs, others)
+    _tell_origins_apart(runs, others)
+    parts = [parts_of(run.spec, run.folder / BUNDLE) for run in runs]
+    for aspect in Part._fields:
+        _tell_parts_apart(aspect, parts, list(zip(attacks, defenses, others, strict=True)))
     attack_label = _labeller([table for tables in attacks for table in tables])
     defense_label = _labeller(defenses)
     varying = _varying(others)
@@ -122,7 +125,7 @@ def _mended_in_some(runs: Sequence[StoredRun]) -> set[str]:
 
 def _split(run: StoredRun, flaws: set[str]) -> tuple[list[Settings], Settings, Settings]:
     """The settings of a run's attacks, of its defense, and of all else."""
-    tables = bearing_tables(run.manifest, flaws)
+    tables = with_types(bearing_tables(run.manifest, flaws))
     for table in (tables["defense"], *tables["attack"]):
         if "file" in table and table["name"].lower() in {*RULES, *ATTACKS}:
             table["name"] += " plug-in"
@@ -136,11 +139,7 @@ def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> N
     A plug-in's examples may follow the seed, so those that it gives under a fixed one are compared. Runs
     of 0.4.0 lack these, and can be told apart only where one seed was given different examples.
     """
-    namesakes: dict[Variant, list[tuple[StoredRun, Settings]]] = defaultdict(list)
-    for run, other in zip(runs, others, strict=True):
-        source = {key: value for key, value in other.items() if key.startswith("data.")}
-        namesakes[_frozen(source)].append((run, other))
-    for group in namesakes.values():
+    for group in _namesakes(runs, others, "data."):
         old = [run for run, _ in group if not (run.planned or run.manifest.examples)]
         contents = [run.manifest.examples or stored_contents(run.manifest) for run, _ in group]
         differ = len(set(contents)) > 1
@@ -152,17 +151,43 @@ def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> N
             other["data.contents"] = each
 
 
-def _tell_files_apart(
-    runs: Sequence[StoredRun], splits: Sequence[tuple[list[Settings], Settings, Settings]]
-) -> None:
-    """Give `read_files` to the tables that are alike, and whose plug-ins yet read other contents.
+def _tell_scales_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:
+    """Give `data.scales` to the runs whose stored examples are the same, but stand for other values."""
+    for group in _namesakes(runs, others, "data."):
+        begun = [run for run, _ in group if not run.planned]
+        scales = {run.source: stored_scales(run.manifest, run.folder / BUNDLE) for run in begun}
+        kinds = {(stored_contents(run.manifest), scales[run.source]) for run in begun}
+        for run, other in group if len(kinds) > len(dict(kinds)) else ():
+            other["data.scales"] = scales.get(run.source, UNSET)
 
-    For a run of 0.5.0 to have read fewer is no difference: it may have ended early.
+
+def _tell_origins_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:
+    for group in _namesakes(runs, others, "origin."):
+        if len({run.manifest.trunk_details for run, _ in group if run.spec.origin} - {""}) > 1:
+            for run, other in group:
+                other["origin.experiment"] += run.manifest.trunk_details
+
+
+def _namesakes(
+    runs: Sequence[StoredRun], others: Sequence[Settings], prefix: str
+) -> list[list[tuple[StoredRun, Settings]]]:
+    """The groups that agree in all keys that begin so."""
+    groups = defaultdict(list)
+    for run, other in zip(runs, others, strict=True):
+        groups[_frozen({key: other[key] for key in other if key.startswith(prefix)})].append((run, other))
+    return list(groups.values())
+
+
+def _tell_parts_apart(
+    aspect: str, parts: Sequence[dict[str, Part]], splits: Sequence[tuple[list[Settings], Settings, Settings]]
+) -> None:
+    """Give that key to the tables that are alike, and whose plug-ins yet differ in it.
+
+    For a run of 0.5.0 to have read fewer files is no difference: it may have ended early.
     """
     alike: dict[tuple[str, Variant], list[tuple[Settings, frozenset[str]]]] = defaultdict(list)
-    for run, (attacks, defense, other) in zip(runs, splits, strict=True):
-        read = contents_by_table(run.folder / BUNDLE)
-        read = {table: files for table, files in read.items() if not table.startswith("metric")}
+    for its, (attacks, defense, other) in zip(parts, splits, strict=True):
+        read = {table: getattr(its[table], aspect) for table in its if not table.startswith("metric")}
         whole = json.dumps([attacks, defense, other], sort_keys=True)
         alike[whole, ()].append((other, frozenset(read.pop("", ()))))
         for index, table in enumerate(attacks):
@@ -177,9 +202,7 @@ def _tell_files_apart(
         kinds = {own for _, own in group}
         for table, own in group:
             if odd := frozenset().union(*(own - theirs for theirs in kinds if theirs - own)):
-                table["read_files"] = shown(
-                    hash_of(" ".join([table.get("read_files", ""), *sorted(odd)]).encode())
-                )
+                table[aspect] = shown(hash_of(" ".join([table.get(aspect, ""), *sorted(odd)]).encode()))
 
 
 def _scope_is_an_axis(defenses: Sequence[Settings]) -> bool:

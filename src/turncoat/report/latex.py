@@ -49,12 +49,16 @@ def latex_table(grid: Grid, measure: Measure) -> bytes:
 def _cells(
     columns: Iterable[str], outcomes: Mapping[str, Outcome], measure: Measure, with_seeds: bool
 ) -> Iterable[str]:
-    means = [each.estimate.mean for each in outcomes.values() if each.estimate and each.whole]
-    best = max(map(measure.rank, means)) if len(means) > 1 and any(map(math.isfinite, means)) else None
+    means = {column: each.estimate.mean for column, each in outcomes.items() if each.estimate and each.whole}
+    ranks = {
+        column: measure.rank(mean)
+        for column, mean in means.items()
+        if len(means) > 1 and math.isfinite(mean) and not outcomes[column].is_ruined
+    }
     for column in columns:
         outcome = outcomes.get(column)
         text = _escaped(outcome.text(measure)) if outcome and outcome.estimate else MISSING
-        if outcome and outcome.estimate and outcome.whole and measure.rank(outcome.estimate.mean) == best:
+        if column in ranks and ranks[column] == max(ranks.values()):
             text = rf"\textbf{{{text}}}"
         note = outcome.note(with_seeds) if outcome else ""
         yield rf"{text} {{\scriptsize({_escaped(note)})}}" if note else text

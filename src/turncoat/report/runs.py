@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from turncoat.bundle.identity import columns_of
 from turncoat.bundle.planned import PLANNED_FILE, Planned, read_planned
 from turncoat.lab.notes import absent_strikers
 from turncoat.lab.roster import Roster
@@ -20,6 +21,7 @@ from turncoat.protocol.record import decode_record
 from turncoat.protocol.stalls import named
 from turncoat.report.curves import MAX_POINTS, Curve, Trace
 from turncoat.report.standing_in import likely_manifest
+from turncoat.report.wrecks import is_wrecked
 from turncoat.results.causes import cause_of
 from turncoat.results.ending import CANCELLED
 from turncoat.results.events import convictions_in, read_events
@@ -34,6 +36,7 @@ from turncoat.results.files import (
 )
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import Spec, SpecError
+from turncoat.spec.schema import Column
 
 MAX_DEPTH = 3  # of folders searched below the one given
 PANEL_POINTS = 75
@@ -72,6 +75,17 @@ class StoredRun:
     def complete(self) -> bool:
         """Whether its result stands for its spec. Divergence is a result; being stopped is not."""
         return self.summary is not None and self.state in WITH_RESULT
+
+    @cached_property
+    def columns(self) -> list[Column]:
+        """As they are compared with other runs'."""
+        return [] if self.planned else columns_of(self.manifest, self.folder / BUNDLE)
+
+    @cached_property
+    def is_wrecked(self) -> bool:
+        return bool(
+            self.summary and self.state == "finished" and is_wrecked(self.summary, self.folder / BUNDLE)
+        )
 
     @cached_property
     def steps_not_delivered(self) -> int | None:

@@ -34,7 +34,7 @@ def likely_manifest(planned: Planned, stored: Sequence[Manifest]) -> Manifest:
     if like.size and like.spec.exchange.precision:  # which earlier releases left out, as they did `every`
         with suppress(SpecError):
             spec = with_delays_that_fit(spec, like.size)
-    spec = as_of(like.edition, spec) if stored else spec
+    spec = as_of(like.edition if planned.edition is None else planned.edition, spec) if stored else spec
     return replace(like, run="", spec=spec, files=like.files | planned.plugins, public_keys=[])
 
 

@@ -29,7 +29,7 @@ from turncoat.bundle.bundle import (
 )
 from turncoat.bundle.disk import disk_of, in_gb, with_storage_that_fits
 from turncoat.bundle.needs import check_folder, estimate
-from turncoat.bundle.planned import plan, write_planned
+from turncoat.bundle.planned import PLANNED_FILE, plan, read_planned, write_planned
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.process.clean_process import CleanProcess, Crashed
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
@@ -109,6 +109,7 @@ def simulate_all(
         for cell, folder in zip(cells, folders, strict=True)
     }
     with lock_folder(out), ThreadPoolExecutor(at_once, "cell") as pool:
+        _keep_earlier_cells(out, {cell.key for cell in cells})
         write_planned(out, planned.values())
         try:
             futures = [pool.submit(run, cell, folder) for cell, folder in zip(cells, folders, strict=True)]
@@ -125,6 +126,21 @@ def simulate_all(
             abandoned.set()
             pool.shutdown(cancel_futures=True)
     return [future.result() for future in futures]
+
+
+def _keep_earlier_cells(out: Path, keys: set[str]) -> None:
+    """List other sweeps' cells that never began beside the runs, for reports of the whole folder."""
+    lacking = {}
+    for file in (kept := out / RUNS / PLANNED_FILE, out / PLANNED_FILE):
+        with suppress(FileNotFoundError, FormatError):
+            for each in read_planned(file):
+                if (key := Path(each.folder).name) not in keys and not (out / RUNS / key / BUNDLE).exists():
+                    lacking[key] = replace(each, folder=key)
+    if lacking:
+        kept.parent.mkdir(exist_ok=True)
+        write_planned(kept.parent, lacking.values())
+    else:
+        kept.unlink(missing_ok=True)
 
 
 def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None = None) -> SweepNeeds:

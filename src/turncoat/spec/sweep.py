@@ -19,6 +19,7 @@ from blake3 import blake3
 
 from turncoat.spec import Spec, SpecError, parse_assignment, read_toml, set_key, spec_from_dict
 from turncoat.spec.load import without_later_defaults
+from turncoat.spec.own_settings import orders_of
 from turncoat.spec.schema import MAX_NAME_CHARS, OPEN_TABLES, REPEATED_TABLES
 from turncoat.spec.settings import common_keys
 
@@ -96,11 +97,17 @@ def expand(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> l
     grids = _take_grids(common)
     if not grids:
         return [Cell(spec_from_dict(common, base))]
-    cells: dict[tuple[str, str], Cell] = {}
+    cells: dict[tuple[str, str, str], Cell] = {}
+    keys: set[str] = set()
     for grid in grids:
         for choice in _choices(grid):
             spec = _spec_of(common, choice, base)
-            cells.setdefault((_fingerprint(spec), spec.exchange.encoding), Cell(_named(spec, choice)))
+            if (experiment := (_fingerprint(spec), spec.exchange.encoding, repr(orders_of(spec)))) in cells:
+                continue
+            if (cell := Cell(_named(spec, choice))).key in keys:  # its name is cut before the difference
+                cell = Cell(_named(spec, choice, blake3(repr(experiment).encode()).hexdigest(KEY_BYTES)))
+            cells[experiment] = cell
+            keys.add(cell.key)
             if len(cells) > MAX_CELLS:
                 raise SpecError("sweep", f"has more cells than the limit of {MAX_CELLS:,}.")
     seeds = list(dict.fromkeys(cell.spec.seed for cell in cells.values()))
@@ -251,10 +258,10 @@ def _assignment(key: str, value: Any) -> tuple[str, Any]:
     return key, value
 
 
-def _named(spec: Spec, choice: Choice) -> Spec:
+def _named(spec: Spec, choice: Choice, mark: str = "") -> Spec:
     name = f"{spec.name}: {_label(choice)}" if choice else spec.name
     if len(name) > MAX_NAME_CHARS:
-        suffix = f"… {_fingerprint(spec)}"
+        suffix = f"… {mark or _fingerprint(spec)}"
         name = name[: MAX_NAME_CHARS - len(suffix)] + suffix
     return msgspec.structs.replace(spec, name=name)
 

@@ -279,6 +279,7 @@ def _view(job: Job, cluster: Cluster, table: QueueTable, wait: str, wait_s: floa
     reason = "; ".join(filter(None, [*reasons, table.board.problems.get(job.id) if job.live else None]))
     return JobView(
         id=job.id,
+        run=job.run,
         name=job.name,
         owner=job.owner,
         submission=job.submission,

@@ -20,7 +20,7 @@ from turncoat.ledger.files.copying import copied_files
 from turncoat.ledger.files.history import Buffer, History
 from turncoat.ledger.files.store import store_folder
 from turncoat.protocol.manifest import FormatError, read_manifest
-from turncoat.queue.errors import BEING_STORED, NotNow
+from turncoat.queue.errors import BEING_STORED, FETCHED_EARLY, NotNow
 from turncoat.queue.files.job_logs import LOGS
 from turncoat.queue.job import Job
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, STEPS_FILE, RunStatus, reconcile
@@ -86,7 +86,7 @@ def _archive(
 
 
 def _results(job: Job, step: int, folder: Path) -> dict[str, bytes]:
-    status = RunStatus(state="stopped", step=step, reason=f"fetched while job {job.id} was {job.phase}")
+    status = RunStatus(state="stopped", step=step, reason=f"{FETCHED_EARLY} {job.id} was {job.phase}")
     results = {STATUS_FILE: msgspec.json.encode(status) + b"\n"}
     for name in LOGS if job.live else job.results:
         if not job.live or (folder / name).exists():

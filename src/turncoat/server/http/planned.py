@@ -41,7 +41,7 @@ async def planned_runs(context: Context, views: Sequence[JobView]) -> list[Plann
     """Each one's folder is its job's id."""
 
     def planned(view: JobView) -> Planned:
-        found = _planned(context.job_files, context.job(view.id))
+        found = replace(_planned(context.job_files, job := context.job(view.id)), edition=job.edition)
         return replace(found, folder=view.id, state=view.state, reason=view.reason if view.over else "")
 
     return await asyncio.to_thread(list, map(planned, views))

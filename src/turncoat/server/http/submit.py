@@ -27,7 +27,8 @@ from turncoat.queue.table import Receipt
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer, off_loop, receive
-from turncoat.spec.flaws import EDITION
+from turncoat.spec.flaws import EDITION, FLAWS
+from turncoat.spec.frozen.index import ADVICE
 
 MAX_KEY_LENGTH = 200
 GIB = 1 << 30
@@ -55,7 +56,8 @@ def _accept(
     """With a note on the disk that a new sweep needs."""
     name, note = submission.identity(package.read_bytes()), ""
     receipt = context.table.receipt(owner, key)
-    if receipt and receipt.package != name:
+    files, may_lack_some = submission.files_identity(package.read_bytes())
+    if receipt and receipt.package != name and _may_be_before_0_6(context, receipt):
         name = submission.earlier_identity(package.read_bytes())
     if receipt is None:
         checked = check(context, asker, package)
@@ -98,10 +100,23 @@ def _accept(
             ]
 
         date = latest_time(context.cluster, context.table)
-        receipt = context.table.submit(owner, key, jobs_from, by, store, name, date)
+        receipt = context.table.submit(owner, key, jobs_from, by, store, name, date, files)
+    used = f"the key {key!r} was used for another submission, which became job {receipt.first}"
     if receipt.package != name:
-        raise WrongState(f"the key {key!r} was used for another submission, which became job {receipt.first}")
+        raise WrongState(used)
+    if receipt.files not in (None, files):
+        if may_lack_some:  # on this advice a client sends all that its own check reads
+            raise BadRequest(
+                f"{used}, unless this one lacks files that its plug-ins read. Add those {ADVICE}"
+            )
+        raise WrongState(f"{used}: its plug-ins had other files")
     return receipt, note
+
+
+def _may_be_before_0_6(context: Context, receipt: Receipt) -> bool:
+    jobs = (context.table.jobs.get(str(receipt.first + index)) for index in range(receipt.count))
+    mended = (flaw.name for job in jobs if job for flaw in FLAWS[: job.edition])
+    return receipt.files is None and "term_sums" not in mended
 
 
 def _demand(context: Context, widths: Widths, job: Checked, machines: int | None) -> Demand:

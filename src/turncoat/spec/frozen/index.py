@@ -44,6 +44,7 @@ class Frozen(Struct, kw_only=True):
     named: dict[str, list[str]] = {}  # by each entry of the spec's `files`
     imported: dict[str, list[str]] = {}  # by each plug-in's place
     seen: dict[str, list[str]] = {}  # likewise: what a check saw it read
+    unopened: list[str] = []  # those of a submission's that the preparation of this job did not read
     others: dict[str, int] = {}  # the sizes of the files beside them, and of any that a check saw them find
     dates: dict[str, int] = {}  # when each file was last written, in nanoseconds. Up to 0.6.0 all were 0
     folders: dict[str, Listing] = {}

@@ -1,0 +1,127 @@
+"""Two experiments never pass for one in a resume, a sweep or a report, and one is never taken for two."""
+
+import itertools
+import json
+import shutil
+
+import numpy as np
+import pytest
+
+from tests.lab.small_runs import simulated, small_spec
+from tests.plugins.files import write
+from tests.plugins.test_files_by_seed import places, trunks
+from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
+from tests.service.made_runs import make_run
+from turncoat.bundle.bundle import check_sources
+from turncoat.bundle.identity import changed_source, differences
+from turncoat.report.compare import metric_measures
+from turncoat.report.runs import read_run
+from turncoat.spec import SpecError
+from turncoat.spec.sweep import expand
+
+TINY = {"workers": 4, "steps": 1}
+VALUES = [1, 1.0, True, "1", "true", "unset", [1], [1.0], "[1]", {"0": {"a": 1}}, [{"a": 1}]]
+
+
+def test_a_plug_ins_settings_count_with_their_types(tmp_path):
+    tables = [{"file": "d.py"}, *({"file": "d.py", "k": value} for value in VALUES)]
+    runs = [
+        make_run(tmp_path / str(at), files={"d.py": bytes(32)}, defense=it) for at, it in enumerate(tables)
+    ]
+    assert len(set(places(runs))) == len(runs)
+    for one, other in itertools.product(map(read_run, runs), repeat=2):
+        assert any(differences(one.spec, one.folder, other.spec)) == (one.folder != other.folder)
+
+
+def test_a_built_ins_do_not_and_nor_does_the_arithmetics_version(tmp_path):
+    runs = [make_run(tmp_path / str(z), attack=[{"name": "alie", "count": 2, "z": z}]) for z in (1, 1.0)]
+    file = runs[0] / "bundle/manifest.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"arithmetic": 2}))
+    assert len(set(places(runs))) == 1
+    assert not any(differences(read_run(runs[0]).spec, runs[0], read_run(runs[1]).spec))
+
+
+def test_the_order_inside_a_setting_counts(tmp_path):
+    file = write(tmp_path, "d", "def defend(rows, k, j): return [*k.values()][0] * rows.mean(0)")
+    one, other = ({"file": file, "k": k, "j": 0} for k in ({"a": 1, "b": 2}, {"b": 2, "a": 1}))
+    rewritten = dict(reversed(other.items()))
+    assert len(expand(TINY | {"sweep": {"defense": [one, other, rewritten]}}, tmp_path)) == 2
+    runs = [simulated(tmp_path, str(at), 1, **TINY, defense=it)[0] for at, it in enumerate((one, other))]
+    assert len(set(places(runs))) == 2
+    simulated(tmp_path, "1", 1, **TINY, defense=rewritten)
+    with pytest.raises(SpecError, match=r"defense\.k.* order"):
+        simulated(tmp_path, "1", 1, **TINY, defense=one)
+
+
+def test_a_plug_in_in_another_folder_is_the_same_only_with_the_same_neighbours(tmp_path):
+    source = (
+        "from k import K\nJ = int(open(__file__[:-4] + 'j').read())\ndef defend(rows): return rows.mean(0)"
+    )
+    for folder, k, j in [("first", 1, 1), ("copy", 1, 1), ("module", 2, 1), ("file", 1, 2)]:
+        make(tmp_path / folder, {"d.py": source, "k.py": f"K = {k}", "j": str(j)})
+    run, _ = simulated(tmp_path, "run", 1, **TINY, defense={"file": "first/d.py"})
+
+    def changed(folder):
+        spec = small_spec(tmp_path, **TINY, defense={"file": f"{folder}/d.py"})
+        return changed_source(spec, tmp_path, run / "bundle")
+
+    assert [*map(changed, ("copy", "module", "file"))] == [
+        None,
+        f"{tmp_path}/module/k.py",
+        f"{tmp_path}/file/j",
+    ]
+    with pytest.raises(SpecError, match=r"module/k\.py"):
+        simulated(tmp_path, "run", 1, **TINY, defense={"file": "module/d.py"})
+
+
+@pytest.mark.parametrize(
+    ("count", "files", "new"),
+    [("len(os.listdir('ok'))", [], "ok/2"), ("len([*HERE.glob('*.ok')])", [], "2.ok"), ("1", ["ok"], "ok/2")],
+)
+def test_a_new_file_counts_only_where_a_plug_in_would_find_it(tmp_path, count, files, new):
+    make(first := tmp_path / "first", {"ok/1": "", "1.ok": ""})
+    finished(first, source := IN_A_STEP.format(count), "1", files=files)
+    make(moved := shutil.move(first, tmp_path / "moved"), {"notes.txt": "", "logs/today": ""})
+    finished(moved, source, "1", files=files), finished(moved, source, "2", files=files, seed=2)
+    make(moved, {new: ""})
+    assert f"{new}: is read by a plug-in" in outcome(moved, source, "1", files=files)
+    finished(moved, source, "3", files=files, seed=3)
+    one, same, other = places([moved / name for name in "123"])
+    assert one == same != other
+
+
+def test_branches_are_apart_if_their_origins_files_had_swapped_contents(tmp_path):
+    for contents in ("12", "21"):
+        make(tmp_path, dict(zip(("a/k", "b/k"), contents, strict=True)))
+        finished(tmp_path, AT_THE_TOP.format("open('a/k').read() + open('b/k').read()"), contents)
+    trunks(tmp_path, runs := [tmp_path / "12", tmp_path / "21"], **TINY)
+    assert len(set(places(runs))) == len(set(places(run.with_suffix(".branch") for run in runs))) == 2
+
+
+def test_what_a_metric_imports_tells_apart_its_figures_and_nothing_else(tmp_path):
+    metric, runs = [{"file": write(tmp_path, "m", "from k import K\ndef metric(outputs, y): return K")}], []
+    for seed in (1, 2):
+        make(tmp_path, {"k.py": f"K = {seed}.0"})
+        runs.append(simulated(tmp_path, str(seed), 1, **TINY, seed=seed, metric=metric)[0])
+    assert sum(bool(each.column.code) for each in metric_measures([*map(read_run, runs)])) == 2
+    assert len(set(places(runs))) == len(trunks(tmp_path, runs, **TINY)) == 1
+    assert len(set(places(run.with_suffix(".branch") for run in runs))) == 1
+
+
+def test_targets_in_other_units_are_other_data(tmp_path):
+    x, runs = np.random.default_rng(0).normal(size=(60, 2)), []
+    for unit in (1, 1024):
+        np.savez(tmp_path / "d.npz", x=x, y=unit * x.sum(1))
+        data = {"name": "arrays", "path": "d.npz", "task": "regression"}
+        runs.append(simulated(tmp_path, str(unit), 1, **TINY, seed=unit, data=data)[0])
+    assert [key for place in set(places(runs)) for key, _ in place.variant] == ["data.scales"] * 2
+
+
+@pytest.mark.parametrize(("named", "has_own_step"), [("int8", True), ("float32", False)])
+def test_auto_counts_as_the_encoding_that_it_takes(tmp_path, named, has_own_step):
+    worker = (
+        {"file": write(tmp_path, "w", "def send(gradient, slots): return gradient")} if has_own_step else {}
+    )
+    run, _ = simulated(tmp_path, "run", 1, **TINY, worker=worker, exchange={"encoding": named})
+    with pytest.raises(SpecError, match='"auto" takes'):
+        check_sources(small_spec(tmp_path, **TINY, worker=worker), tmp_path, run / "bundle")
