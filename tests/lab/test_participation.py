@@ -130,6 +130,14 @@ def test_a_run_with_a_killed_host_a_simulation_and_verify_agree(experiment, numb
 
 
 @pytest.mark.cluster
+def test_a_coalition_keeps_its_slots_when_a_host_is_killed(experiment):
+    attack = [{"name": "alie", "sees": "coalition", "count": 7}]
+    tables = drawn_tables(1, experiment.spec.parent) | {"attack": attack}
+    tables["audit"]["expel"] = False
+    gives_one_model(experiment, tables, machines=3)
+
+
+@pytest.mark.cluster
 @pytest.mark.parametrize("path", ["sums", "stripes"])
 def test_a_draw_may_hold_nobody_for_an_attack_to_see(experiment, path):
     tables = drawn_tables(0, experiment.spec.parent) | {
