@@ -51,13 +51,13 @@ class Inheritance:
         ):
             if given != had:
                 raise SpecError(field, f"is {given!r}, and a branch must keep the {had!r} of {run}.")
+        if changed := self._changed.get("model"):
+            raise SpecError("model", f"a branch must keep that of {run}, and {changed} has changed since.")
         if "model" not in self.kept:
             code = f"the code in bundle/{theirs.model.file}" if theirs.model.file else repr(theirs.model.name)
             raise SpecError(
                 "model", f"a branch must keep that of {run}: {code} with {theirs.model.settings}."
             )
-        if changed := self._changed.get("model"):
-            raise SpecError("model", f"a branch must keep that of {run}, and {changed} has changed since.")
 
     def branch(self, step: int, record_hash: str) -> Spec:
         """The spec, placed after that step of its origin."""
