@@ -15,7 +15,7 @@ PyTorch. Those cover products, reductions, decompositions, elementary functions 
 the standard library, NumPy and Turncoat, so a NumPy rule still runs on a mixed pool. A host with other bits is turned away, and `simulate` does not resume.
 
 A replay compares every result with its record anyway. So it goes ahead, and looks at the probes only once a result differs: `verify` then exits 3 and not 1.
-A run without probes is judged so by its `made_with`. Before such a run goes on elsewhere, its last step must come out the same.
+A run without probes is judged so by its `made_with`. Before such a run goes on elsewhere, some of its steps must come out the same.
 That was found by the stored `fltrust` run of 0.6.0, made on an AMD processor: on a real Intel one it failed `verify`, also under 0.6.0, and was extended with other bits.
 
 **Cost.** One or two forks as a bundle is built and as a host starts, and nothing in a step. A job with a plug-in that can reach PyTorch now uses only the machines

@@ -11,7 +11,7 @@ On one core, `simulate` even audited in the process that had made the inputs.
 | A twin for each worker | It gets the same batches in the same order, and doubles the processes |
 | A few processes for each machine, on one queue | Chosen. Each meets other workers' batches, so its past is no worker's |
 
-**What is done.** An honest worker computes once, and signs only after a *repeater* has got the same digest. The fork server keeps one for each core and one more.
+**What is done.** An honest worker computes once, and signs only after a *repeater* has got the same digest. The fork server keeps one for each core and one more, and adds to them when slow workers hold them all.
 A worker watches the repeater that took its order, and asks another if that is killed or paused. It never falls back on its own process.
 `simulate` repeats each such input in another process of its pool, in reverse order.
 

@@ -61,6 +61,23 @@ def test_a_run_outlives_all_of_its_repeaters(experiment, fault):
     assert not any(line["left_out"] for line in experiment.lines("metrics"))
 
 
+STRAGGLING = """
+import ctypes, time
+
+def send(gradient, slots, worker, step):
+    ctypes.CDLL(None).prctl(16, name := ctypes.create_string_buffer(16))  # PR_GET_NAME
+    if worker >= 12 and step > 3 and name.value == b"repeater":
+        time.sleep(3600)
+    return gradient
+"""
+
+
+def test_slow_workers_do_not_keep_the_repeaters_from_the_others(experiment):
+    experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "3600"
+    experiment.launch("--cores=1", "--set=workers=16", plug_in(experiment, "worker", STRAGGLING), ENDLESS)
+    experiment.await_step(12)
+
+
 ODD_ATTACK = """
 import sys
 from turncoat.lab.attacks import Attack, write_scaled

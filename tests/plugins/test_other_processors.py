@@ -7,12 +7,13 @@ import os
 import platform
 import subprocess
 import sys
-from pathlib import Path
 
+import numpy as np
 import pytest
 
+from tests.makers import as_other_maker
 from turncoat.training.arithmetic import PINNED
-from turncoat.training.probes import ROOT, parts_to_probe
+from turncoat.training.probes import ROOT, parts_to_probe, probe_parts, unlike_parts
 
 PRODUCT = """
 import torch
@@ -37,12 +38,10 @@ PARTS = {
 def other_maker(tmp_path_factory):
     if platform.machine() != "x86_64":
         pytest.skip("needs MKL")
-    intel = int("GenuineIntel" not in Path("/proc/cpuinfo").read_text())
-    answers = {"intel_cpu_true": intel, "intel_cpu": intel, "cpuiszen": 1 - intel}
-    source = "".join(f"int mkl_serv_{name}(void) {{ return {answer}; }}" for name, answer in answers.items())
-    library = tmp_path_factory.mktemp("maker") / "maker.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source.encode(), check=True)
-    other, command = {"LD_PRELOAD": str(library)}, [sys.executable, "-c", PRODUCT + "print(factor())"]
+    other, command = (
+        as_other_maker(tmp_path_factory.mktemp("maker")),
+        [sys.executable, "-c", PRODUCT + "print(factor())"],
+    )
     if len({subprocess.check_output(command, env=os.environ | PINNED | each) for each in ({}, other)}) < 2:
         pytest.skip("the stand-in changes no bit here")
     return other
@@ -74,6 +73,33 @@ def test_a_host_on_another_processor_is_turned_away(experiment, other_maker, par
     experiment._environment |= other_maker
     assert "arithmetic differs" in " ".join(experiment.run(*flags, "--set=steps=3", code=1).split())
     assert len(experiment.lines("steps")) == 1
+
+
+def test_another_release_of_numpy_is_not_taken_for_the_run_s(tmp_path, monkeypatch):
+    probes, name = probe_parts(["Python", "NumPy"], tmp_path, 0), f"NumPy {np.__version__}"
+    assert not unlike_parts(probes, tmp_path, 0)
+    monkeypatch.setattr(np, "__version__", "2.0.9")
+    assert unlike_parts(probes, tmp_path, 0) == name
+
+
+UNPROBED = """
+import os
+from turncoat.training import arithmetic, probes
+
+if "LD_PRELOAD" in os.environ:
+    arithmetic.made_with = lambda gpu="": "another maker's"
+else:
+    probes.parts_to_probe = lambda *_: []
+"""
+
+
+def test_a_run_without_probes_is_held_to_an_attack_that_rests_in_its_last_step(experiment, other_maker):
+    simulate = "simulate", experiment.spec, "--out", experiment.out, *with_part(experiment, "attack")
+    simulate += "--cores=1", "--set=attack.0.period=100", "--set=optimizer.worker_momentum=0"
+    experiment.plant(UNPROBED)
+    experiment.turncoat(*simulate, "--set=steps=30")
+    experiment._environment |= other_maker
+    assert "comes out otherwise" in experiment.turncoat(*simulate, "--set=steps=32", code=2)
 
 
 @pytest.mark.parametrize(

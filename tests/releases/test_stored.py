@@ -5,7 +5,9 @@ Most of a release's runs compute all their gradients natively, so they must veri
 
 import fcntl
 import json
+import os
 import subprocess
+import sys
 import tempfile
 from contextlib import chdir, contextmanager
 from pathlib import Path
@@ -16,6 +18,7 @@ from msgspec.structs import replace
 
 import turncoat
 from tests.command import Experiment
+from tests.makers import as_other_maker, is_intel
 from tests.releases.make import CASES, FIRST_JOB, SPEC, STOP_AT, extend, joined, uses_autograd
 from tests.support import eventually
 from turncoat import Client, Run, Runs
@@ -25,7 +28,6 @@ from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import read_manifest
 from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError, spec_to_dict
-from turncoat.training.arithmetic import made_with
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 SINCE_0_4 = [archive for archive in ARCHIVES if archive.name >= "0.4.0"]
@@ -75,17 +77,31 @@ def assert_opens_whole(folder, summary):
     assert summary.items() <= json.loads(msgspec.json.encode(run.summary)).items()
     assert list(run.metrics.index) == list(range(1, summary["steps"] + 1))
     assert list(run.convictions.worker) == [each["worker"] for each in summary["convicted"]]
+    if has_foreign_root(folder):
+        return on_its_maker(folder, f"assert turncoat.Run(folder).verify(range(1, {summary['steps']} + 1))")
     try:
         assert run.verify(range(1, summary["steps"] + 1))
     except CannotReproduce as refusal:  # raised only after every stored byte and the chain proved sound
-        assert has_foreign_root(folder) or (uses_autograd(run.spec) and "probe gradient" in str(refusal))
+        assert uses_autograd(run.spec) and "probe gradient" in str(refusal)
 
 
 def has_foreign_root(folder):
     """PyTorch computes the root set's gradient, with kernels that it chooses by the processor's maker."""
     manifest, _ = read_manifest(folder / "bundle")
-    is_other_maker = ("Intel" in manifest.made_with) != ("Intel" in made_with())
+    is_other_maker = ("Intel" in manifest.made_with) != is_intel()
     return manifest.spec.defense.name == "fltrust" and is_other_maker
+
+
+def on_its_maker(folder, code):
+    head = f"import turncoat; from tests.releases.make import *; folder = Path({str(folder)!r})"
+    with tempfile.TemporaryDirectory() as own:
+        variables = os.environ | as_other_maker(Path(own))
+        subprocess.run(
+            [sys.executable, "-c", f"{head}; {code}"],
+            env=variables,
+            cwd=Path(__file__).parents[2],
+            check=True,
+        )
 
 
 @pytest.mark.parametrize("part", range(PARTS))
@@ -105,10 +121,10 @@ def test_a_stored_plug_ins_true_input_verifies_without_the_step_before(tmp_path)
 def test_a_stored_simulation_goes_on_with_the_bits_of_its_release(release, part):
     for index, model in list(release.said["extended"].items())[part::PARTS]:
         folder = release.folder / "simulated" / index
-        try:
+        if has_foreign_root(folder):
+            on_its_maker(folder, f"assert extend({index}, folder, folder.parents[1]) == {model!r}")
+        else:
             assert extend(int(index), folder, release.folder) == model, CASES[int(index)]
-        except SpecError as refusal:
-            assert has_foreign_root(folder) and "cannot be resumed here" in str(refusal)
 
 
 def test_stored_runs_give_their_models_and_a_report(release):

@@ -57,9 +57,10 @@ def put(self, keeper, request, parts, *more, sound=Ledger._put):
     return sound(self, keeper, request, flipped(type(request).__name__, parts), *more)
 
 def put_step(self, keeper, files, is_ahead=False, sound=Ledger.put_step):
-    # By itself a host sends an aggregate ahead only if the keeper happens to be free.
+    # By itself a host sends an aggregate ahead only if the keeper happens to be free. It has 45 steps.
     shape = 8, memoryview(files.aggregate).nbytes // 4 // 8
-    self.put_aggregate(keeper, decode_record(files.record).step, files.aggregate, shape)
+    if (step := decode_record(files.record).step) > 45:
+        self.put_aggregate(keeper, step, files.aggregate, shape)
     return sound(self, keeper, files, is_ahead)
 
 real_ports.RealPorts.adopt, parcels.pack_rows, Ledger._put, Ledger.put_step = adopt, pack_rows, put, put_step

@@ -258,7 +258,9 @@ def build_bundle(
             with watching(base, paths, spec.files, [start.bundle] if start else []) as watcher:
                 if whole_by_default and "defense.scope" not in unset:
                     spec = replace(spec, defense=with_scope_to_store(spec, draft))
-                spec, task = _fill(draft, as_of(edition, spec), base, start, not defaults_of_0_4)
+                spec, task = _fill(
+                    draft, _able_to_begin(as_of(edition, spec)), base, start, not defaults_of_0_4
+                )
                 if watcher and (of_steps := {name: files[name] for name in files if name != spec.data.file}):
                     watcher.learn()
                     watcher.freeze(draft, of_steps, given)
@@ -277,6 +279,11 @@ def build_bundle(
     note_copy(folder / TRAINING_SET, manifest.files[TRAINING_SET])
     sync(folder.parent)
     return manifest
+
+
+def _able_to_begin(spec: Spec) -> Spec:
+    """Without the flaw that changes only last bits, and by which a host and its owners would disagree."""
+    return replace(spec, flaws=[flaw for flaw in spec.flaws if flaw != "slices_at_hand"])
 
 
 def with_audit_key(spec: Spec, key: str | None) -> Spec:

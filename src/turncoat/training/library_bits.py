@@ -1,10 +1,11 @@
 """Hashes of what the libraries that a plug-in can call give on this machine.
 
-Each choice of kernels shows in its last bits: MKL's by the processor's maker, and any library's by its
-release. The sizes are odd, and on both sides of where kernels for small matrices end.
+Each choice of kernels shows in its last bits, such as MKL's by the processor's maker.
+The sizes are odd, and on both sides of where kernels for small matrices end.
 """
 
 import math
+import sys
 from collections.abc import Callable, Iterator
 from random import Random
 from typing import Any
@@ -15,6 +16,15 @@ from blake3 import blake3
 SHAPES = (5, 19), (33, 131), (101, 787)
 SQUARE = 33
 FUNCTIONS = "exp", "expm1", "log", "log1p", "sqrt", "sin", "cos", "tanh"
+
+
+def release_of(library: str) -> str:
+    """No sample of its functions tells two of them apart."""
+    if library == "PyTorch":
+        import torch
+
+        return str(torch.__version__)
+    return np.__version__ if library == "NumPy" else "{}.{}".format(*sys.version_info)
 
 
 def bits_of(library: str) -> bytes:

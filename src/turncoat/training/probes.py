@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from turncoat.spec.frozen.modules import imports_among
 from turncoat.training.forked import in_fork
-from turncoat.training.library_bits import LIBRARIES, bits_of
+from turncoat.training.library_bits import LIBRARIES, bits_of, release_of
 from turncoat.training.stored import Digests
 
 ROOT = "the root set's gradient"
@@ -41,7 +41,7 @@ def probe_parts(
     """For a process that has loaded no model, since a model may patch a library."""
 
     def of_libraries() -> dict[str, bytes]:
-        return {part: bits_of(part) for part in parts if part in LIBRARIES}
+        return {f"{part} {release_of(part)}": bits_of(part) for part in parts if part in LIBRARIES}
 
     def of_root() -> bytes:
         from turncoat.training.task import Task  # loads PyTorch
@@ -57,5 +57,6 @@ def unlike_parts(
     probes: Mapping[str, bytes], bundle: Path, root_size: int, digests: Digests | None = None
 ) -> str:
     """The names of those that have other bits here, if any."""
-    found = probe_parts(list(probes), bundle, root_size, digests)
+    parts = [name if name == ROOT else name.partition(" ")[0] for name in probes]
+    found = probe_parts(parts, bundle, root_size, digests)
     return " and ".join(part for part in probes if found.get(part) != probes[part])

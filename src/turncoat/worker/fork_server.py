@@ -95,7 +95,7 @@ def _serve(
     conduct = partial(_conduct, make_conduct, task, bundle)
     kit = Kit(task, defense, arena, plan.outboxes, Bulletin(arena.array(plan.bulletin).data), conduct)
     if task.wants_second_process:
-        kit.repeaters = Repeaters(task, arena, min(plan.cores + 1, plan.spec.workers))
+        kit.repeaters = Repeaters(task, arena, plan.cores, plan.spec.workers)
     show(plan.arena, kit.arena.memory)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.collect()

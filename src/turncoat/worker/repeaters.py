@@ -6,10 +6,12 @@ whose input they contradict signs nothing, and the run fails. One that is killed
 """
 
 import ctypes
+import mmap
 import os
 import select
 import signal
 import socket
+import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
@@ -32,6 +34,7 @@ if TYPE_CHECKING:
     from turncoat.training.task import Task
 
 MAX_DEATHS = 8  # of repeaters, on one order
+LEAST_WAIT_S, WAITED_INPUTS = 0.5, 20  # a worker that waits longer for its turn is behind much slower ones
 
 
 class Repeat(Struct, array_like=True):
@@ -44,23 +47,27 @@ class Repeat(Struct, array_like=True):
 class Repeaters:
     """The fork server makes and keeps them, and its workers ask."""
 
-    def __init__(self, task: "Task", arena: ArenaView, count: int) -> None:
-        self._task, self._arena, self._count = task, arena, count
+    def __init__(self, task: "Task", arena: ArenaView, cores: int, workers: int) -> None:
+        self._task, self._arena, self._count, self._most = task, arena, min(cores + 1, workers), workers
+        self._are_too_few = mmap.mmap(-1, 1)  # any worker may set it
         self._asking, self._taking = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._pids: set[int] = set()
 
     def keep_up(self, ended: list[int], on_birth: Callable[[], None]) -> None:
-        """Replace those that have ended or are paused, up to twice their number."""
+        """Replace those that have ended or are paused, up to twice their number, which doubles on demand."""
+        if self._are_too_few[0]:
+            self._are_too_few[0], self._count = False, min(2 * self._count, self._most)
         self._pids.difference_update(ended)
         paused = min(self._count, sum(map(is_paused, self._pids)))
         for _ in range(self._count + paused - len(self._pids)):
             self._pids.add(fork(lambda: self._serve(on_birth)))
 
-    def digest(self, repeat: Repeat) -> bytes:
-        deaths = 0
+    def digest(self, repeat: Repeat, own_s: float) -> bytes:
+        """`own_s` is what the input took its worker."""
+        deaths, due_at = 0, time.monotonic() + LEAST_WAIT_S + WAITED_INPUTS * own_s
         with held_up():
             while deaths < MAX_DEATHS:
-                if answer := self._ask(repeat):
+                if answer := self._ask(repeat, due_at):
                     digest, error = msgspec.msgpack.decode(answer, type=tuple[bytes, str])
                     if error:
                         raise PluginError(error)
@@ -68,7 +75,7 @@ class Repeaters:
                 deaths += answer is not None
         raise PluginError(f"the model or the loss crashes: {deaths} processes in a row died on one batch")
 
-    def _ask(self, repeat: Repeat) -> bytes | None:
+    def _ask(self, repeat: Repeat, due_at: float) -> bytes | None:
         """Empty if the one that took the order died, and None if it is paused."""
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with ours:
@@ -83,6 +90,8 @@ class Repeaters:
                     pid = int(frame)
                 elif is_paused(pid) if pid else self._is_queue_empty():  # or paused before it gave its pid
                     return None
+                elif not pid and time.monotonic() > due_at:
+                    self._are_too_few[0] = True
                 elif pid and (how := clock.look(pid)):
                     os.kill(pid, signal.SIGKILL)
                     raise PluginError(f"the model or the loss {how}")

@@ -197,9 +197,11 @@ class Worker:
             task.device.note(state[1], request.state.edition)
         parent = None if request.parent is None else self._inputs[request.parent]
         if (repeaters := self._kit.repeaters) and not self._script:
+            began = time.monotonic()
             with task.unrepeated():
                 digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)
-            if repeaters.digest(Repeat(request.state, step, worker, request.parent)) != digest:
+            repeat = Repeat(request.state, step, worker, request.parent)
+            if repeaters.digest(repeat, time.monotonic() - began) != digest:
                 raise PluginError(f"the model {NOT_REPEATABLE}")
             return digest, true_loss
         if not (request.draft or "input" in part.decides):
