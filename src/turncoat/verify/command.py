@@ -4,7 +4,8 @@ First everything that needs no gradient (`stored_files`): every stored byte, the
 files. Only if that is sound does it run the bundle's code to recompute steps and convictions (`recheck`).
 """
 
-import errno
+import re
+import traceback
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -22,6 +23,10 @@ __all__ = ["CannotReproduce", "sample_steps", "verify"]
 
 MAX_PROBLEMS_SHOWN = 20
 SAMPLE_STEPS = 4  # of each of the two cheap sorts
+NO_MEMORY = re.compile(  # PyTorch, the loader and other processes tell of it only in words
+    r"MemoryError\b|Cannot allocate memory|can't allocate memory|std::bad_alloc|can't start new thread"
+    r"|failed to map segment from shared object|cannot map zero-fill pages|\[Errno 12\]"
+)
 
 
 def verify(
@@ -85,8 +90,9 @@ def check_room_to_replay(manifest: Manifest, cores: int) -> None:
 def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
     try:
         return _problems(run, named, cores)
-    except (MemoryError, OSError) as error:
-        if isinstance(error, OSError) and error.errno != errno.ENOMEM:
+    except (MemoryError, OSError, ImportError, RuntimeError, PluginError, Crashed) as error:
+        last_line = "".join(traceback.format_exception_only(error)).strip().splitlines()[-1]
+        if not isinstance(error, MemoryError) and not NO_MEMORY.search(last_line):
             raise
         raise CannotReproduce(
             "The check was refused memory, as under `ulimit -v`. That says nothing against the run."
