@@ -65,7 +65,8 @@ class BundleBuilder:
     def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> list[Checked]:
         """Unpack a submission into `base` and check each of its specs. Raises SpecError."""
         submission = unpack(package, base)
-        if len(submission.files) > MAX_FILES or submission.files.keys() & {CHECKED_FILE, SUBMITTED_FILE}:
+        at_top = {name.split("/")[0] for name in (*submission.files, *(submission.folders or ()))}
+        if len(submission.files) > MAX_FILES or at_top & {CHECKED_FILE, SUBMITTED_FILE}:
             raise SpecError(
                 "files", f"accepts at most {MAX_FILES}, and none named {CHECKED_FILE} or {SUBMITTED_FILE}."
             )

@@ -1,0 +1,51 @@
+"""What a node's check of a submission must refuse or spare. The expected failures are known issues."""
+
+import json
+
+import pytest
+
+from tests.lab.small_runs import small_spec
+from tests.plugins.files import write
+from tests.plugins.test_frozen_folder import IN_A_STEP
+from tests.service.test_authors_task import OF_MACHINE, check
+from tests.test_known_issues import holds, known
+from turncoat.launch.sandboxes import for_a_job
+from turncoat.process.clean_process import run_apart
+from turncoat.queue.machine.authors_task import try_tasks
+from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.submission import CHECKED_FILE, pack
+from turncoat.spec import SpecError
+from turncoat.spec.frozen.pinned import SUBMITTED_FILE
+from turncoat.system.sandbox import landlock_version
+
+
+@pytest.mark.parametrize("name", [CHECKED_FILE, SUBMITTED_FILE])
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_a_folder_with_the_name_of_a_nodes_own_file_is_refused(tmp_path, name, is_empty):
+    submission = json.loads(pack([small_spec(tmp_path)], tmp_path))
+    submission |= {"folders": [name]} if is_empty else {"files": submission["files"] | {f"{name}/k": ""}}
+    (tmp_path / "package").write_text(json.dumps(submission))
+    with pytest.raises(SpecError, match=f"none named .*{name}"):
+        check(tmp_path)
+
+
+@known("only the data, the first model and a gradient are compared with the author's")
+def test_a_defense_that_differs_on_the_node_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("OF_MACHINE", "1")
+    spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", IN_A_STEP.format(OF_MACHINE))})
+    (tmp_path / "package").write_bytes(pack([spec], tmp_path, trials=run_apart(try_tasks, [spec], tmp_path)))
+    monkeypatch.setenv("OF_MACHINE", "2")
+    with pytest.raises(SpecError, match="differ"):
+        holds(not check(tmp_path))
+
+
+@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
+@known("a node's check has only its job's sandbox, and no shadow folder")
+def test_a_nodes_check_changes_no_temporary_file_of_others(tmp_path, flag):
+    flag.write_text("precious")
+    (project := tmp_path / "project").mkdir(), (disk := tmp_path / "lab/disk").mkdir(parents=True)
+    defense = write(project, "d", IN_A_STEP.format(1), f"open('{flag}', 'w').close()")
+    (project / "package").write_bytes(pack([small_spec(project, defense={"file": defense})], project))
+    builder = BundleBuilder(lambda folder, _: for_a_job(disk.with_name("cluster.toml"), disk, folder))
+    assert builder.check(project / "package", disk / "job")
+    holds(flag.read_text() == "precious")
