@@ -1,0 +1,136 @@
+"""Known issues of plug-ins' files. Each test states what should hold, and fails today."""
+
+import json
+import resource
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+import turncoat
+from tests.lab.small_runs import simulated, small_spec, verdict
+from tests.plugins.files import SOURCES, write
+from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make
+from tests.test_known_issues import holds, known
+from turncoat.bundle.bundle import build_bundle, check_spec
+from turncoat.process.clean_process import run_apart
+
+POISON = """
+from turncoat.lab.attacks.poison import LabelFlip
+class attack(LabelFlip):
+    def poison(self, x, y, classes):
+        return x, classes - 1 - y
+"""
+LOGS_STEPS = """
+class attack(Attack):
+    def write_input(self, job, turn):
+        print(turn.step, file=open({!r}, "a"), flush=True)
+        return write_scaled(job, -1)
+"""
+READS_BACK = """
+import functools
+@functools.cache
+def saved(pid):
+    Path("pid").write_text(str(pid))
+    return str(pid)
+def read_back():
+    if saved(os.getpid()) != Path("pid").read_text():
+        raise ValueError("of another fork")
+    return 1
+"""
+SIMULATE = """
+import json, pathlib, sys
+from turncoat.simulate.command import simulate
+from turncoat.spec import PluginError, SpecError, spec_from_dict
+base = pathlib.Path(sys.argv[1])
+try:
+    summary = simulate(spec_from_dict(json.loads(sys.argv[2]), base), base, base / "run", cores=1)
+    print(summary.state, summary.reason)
+except (PluginError, SpecError) as error:
+    print(error)
+"""
+
+
+def without_a_listener(folder, table, source):
+    """What a simulation prints where no file call is seen, which a limit on locks brings about."""
+    spec = small_spec(folder, steps=2, workers=4, **{table: {"file": write(folder, "d", source, HERE)}})
+    command = [sys.executable, "-c", SIMULATE, folder, json.dumps(turncoat.spec.spec_to_dict(spec))]
+    return subprocess.check_output(command, text=True, preexec_fn=lambda: resource.setrlimit(10, (1, 1)))
+
+
+@known("a `load` that writes is called again, in the researcher's folder")
+def test_a_runs_load_adds_to_a_file_once(tmp_path):
+    source = SOURCES["data"].replace("():", "():\n    with open(HERE / 'log', 'a') as log: log.write('x')")
+    spec = small_spec(tmp_path, data={"file": write(tmp_path, "e", source, HERE)})
+    run_apart(build_bundle, spec, tmp_path, tmp_path / "run/bundle", "run", bytes(32))
+    holds((tmp_path / "log").read_text() == "x")
+
+
+@known("a `load` that fails in the shadow folder is tried in the real one")
+def test_the_check_of_a_load_that_fails_leaves_no_file(tmp_path):
+    source = "def load(): (HERE / 'left').touch(); raise ValueError('no data')"
+    spec = small_spec(tmp_path, data={"file": write(tmp_path, "e", source, HERE)})
+    with pytest.raises(turncoat.spec.PluginError, match="no data"):
+        check_spec(spec, tmp_path)
+    holds(not (tmp_path / "left").exists())
+
+
+@known("an attack's process may write anywhere while the bundle is built, for the sake of `poison`")
+def test_an_attacks_first_lines_change_nothing_before_the_run(tmp_path):
+    [file] = make(tmp_path, {"far/k": "precious"})
+    (project := tmp_path / "project").mkdir()
+    source = f"open({str(file)!r}, 'w').close()\n{POISON}"
+    spec = small_spec(project, attack=[{"file": write(project, "a", source), "count": 1, "via": "data"}])
+    run_apart(build_bundle, spec, project, project / "run/bundle", "run", bytes(32))
+    holds(file.read_text() == "precious")
+
+
+@known("a run's own processes do not tell a replayed step from a new one")
+def test_a_resumption_does_not_repeat_what_earlier_steps_wrote(tmp_path):
+    (project := tmp_path / "project").mkdir()
+    log = tmp_path / "log"
+    attack = [{"file": write(project, "a", LOGS_STEPS.format(str(log))), "count": 1}]
+    for last in (2, 3):
+        log.write_text("")
+        simulated(project, cores=1, workers=4, steps=last, attack=attack, audit={"expel": False})
+    steps = log.read_text().split()
+    assert "3" in steps
+    holds(set(steps) == {"3"})
+
+
+@known("only the folders that a spec or a source names are kept")
+def test_a_run_verifies_without_an_output_folder_whose_path_is_computed(tmp_path):
+    (out := tmp_path / "out").mkdir(), (project := tmp_path / "project").mkdir()
+    source = IN_A_STEP.format(f"step == 3 and torch.save(1, {str(out / 'k')[::-1]!r}[::-1]) or 1")
+    finished(project, source, steps=4)
+    assert (out / "k").exists()
+    shutil.rmtree(out)
+    is_sound, said = verdict(project / "run", [3])
+    holds(f"{out} does not exist" not in said)
+    assert is_sound, said
+
+
+@known("Landlock has no rule for modes or dates")
+def test_without_a_listener_a_check_changes_no_mode_natively(tmp_path):
+    [file] = make(tmp_path, {"k": "precious"})
+    before = file.stat().st_mode
+    source = f"__import__('ctypes').CDLL(None).chmod({bytes(file)!r}, 0o700)\nraise ValueError('no run')"
+    assert "ValueError: no run" in without_a_listener(tmp_path, "defense", source)
+    holds(file.stat().st_mode == before)
+
+
+@known("only the listener can give each fork its own file of a name")
+def test_without_a_listener_each_fork_reads_back_what_it_wrote(tmp_path):
+    said = without_a_listener(tmp_path, "model", READS_BACK + MODEL.format("read_back()"))
+    holds("ValueError: of another fork" not in said)
+    assert said.startswith("finished"), said
+
+
+@known("without a listener only their mode keeps stand-ins from a plug-in")
+def test_without_a_listener_a_backup_can_read_stand_ins(tmp_path):
+    make(tmp_path, {"k": "1"})
+    readable = "all(each.stat().st_mode & 0o400 for each in HERE.iterdir())"
+    said = without_a_listener(tmp_path, "defense", IN_A_STEP.format(f"1 / {readable}"))
+    holds("ZeroDivisionError" not in said)
+    assert said.startswith("finished"), said
