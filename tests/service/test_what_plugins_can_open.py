@@ -149,9 +149,13 @@ def cluster(tmp_path_factory):
 @pytest.mark.quick
 def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     disk, secret = cluster.out / "machines" / "0", load_cluster(cluster.out / "cluster.toml").secret
-    patterns = ["store/*/commits", "etcd/member/snap/db", "node/blobs/*", "node/live/*/*l", "runs/*/host.log"]
+    patterns = ["store/*/commits", "etcd/member/snap/db", "node/live/*/*l", "runs/*/host.log"]
     shut = [cluster.out / "admin.token", *(cluster.out / "keys").iterdir()]
     shut += [eventually(lambda pattern=pattern: next(disk.glob(pattern), None)) for pattern in patterns]
+    # Jobs share the blobs of equal files, but never a manifest.
+    shut += eventually(
+        lambda: [blob for blob in disk.glob("node/blobs/*") if b'"public_keys"' in blob.read_bytes()]
+    )
     shut += [f"/proc/{cluster.listed(role='node')[0].pid}/{name}" for name in ("mem", "environ")]
     secrets = {"secret": secret, "secret as text": secret.hex().encode(), "token": cluster.token.encode()}
     secrets["etcd's key"] = b"".join((cluster.out / "keys" / "node.key").read_bytes().splitlines()[2:3])

@@ -94,6 +94,7 @@ def _serve(
         return
     conduct = partial(_conduct, make_conduct, task, bundle)
     kit = Kit(task, defense, arena, plan.outboxes, Bulletin(arena.array(plan.bulletin).data), conduct)
+    kit.has_attack_plugins = bool(plan.plugins)
     if task.wants_second_process:
         kit.repeaters = Repeaters(task, arena, plan.cores, plan.spec.workers)
     show(plan.arena, kit.arena.memory)

@@ -52,6 +52,8 @@ from turncoat.worker.slice_check import combine_slices
 if TYPE_CHECKING:
     from turncoat.training.task import Task
 
+PLUGIN_GRACE_S = 1.0  # its `speak` is a call of another process, which may have to wait for a core
+
 
 @dataclass
 class Kit:
@@ -64,6 +66,7 @@ class Kit:
     bulletin: Bulletin
     make_conduct: Callable[[bytes], Conduct]
     repeaters: Repeaters | None = None
+    has_attack_plugins: bool = False
 
 
 class Worker:
@@ -180,7 +183,8 @@ class Worker:
 
         began_at = time.monotonic()
         reply = Reply(signed, self._signer, frame, self._patience_s, self._asked_at)
-        with self._slate.speaking(number, min(began_at - self._asked_at - self._spoken_s, self._patience_s)):
+        most_s = max(self._patience_s, PLUGIN_GRACE_S * self._kit.has_attack_plugins)
+        with self._slate.speaking(number, min(began_at - self._asked_at - self._spoken_s, most_s)):
             if not sum(map(self._socket.send, self._conduct.speak(reply))):
                 self._slate.on_withheld(number)
         self._spoken_s += time.monotonic() - began_at
