@@ -122,6 +122,20 @@ def test_a_keeper_whose_files_do_not_get_through_is_unfit_for_the_office(
     assert bool(keeper.problem) == (error is TimeoutError)
 
 
+def test_files_that_were_stuck_on_a_link_do_not_count_once_it_has_healed(cluster, tmp_path, monkeypatch):
+    keeper, answers = Fitness(cluster, 0, tmp_path), Mock(return_value=False)
+    monkeypatch.setattr(keeper, "_answers", answers)
+    monkeypatch.setattr(keeper, "_reaches", answers)
+    for _ in range(fitness.TRIES):
+        keeper.try_links(False)
+    assert keeper.problem
+    answers.return_value, last_timeout = True, fitness.time.monotonic() + peers.TRANSFER_S
+    keeper.try_links(False, last_timeout)
+    assert not keeper.problem
+    keeper.try_links(False, fitness.time.monotonic() + peers.TRANSFER_S)  # of one begun since
+    assert keeper.problem
+
+
 @pytest.mark.parametrize(("cut_off", "moves"), [([3], [(0,)]), ([3, 1, 2], [(0,)]), ([3, 0], []), ([], [])])
 def test_a_machine_that_reaches_too_few_keepers_gets_a_spare_if_the_scheduler_reaches_them(
     cluster, monkeypatch, cut_off, moves

@@ -16,7 +16,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import GetReport
-from turncoat.queue.files.peers import ANSWER_S, Peers, Silent
+from turncoat.queue.files.peers import ANSWER_S, TRANSFER_S, Peers, Silent
 from turncoat.system.disk import FULL, add_block, sync_block
 from turncoat.system.stopwatch import Stopwatch
 
@@ -38,7 +38,7 @@ class Fitness:
         self._is_hung = False
         self._disk_error = ""
         self._disk_failures = self._keeper_failures = self._node_failures = 0
-        self._tried_at = self._stuck_at = -math.inf
+        self._tried_at = self._stuck_at = self._healed_at = -math.inf
         self.is_full = False
 
     @property
@@ -60,8 +60,9 @@ class Fitness:
 
     @property
     def problem(self) -> str:
-        """What would keep it from being the scheduler."""
-        is_alone = self._node_failures >= TRIES or time.monotonic() - self._stuck_at < STUCK_S
+        """What would keep it from being the scheduler. A transfer may time out after its link has healed."""
+        is_stuck = self._stuck_at > max(time.monotonic() - STUCK_S, self._healed_at + TRANSFER_S)
+        is_alone = self._node_failures >= TRIES or is_stuck
         return self.host_problem or (
             f"machine {self._index} reaches too few keepers' nodes" if is_alone else ""
         )
@@ -92,6 +93,8 @@ class Fitness:
         if self._keeper:
             with ThreadPoolExecutor(len(self._cluster.keepers)) as pool:
                 reached = 1 + sum(pool.map(self._answers, self._peers.keepers()))
+            if reached >= majority and self._node_failures >= TRIES:
+                self._healed_at = time.monotonic()
             self._node_failures = 0 if reached >= majority else self._node_failures + 1
 
     def _count_keepers(self) -> int:
