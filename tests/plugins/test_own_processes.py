@@ -67,7 +67,7 @@ def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path, capfd):
     for steps in (1, 4):
         simulated(tmp_path, f"run {steps}", 1, workers=4, steps=steps, evaluate_every=1, model=model)
         builders.append(capfd.readouterr().out.split())
-    assert len(builders[0]) == len(builders[1]) == len(set(builders[1]))
+    assert len(builders[0]) == len(builders[1]) == len(set(builders[1])) > 0
 
 
 def test_the_root_gradient_outlives_its_process(tmp_path):

@@ -341,9 +341,11 @@ def keep_adoptions(k):
         with suppress(OSError):
             (to := OUT / "logs" / f.parent.name).mkdir(parents=True, exist_ok=True)
             shutil.copy(f, to / f"{k}-{int(time.time())}-{f.name}")
-    for d in [*C.disk(k).glob("runs/*/adopted"), *C.disk(k).glob("logs/*/adopted")]:
-        with suppress(OSError, shutil.Error):
-            shutil.copytree(d, OUT / "adopted" / d.parent.name / f"{k}-{time.time_ns()}")
+    for pattern in ("runs/*/adopted", "logs/*/adopted", "logs/*/stay-*/adopted"):
+        for d in list(C.disk(k).glob(pattern)):
+            run = d.relative_to(C.disk(k)).parts[1]
+            with suppress(OSError, shutil.Error):
+                shutil.copytree(d, OUT / "adopted" / run / f"{k}-{time.time_ns()}")
 
 
 busy, disk_lock, olds = set(), threading.Lock(), {}

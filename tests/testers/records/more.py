@@ -345,6 +345,18 @@ def scripted(job):
             }
 
 
+def is_for_all(job, event):
+    """Whether the event is of a fault that has `machine = "all"`."""
+    text = re.sub(r" \d+(, \d+)* at ", " at ", event["text"])  # without its workers
+    for f in SPECS[job]["fault"]:
+        if f.get("machine") == "all":
+            since, lasting = event["step"] - f["step"], f" for {f['seconds']:g} s" if f.get("seconds") else ""
+            is_due = since == 0 or (since > 0 and f.get("every") and since % f["every"] == 0)
+            if is_due and text == f"{f['action']} {f['target']} at {f['phase']}{lasting}":
+                return True
+    return False
+
+
 def logs():
     for job, steps in STEPS.items():
         ms = lines(RUNS[job] / "metrics.jsonl")
@@ -357,7 +369,7 @@ def logs():
             job,
         )
         struck = Counter(
-            (e["step"], e["text"], "all" in [f.get("machine") for f in SPECS[job]["fault"]] and e["machine"])
+            (e["step"], e["text"], e["machine"] if is_for_all(job, e) else None)
             for e in EVENTS[job]
             if e["kind"] == "fault"
         )
