@@ -108,6 +108,32 @@ def is_own():
     assert turncoat.Run(tmp_path / "run").verify([3])
 
 
+def test_forks_keep_each_others_lines_in_a_log_that_can_be_read_too(tmp_path):
+    source = """
+LOGS = open("log", "w+", 1), open("all", "a", 1)
+def logged():
+    return all([log.write("x\\n") for log in LOGS])
+logged()
+"""
+    finished(tmp_path, source + MODEL.format("1 / logged()"), table="model")
+    logs = list(tmp_path.glob("run/scratch/**/log"))
+    assert logs and all(log.read_text() == log.with_name("all").read_text() for log in logs)
+
+
+@pytest.mark.parametrize("call", ["flock", "lockf"])
+def test_forks_lock_one_file(tmp_path, call):
+    source = f"""
+import fcntl
+def locked():
+    with open("turn", "w") as lock, open("locks", "a") as log:
+        fcntl.{call}(lock, fcntl.LOCK_EX)
+        return print(os.getpid(), os.fstat(lock.fileno()).st_ino, file=log) or 1
+"""
+    finished(tmp_path, source + MODEL.format("locked()"), table="model")
+    logs = [log.read_text().split() for log in tmp_path.glob("run/scratch/**/locks")]
+    assert max(len({*words[::2]}) for words in logs) > 1 == max(len({*words[1::2]}) for words in logs)
+
+
 def test_a_download_lasts_and_a_run_goes_on_after_another_has_written_over_its_file(tmp_path):
     unpacking = "os.makedirs('new', exist_ok=True); os.chdir('new'); open('got', 'a'); os.chdir(HERE)"
     data = {"file": write(tmp_path, "e", DRAWS, HERE, unpacking), "normalize": False}

@@ -9,13 +9,16 @@ import fcntl
 import mmap
 import os
 import resource
+import sys
 import threading
 import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.system import _file_calls
+from turncoat.system.fork_locks import FORKS, share_lock_files
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
 _RLIMIT_LOCKS = 10
@@ -57,6 +60,8 @@ class FileCalls:
             limits[1] == resource.RLIM_INFINITY
             and _file_calls.start(*paths, is_replay, os.fsencode(folder), _joined(own))
         )
+        if self.is_watching:
+            sys.addaudithook(partial(share_lock_files, root))
         self.claim()
 
     def claim(self) -> None:
@@ -64,7 +69,7 @@ class FileCalls:
         if self.is_watching and self._pid != (pid := os.getpid()):
             notes = os.memfd_create("turncoat-file-calls", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
             fcntl.fcntl(notes, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-            of_fork = f"{self._root}/.forks/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
+            of_fork = f"{self._root}/{FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
             head = os.fsencode(f"{self._root}\0{of_fork}\0")
             self._at, self._notes, self._pid = os.write(notes, head), notes, pid
             self._lock = threading.Lock()

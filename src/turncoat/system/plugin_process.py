@@ -44,7 +44,7 @@ def keep_positions_apart(folders: tuple[str, ...]) -> None:
 
 
 def _open_again(folders: tuple[str, ...]) -> None:
-    """What is only written keeps its one position, or the forks would write over each other's lines."""
+    """What may be a log keeps its one position, or the forks would write over each other's lines."""
     for link in Path("/proc/self/fd").iterdir():
         with suppress(OSError):
             if not (
@@ -52,9 +52,12 @@ def _open_again(folders: tuple[str, ...]) -> None:
                 and stat.S_ISREG(os.fstat(old := int(link.name)).st_mode)
             ):
                 continue
-            if (flags := fcntl.fcntl(old, fcntl.F_GETFL)) & os.O_ACCMODE != os.O_WRONLY:
+            size = os.fstat(old).st_size  # before the position, since a sibling may be writing
+            flags, position = fcntl.fcntl(old, fcntl.F_GETFL), os.lseek(old, 0, os.SEEK_CUR)
+            may_grow = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR and position >= size
+            if flags & os.O_ACCMODE != os.O_WRONLY and not may_grow:
                 new = os.open(link, flags & (os.O_ACCMODE | os.O_APPEND))
-                os.lseek(new, os.lseek(old, 0, os.SEEK_CUR), os.SEEK_SET)
+                os.lseek(new, position, os.SEEK_SET)
                 os.dup2(new, old, os.get_inheritable(old))
                 os.close(new)
 
