@@ -12,3 +12,16 @@ The last row's median step is 270 ms against 201. Crafting takes 62 ms for 34, a
 9.9 GiB for 9.4. Disk and the bytes between hosts are the same, and every input was admitted.
 
 A model or loss plug-in now costs twice its gradients, which this job does not have.
+
+## The fixes after 0.6.0
+
+738583c9 against f0826396, in turns, on 32 cores of an AMD EPYC with other tenants. The first two rows are 120 steps of examples/main.toml with seed 7. The last has
+64 workers, 60 steps and two convolutions. All honest inputs were admitted. The runs were not verified, and none packed its frames.
+
+| Case | Steps a second before | After | p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| One host | 4.77, 5.61, 5.61 | 5.66, 5.24, 5.13 | 1,185, 286, 233 | 221, 242, 271 |
+| `--machines 4` | 5.03, 5.03, 5.24 | 4.79, 4.75, 4.52 | 226, 234, 221 | 251, 253, 257 |
+| A model plug-in | 16.75, 14.99, 15.92 | 15.72, 15.34, 14.01 | 92, 107, 87 | 90, 98, 106 |
+
+Only the second row's loss, 6%, lies outside the spread. The fixes were not timed one by one.

@@ -106,3 +106,8 @@ it named both ends and the steps within about 0.7 s of a fault's start or end.
 | 16,001 to 20,000 | 249 of 249 | Verified, in 13 minutes |
 
 That is 985 different steps, with 224 of the 224 that `check` names around the faults. Step 1 is among them, and step 20,000 is too.
+
+## On four addresses, after the fixes to packing and thinning
+
+tests/testers/records/main_job.py ran ee28a78e on eight shared cores. 2,000 steps met four kills, four pauses and four cuts of 8 s, and the longest step took 4.2 s.
+`fang_krum`, `min_max` and `rop` ran 100 steps each, with one fault. All four jobs finished, and `verify` recomputed every step. Each ran once.
