@@ -15,10 +15,10 @@ A process is held so unless it was told that it makes the steps of that very bun
 | Only refusing | Every run whose plug-in logs would fail `verify` |
 | Writing into the frozen copy | In a step, a write by an absolute path leaves the copy as it was. A replay would read other bytes |
 
-The shadow is no full overlay. A real file that was deleted is still found, a real folder's listing lacks what was added, and nothing can `chdir` into it.
+The shadow is no full overlay. Only Python can `chdir` into it, and only a data plug-in misses what it has deleted and lists what it has added to a real folder.
 That is why compilers' caches stay writable, and why the `load` that fills a local run's bundle works in the real folder: a wrong listing there would become the run's data, and a download would not last.
 
-A check's `load` has the shadow. All checks of one process share it, so a first download is made twice and no more. A `load` that fails there, as `git clone` would, is called in the
-real folder, unless it has tried to change a file that exists. The first plan was to let it add files and to keep it from changing any. But a real marker beside a stale cache is a wrong result.
+A check's `load` has the shadow. All checks of one process share it, so a first download is made twice and no more. One that fails there, as `git clone` would, is refused: a second call in the
+real folder destroyed files. The first plan was to let it add files and to keep it from changing any. But a real marker beside a stale cache is a wrong result.
 
 Without a listener, as in WSL 2, Python's calls are diverted in Python, and native writes by absolute paths fail.

@@ -62,12 +62,6 @@ def written_in_shadow() -> dict[str, str]:
     return {file.removeprefix(str(shadow_of_checks())): file for file in files}
 
 
-def has_spared_a_file() -> bool:
-    """Whether a `load` has tried to change or remove one that exists. system/c/shadow.h leaves the mark."""
-    is_marked = (shadow_of_checks() / ".has-spared-a-file").exists()
-    return is_marked or any(map(os.path.lexists, written_in_shadow()))
-
-
 def as_loaded(place: str) -> str:
     """Where that file is as a `load` would now leave it."""
     is_kept = shadow_of_checks.cache_info().currsize and Path(f"{shadow_of_checks()}{place}").exists()

@@ -16,7 +16,6 @@ import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.loaded import (
-    has_spared_a_file,
     set_aside,
     shadow_of_checks,
     stamps,
@@ -118,7 +117,8 @@ class Watcher:
             examples = load()
             self._take(written_in_copy(self._folder))
         elif self._is_check:
-            examples = self._load_in_shadow(load, publish)
+            examples = load()
+            self._take(written_in_shadow())
         else:
             examples = self._load_in_place(load)
         self._once_loaded.update(self._loaded)
@@ -150,20 +150,6 @@ class Watcher:
         self._loaded = {place: written[place] for place in self._covered}
         if sandbox.MARK in os.environ:  # a job may make no links
             self._loaded = within_limit(self._loaded)
-
-    def _load_in_shadow(self, load: Callable[[], T], publish: Callable[[], None]) -> T:
-        """Not every download can be unpacked there. So one that fails, and only adds files, is let out."""
-        try:
-            examples = load()
-        except PluginError:
-            if has_spared_a_file():
-                raise
-            shadow_of_checks.cache_clear()
-            self._is_check = False
-            publish()
-            return self._load_in_place(load)
-        self._take(written_in_shadow())
-        return examples
 
     def _load_in_place(self, load: Callable[[], T]) -> T:
         """If files change meanwhile, it is called again while no other is, as of a sweep's cells."""

@@ -19,7 +19,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from turncoat.spec.errors import PluginError
-from turncoat.spec.frozen.diversion import divert_changes
+from turncoat.spec.frozen.diversion import divert_changes, enter_new_folders
 from turncoat.spec.frozen.imports import beside_libraries, enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
@@ -251,7 +251,8 @@ def _shadow(
         each for each in (*caches, *compilers_caches()) if not Path(project).is_relative_to(each.resolve())
     ]
     devices = [*HARMLESS_DEVICES, *gpu_files(), *map(Path, NO_FILES)]
-    return Shadow(folder or str(new_scratch(root)[0]), sandbox.change_only([root, *ours, *kept, *devices]))
+    enter_new_folders(folder := folder or str(new_scratch(root)[0]))
+    return Shadow(folder, sandbox.change_only([root, *ours, *kept, *devices]))
 
 
 def _downloads() -> list[Path]:

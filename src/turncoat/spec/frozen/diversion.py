@@ -23,6 +23,25 @@ CHANGING = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 _access = os.access
 
 
+def enter_new_folders(shadow: str) -> None:
+    """For good. No thread can send `chdir` to the shadow, so Python's goes there by a descriptor."""
+
+    def entering(change: Callable[[Any], None], path: Any) -> None:
+        if not isinstance(path, int):
+            with suppress(FileNotFoundError):  # the working folder may have been removed
+                if (full := os.path.abspath(os.fsdecode(path))).startswith(f"{shadow}/"):
+                    path = full.removeprefix(shadow)
+        try:
+            change(path)
+        except FileNotFoundError:
+            if not os.path.isdir(path):
+                raise
+            os.fchdir(folder := os.open(path, os.O_RDONLY | os.O_DIRECTORY))
+            os.close(folder)
+
+    replace_in_os("chdir", partial(entering, os.chdir))
+
+
 def divert_changes(shadow: Shadow) -> None:
     """For good."""
 

@@ -70,7 +70,7 @@ class FrozenCopy:
         self.refusals: list[OSError] = []
         self.loaded = loaded or {}
         self.file_calls: FileCalls | None = None
-        self._is_replay = False
+        self._is_replay, self._shadow = False, ""
         self._dates: dict[str, int] = {}  # of what was put there, as this disk has rounded them
         self._stand_ins: list[str] = []  # those whose opening would be neither refused nor seen
         self._absent = set(frozen.absent)
@@ -99,6 +99,7 @@ class FrozenCopy:
         unwatched += self._with_libraries
         self.file_calls = FileCalls(self.root, unwatched, self._absent - self._written, is_replay, shadow)
         if not self.file_calls.is_watching:
+            self._shadow = shadow.folder if shadow else ""  # whose folders no thread shows then
             stand_ins = [place for place in self.frozen.others if self._is_stand_in(place)]
             for copy in (self.root + place for place in stand_ins):
                 os.chmod(copy, os.stat(copy).st_mode & ~stat.S_IRUSR)
@@ -163,9 +164,12 @@ class FrozenCopy:
         elif path not in self._written and (is_held or not f"{path}/".startswith(self.readable)):
             if path in self.frozen.files or path in self._absent:
                 return self.root + path
-            if not self.is_unknown(path) and (_found(self.root + path) or not _is_folder(path)):
+            if not self.is_unknown(path) and (_found(self.root + path) or not self._has_folder(path)):
                 return self.root + path
         return name
+
+    def _has_folder(self, path: str) -> bool:
+        return any(map(_is_folder, {path, self._shadow + path}))
 
     def _refuse_climbing(self, name: str) -> None:
         """Out of a link, since the copy has another folder above it."""

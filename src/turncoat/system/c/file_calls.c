@@ -4,6 +4,7 @@
  * a held file from the plug-in's copy, and notes the others for file_calls.py. It is no barrier: Landlock is. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/fs.h>
@@ -24,6 +25,7 @@
 
 #include "asked.h"
 #include "shadow.h"
+#include "listings.h"
 #include "forks.h"
 
 static sem_t is_filtered;
@@ -135,7 +137,9 @@ static int answer_asked(void) {
         answer = answer_fork(call, path, flags, root, of_fork);
     if (answer != GO_ON || !*shadow) return answer;
     if (use == WRITE || (kind == OPEN && use == READ && flags & CHANGING)) return divert(call, path);
-    return is_in_shadow(path, kept, &found) ? serve(call, kept, flags, &found) : GO_ON;
+    if (use == LIST) return is_overlaid() ? list_with_shadow(path) : GO_ON;
+    if (kind == OPEN && flags & O_DIRECTORY) join(last_opened, path, "", "");
+    return is_in_shadow(path, kept, &found) ? serve(call, kept, flags, &found) : is_gone(path) ? -ENOENT : GO_ON;
 }
 
 static void *answer_all(void *unused) {

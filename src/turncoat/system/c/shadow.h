@@ -62,9 +62,59 @@ static void make_folders(Path path, const char *below) {
     }
 }
 
+/* Whether it may read and list every real folder, as a data plug-in may. Only then are removals remembered. */
+static bool is_overlaid(void) {
+    return *shadow && !is_replay && is_among("/", unwatched);
+}
+
+static const char REMOVALS[] = "/.removals", GONE[] = "/.turncoat-gone"; /* a tree of folders, and its mark */
+
+static bool is_marked(const char *path) {
+    Path mark;
+    for (const char *end = path;; end = strchrnul(end + 1, '/')) {
+        int length = snprintf(mark, sizeof mark, "%s%s%.*s", shadow, REMOVALS, (int)(end - path), path);
+        if (length >= PATH_MAX || access(mark, F_OK)) return false;
+        if (join(mark, mark, GONE, "") && !access(mark, F_OK)) return true;
+        if (!*end) return false;
+    }
+}
+
+/* Whether the real file, or a folder above it, counts as removed. */
+static bool is_gone(const char *path) {
+    Path marks;
+    if (!is_overlaid() || !join(marks, shadow, REMOVALS, "") || access(marks, F_OK)) return false;
+    return is_marked(path) || is_marked(landing(path));
+}
+
+/* The real path that shows through at a place in the shadow, if any. */
+static const char *beneath(const char *kept) {
+    struct stat found;
+    if (!is_overlaid() || !is_within(kept, shadow)) return NULL;
+    const char *real = kept + strlen(shadow);
+    return lstat(real, &found) || is_gone(real) ? NULL : real;
+}
+
+static int hide_beneath(const char *kept) {
+    Path mark;
+    const char *real = beneath(kept);
+    if (!real) return 0;
+    if (!join(mark, shadow, REMOVALS, landing(real)) || !join(mark, mark, GONE, "")) return -ENAMETOOLONG;
+    make_folders(mark, shadow);
+    return mkdir(mark, 0700) ? -errno : 0;
+}
+
+/* The next entry of a real folder that is neither removed nor covered by one in `kept`. */
+static struct dirent *next_beneath(DIR *real, const char *kept, Path place) {
+    struct stat found;
+    for (struct dirent *entry; real && (entry = readdir(real));)
+        if (join(place, kept, "/", entry->d_name) && lstat(place, &found) && beneath(place)) return entry;
+    return NULL;
+}
+
 /* Put a likeness of what is at `real` in the place of `copy`. A file that may not be read becomes an empty one. */
 static int copy_up(const char *real, const char *copy, bool with_contents) {
     struct stat found = {.st_mode = S_IFREG | 0600};
+    if (is_gone(real)) return 0;
     if (stat(real, &found) && !is_replay) return 0; /* a replay's disk may lack what the run's had */
     unlink(copy);
     if (S_ISDIR(found.st_mode)) return mkdir(copy, 0700) ? -errno : 0;
@@ -79,10 +129,67 @@ static int copy_up(const char *real, const char *copy, bool with_contents) {
     return result;
 }
 
+/* Before a move, so that a folder takes its real entries along. */
+static int copy_up_all(const char *kept) {
+    Path place;
+    struct stat found;
+    const char *real = beneath(kept);
+    if (!real) return 0;
+    if (lstat(kept, &found)) {
+        bool is_link = read_link(real, place);
+        if (is_link) return symlink(access(real, F_OK) ? place : resolved(real), kept) ? -errno : 0;
+        int result = copy_up(real, kept, true);
+        if (result) return result;
+    }
+    DIR *folder = opendir(real);
+    if (!folder) return errno == ENOTDIR || errno == ENOENT ? 0 : -errno;
+    int result = 0;
+    for (struct dirent *entry; !result && (entry = readdir(folder));)
+        if (strcmp(entry->d_name, ".") && strcmp(entry->d_name, ".."))
+            result = join(place, kept, "/", entry->d_name) ? copy_up_all(place) : -ENAMETOOLONG;
+    closedir(folder);
+    return result;
+}
+
+/* Minus the errno, if any, with which Linux would refuse to remove or replace what lies beneath. */
+static int refusal_beneath(const char *kept, bool as_folder) {
+    Path place;
+    struct stat found;
+    const char *real = beneath(kept);
+    if (!real || lstat(real, &found)) return 0;
+    if (!S_ISDIR(found.st_mode)) return as_folder ? -ENOTDIR : 0;
+    if (!as_folder) return -EISDIR;
+    mkdir(kept, 0700);
+    DIR *folder = opendir(real);
+    if (!folder) return -errno;
+    int result = next_beneath(folder, kept, place) ? -ENOTEMPTY : 0;
+    closedir(folder);
+    return result;
+}
+
 /* Whether the shadow has what the caller is to find at that path. It lacks the entries of a real folder. */
 static bool is_in_shadow(const char *path, Path kept, struct stat *found) {
-    return *shadow && join(kept, shadow, path, "") && !stat(kept, found) &&
-           !(S_ISDIR(found->st_mode) && !access(path, F_OK));
+    static const char UNSEEN[] = "/proc/self/root"; /* by which Turncoat finds real files, but new folders too */
+    if (!*shadow) return false;
+    if (is_within(path, UNSEEN) && is_in_shadow(path + strlen(UNSEEN), kept, found) && S_ISDIR(found->st_mode))
+        return true;
+    return join(kept, shadow, path, "") && !stat(kept, found) &&
+           !(S_ISDIR(found->st_mode) && !access(path, F_OK) && !is_gone(path));
+}
+
+/* `mkdir -p` enters a folder that it has made by a descriptor, and one that it has found by `chdir`, which cannot
+ * be sent to the shadow. Both are a success to it, so it is told that it has made each. */
+static bool is_mkdir_p(void) {
+    char link[64], words[PATH_MAX] = "";
+    snprintf(link, sizeof link, "/proc/%u/cmdline", asked.pid);
+    int file = open(link, O_RDONLY | O_CLOEXEC);
+    ssize_t length = read(file, words, sizeof words - 1);
+    close(file);
+    const char *name = strrchr(words, '/');
+    if (strcmp(name ? name + 1 : words, "mkdir")) return false;
+    for (char *word = words; word < words + length; word += strlen(word) + 1)
+        if (*word == '-' && strchr(word, 'p')) return true;
+    return false;
 }
 
 /* What means the caller's own process would mean this one here. */
@@ -110,8 +217,6 @@ static int move_aside(Path path, int needs) {
         if (needs & FOLLOWS && is_own(resolved(path))) return answer;
         if (!is_own(place)) {
             join(other, is_among(path, own) ? place : path, "", "");
-            if (!stat(other, &found) && !S_ISDIR(found.st_mode) && join(path, shadow, "/.has-spared-a-file", ""))
-                mkdir(path, 0700);
             if (!join(path, shadow, other, "")) return -ENAMETOOLONG;
             make_folders(path, shadow);
             answer = needs & NEEDS_FILE && lstat(path, &found) ? copy_up(other, path, needs & NEEDS_CONTENTS) : 0;
@@ -138,7 +243,7 @@ static int divert(const Call *call, Path path) {
     memcpy(given, asked.data.args, sizeof given);
     int kind = call->kind, flags = given[call->name.path + 1];
     int needs = kind == OPEN ? needs_of_opening(flags) : kind >= CUT ? ALL : 0;
-    bool was_there = !access(path, F_OK);
+    bool was_there = !access(path, F_OK) && !is_gone(path);
     int answer = move_aside(path, needs), of_old = GO_ON;
     Path old;
     if (kind == MOVE || kind == LINK) {
@@ -153,6 +258,16 @@ static int divert(const Call *call, Path path) {
     if (kind == OPEN) return hand_over(path, flags, given[call->name.path + 2]);
     if (kind == LABEL) return access(path, F_OK) ? -errno : 0;
     given[call->name.path] = (size_t)path;
-    if (!syscall(call->number, given[0], given[1], given[2], given[3], given[4])) return 0;
-    return kind == REMOVE && errno == ENOENT && (was_there || is_replay) ? 0 : -errno;
+    struct stat found;
+    bool as_folder = kind == MOVE ? !lstat(old, &found) && S_ISDIR(found.st_mode)
+                                  : call->number == SYS_unlinkat && flags & AT_REMOVEDIR;
+#ifdef SYS_rmdir
+    as_folder |= call->number == SYS_rmdir;
+#endif
+    if ((kind == REMOVE || kind == MOVE) && (answer = refusal_beneath(path, as_folder))) return answer;
+    if (kind == MOVE && (answer = copy_up_all(old))) return answer;
+    answer = syscall(call->number, given[0], given[1], given[2], given[3], given[4]) ? -errno : 0;
+    if (kind == REMOVE && (!answer || (answer == -ENOENT && (was_there || is_replay)))) return hide_beneath(path);
+    if (kind == MAKE && answer == -EEXIST && !stat(path, &found) && S_ISDIR(found.st_mode) && is_mkdir_p()) return 0;
+    return kind == MOVE && !answer ? hide_beneath(old) : answer;
 }

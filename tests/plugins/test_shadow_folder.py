@@ -1,0 +1,70 @@
+"""In a check, a plug-in finds what it has made and misses what it has removed."""
+
+import pytest
+
+from tests.lab.small_runs import small_spec
+from tests.plugins.files import SOURCES, write
+from tests.plugins.test_frozen_folder import MODEL, make
+from turncoat.bundle.bundle import check_spec
+from turncoat.process.clean_process import run_apart
+from turncoat.queue.machine.authors_task import try_tasks
+from turncoat.spec import PluginError, SpecError
+
+PRELUDE = "import os, shutil, subprocess, numpy as np, torch\nfrom pathlib import Path\nraw = Path({!r})\n"
+CHANGES = """
+def listed(folder):
+    return sorted(str(each.relative_to(folder)) for each in folder.rglob("*"))
+
+if not (raw / "new").exists():
+    (raw / "new").write_text("1"), (raw / "bad").unlink(), (raw / "old").rename(raw / "moved")
+    shutil.rmtree(raw / "stale"), (raw / "stale").mkdir()
+    assert subprocess.run(["rmdir", raw / "many"]).returncode
+    for number in range(1000, 3000):
+        (raw / f"many/{number}").touch()
+assert sorted(os.listdir(raw)) == os.popen(f"ls {raw}").read().split() == ["many", "moved", "new", "stale"]
+assert not any((raw / name).exists() for name in ("bad", "old/in/k", "stale/in/k"))
+assert listed(raw / "moved") == ["in", "in/k"] and (raw / "moved/in/k").read_text() == "precious"
+assert not listed(raw / "stale") and sorted(map(int, os.listdir(raw / "many"))) == [*range(3000)]
+"""
+
+
+def spec_with(project, table, lines, source=None, raw=None):
+    source = source or (SOURCES["data"] if table == "data" else MODEL.format(1))
+    top = PRELUDE.format(str(raw or project / "raw")) + lines
+    return small_spec(project, steps=1, workers=4, **{table: {"file": write(project, table, source, top)}})
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["os.makedirs(raw / 'a', exist_ok=True)", "subprocess.run(['mkdir', '-p', raw / 'a'], check=True)"],
+)
+def test_a_model_finds_its_new_folder(tmp_path, line):
+    check_spec(spec_with(tmp_path, "model", f"{line}\n{line}\nassert (raw / 'a').is_dir()"), tmp_path)
+    assert not (tmp_path / "raw").exists()
+
+
+@pytest.mark.parametrize("folder", ["raw", "linked"])
+def test_a_load_lists_its_own_changes(tmp_path, folder):
+    names = ["bad", "old/in/k", "stale/in/k", *(f"many/{number}" for number in range(1500))]
+    make(tmp_path / folder, dict.fromkeys(names, "precious"))
+    if folder != "raw":
+        (tmp_path / "raw").symlink_to(folder)
+    (project := tmp_path / "project").mkdir()  # whose own files a trial lists from its frozen copy
+    spec = spec_with(project, "data", CHANGES, raw=tmp_path / "raw")
+    before = sorted(tmp_path.rglob("*"))
+    check_spec(spec, project)
+    assert run_apart(try_tasks, [spec], project)
+    assert sorted(tmp_path.rglob("*")) == before
+
+
+def test_a_load_that_fails_in_a_check_is_not_let_out(tmp_path):
+    spec = spec_with(tmp_path, "data", "", "def load():\n    raw.touch()\n    raise ValueError('broken')")
+    with pytest.raises((PluginError, SpecError), match="broken"):
+        check_spec(spec, tmp_path)
+    assert not (tmp_path / "raw").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="a native `chdir` does not see the shadow")
+def test_a_loads_program_can_enter_its_new_folder(tmp_path):
+    lines = "subprocess.run(f'mkdir -p {raw} && cd {raw}', shell=True, check=True)"
+    check_spec(spec_with(tmp_path, "data", lines), tmp_path)
