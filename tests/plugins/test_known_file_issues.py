@@ -67,7 +67,6 @@ def test_a_runs_load_adds_to_a_file_once(tmp_path):
     holds((tmp_path / "log").read_text() == "x")
 
 
-@known("a `load` that fails in the shadow folder is tried in the real one")
 def test_the_check_of_a_load_that_fails_leaves_no_file(tmp_path):
     source = "def load(): (HERE / 'left').touch(); raise ValueError('no data')"
     spec = small_spec(tmp_path, data={"file": write(tmp_path, "e", source, HERE)})
