@@ -17,6 +17,7 @@ from turncoat.results.files import read_metrics
 from turncoat.results.score import Scorer
 from turncoat.simulate.command import simulate
 from turncoat.training.data import checked_rows
+from turncoat.training.precedent import READING_FILE
 from turncoat.training.task import Task
 
 
@@ -104,8 +105,9 @@ def flip(path):
 def test_a_task_uses_no_file_that_has_rotted_before_it_is_read(finished, tmp_path, monkeypatch, free_bytes):
     monkeypatch.setattr(checked_rows, "free_memory_bytes", lambda: free_bytes)
     digests = read_manifest(finished / "bundle")[0].files
-    for index, name in enumerate(digests.keys() - {"arrays/poisoned_rows.npy"}):
+    for index, name in enumerate(digests.keys() - {"arrays/poisoned_rows.npy", READING_FILE}):
         bundle = shutil.copytree(finished / "bundle", tmp_path / str(index))
+        (bundle / READING_FILE).unlink()  # it is for branches, and a task must do without
         flip(bundle / name)
         with pytest.raises(OSError, match=f"{name} has changed"):
             task = Task(bundle, digests)

@@ -316,5 +316,6 @@ def test_the_sample_costs_one_replay_from_the_last_stored_inputs():
 def test_a_bundle_follows_from_its_spec_and_keys(original, tmp_path):
     manifest, genesis = read_manifest(original / "bundle")
     secret = derive(manifest.spec.seed, "simulated cluster")
-    run_apart(bundle.build_bundle, manifest.spec, original.parent, tmp_path / "bundle", manifest.run, secret)
+    spec = manifest.spec.with_exchange(encoding="auto")  # as it was given, which the manifest notes
+    run_apart(bundle.build_bundle, spec, original.parent, tmp_path / "bundle", manifest.run, secret)
     assert read_manifest(tmp_path / "bundle")[1] == genesis

@@ -194,7 +194,8 @@ def test_awkward_names_stay_text_in_the_page_and_in_every_exported_file(tmp_path
     assert all(url.startswith(("data:", "#")) for url in page.urls)
 
     files = {path.name: path.read_bytes() for path in export([tmp_path / "runs"], tmp_path / "out")}
-    assert set(files) == {path.name for path in (tmp_path / "out").rglob("*") if path.is_file()}
+    written = {path.name for path in (tmp_path / "out").rglob("*") if path.is_file()}
+    assert written == {*files, ".turncoat-export.json"}
     assert [row["name"] for row in read_csv(files["runs.csv"])] == [f"'{AWKWARD}"] * 2
     assert [row["step"] for row in read_csv(files["run2-steps.csv"])] == [str(n) for n in range(1, 21)]
     assert files["grid-accuracy-map.pdf"].startswith(b"%PDF")
