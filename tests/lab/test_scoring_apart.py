@@ -1,5 +1,7 @@
 """Scoring shares no process with the steps, whose code draws from the same global generators."""
 
+import re
+
 import pytest
 
 from tests.lab.small_runs import simulated, verdict
@@ -12,6 +14,7 @@ class Noting(torch.nn.Linear):
     def forward(self, x):
         if not self.training:
             open(f"FOLDER/scores.{os.getpid()}", "w").close()
+            os.write(2, b"<scores %d>\\n" % os.getpid())
         return super().forward(x.tanh())
 
 def build(shape, classes):
@@ -30,11 +33,12 @@ import os
 
 def defend(rows):
     open(f"FOLDER/defends.{os.getpid()}", "w").close()
+    os.write(2, b"<defends %d>\\n" % os.getpid())
     return rows.mean(axis=0)
 """
 
 
-def test_no_process_that_runs_the_defense_scores(tmp_path):
+def test_no_process_that_runs_the_defense_scores(tmp_path, capfd):
     sources = {"model": NOTING_MODEL, "optimizer": NOTING_OPTIMIZER, "defense": NOTING_DEFENSE}
     for table, source in sources.items():
         (tmp_path / f"{table}.py").write_text(source.replace("FOLDER", str(tmp_path)))
@@ -45,9 +49,11 @@ def test_no_process_that_runs_the_defense_scores(tmp_path):
 
     assert summary.state == "finished" and noted("scores") - noted("defends")  # the checks do both
     assert not (tmp_path / "beside").exists()
-    for path in tmp_path.glob("scores.*"):
-        path.unlink()
-    assert verdict(run)[0] and noted("scores") and not noted("scores") & noted("defends")
+    capfd.readouterr()
+    assert verdict(run)[0]  # in which a plug-in's files reach nobody
+    printed = "".join(capfd.readouterr())
+    scores, defends = (set(re.findall(rf"<{doing} (\d+)>", printed)) for doing in ("scores", "defends"))
+    assert scores and defends and not scores & defends
 
 
 STRUCK_MODEL = """

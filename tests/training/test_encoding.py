@@ -124,7 +124,14 @@ def test_the_choice_holds_in_an_extension_and_in_a_branch_on_other_data(tmp_path
     assert longer.summary.model_hash == named.summary.model_hash and longer.verify()
     with pytest.raises(SpecError, match=r"exchange\.encoding: is 'int8'"):
         asked.set({"exchange.encoding": "int8"}, steps=4).simulate(tmp_path / "run")
-    branch = asked.set({"data.normalize": True}).simulate(tmp_path / "b", CORES, start=(tmp_path / "run", 2))
+    arrays = np.load(tmp_path / asked.spec.data.settings["path"])
+    np.savez(
+        narrow := tmp_path / "narrow.npz",
+        **{k: (a - a.mean(0)) / a.std(0) if k.endswith("x") else a for k, a in arrays.items()},
+    )
+    other = asked.set({"data.path": str(narrow)})
+    assert other.simulate(tmp_path / "alone", CORES).spec.exchange.encoding == "int8"
+    branch = other.simulate(tmp_path / "b", CORES, start=(tmp_path / "run", 2))
     assert branch.spec.exchange.encoding == "float32"
 
     missing = replace(asked.set(steps=4).spec, seed=1)

@@ -28,8 +28,8 @@ _CARRIED: dict[str, type[Exception]] = {
 _AWAITED = {signal.SIGCHLD, signal.SIGALRM}
 
 
-def in_fork(work: Callable[[], T], kind: Any = None) -> T:
-    """The result of `work`, whose type is `kind`."""
+def in_fork(work: Callable[[], T], kind: Any = None, kills: int = 0) -> T:
+    """The result of `work`, whose type is `kind`. It begins again after so many `kills` from outside."""
     with _memory() as answer, _memory() as arrays:
         _flush()
         drawn, mask = get_states(), signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
@@ -43,6 +43,8 @@ def in_fork(work: Callable[[], T], kind: Any = None) -> T:
             code = _exit_code(fork(become))
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        if kills and code == -signal.SIGKILL:
+            return in_fork(work, kind, kills - 1)
         answer.seek(0), arrays.seek(0)
         if code or not (said := answer.read()):
             _die(code)

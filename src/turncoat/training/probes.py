@@ -18,6 +18,7 @@ from turncoat.training.library_bits import LIBRARIES, bits_of, release_of
 from turncoat.training.stored import Digests
 
 ROOT = "the root set's gradient"
+KILLS = 3  # that a probe outlives
 WITHOUT_PYTORCH = sys.stdlib_module_names - {"importlib"} | {"numpy", "turncoat"}
 GETS_TENSORS = re.compile(rb"torch|tamper|poison|trigger")
 
@@ -49,8 +50,8 @@ def probe_parts(
         task = Task(bundle, digests)
         return blake3(task.root_gradient(task.initial_model, 1, root_size).tobytes()).digest()
 
-    found = in_fork(of_libraries, dict[str, bytes]) if LIBRARIES.keys() & parts else {}
-    return found | ({ROOT: in_fork(of_root, bytes)} if ROOT in parts else {})
+    found = in_fork(of_libraries, dict[str, bytes], KILLS) if LIBRARIES.keys() & parts else {}
+    return found | ({ROOT: in_fork(of_root, bytes, KILLS)} if ROOT in parts else {})
 
 
 def unlike_parts(

@@ -472,9 +472,12 @@ class Task:
                 with suppress(Unfinished):
                     return self._autograd.differentiate(model, x, y, encode)
 
+        threads = torch.get_num_threads()
         loss = once()
         if self._repeats:
             first = hash_rows(out[None])
+            if torch.get_num_threads() != threads:  # `forward` has set it, and the bits depend on it
+                torch.set_num_threads(threads)
             once()
             if hash_rows(out[None]) != first:
                 raise PluginError(WAVERS)
