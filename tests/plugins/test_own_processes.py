@@ -1,5 +1,7 @@
 """A model shares its processes only with its loss, and a data plug-in shares its process with nobody."""
 
+import os
+
 import pytest
 
 from tests.lab.small_runs import CORES, simulated, small_spec, verdict
@@ -8,6 +10,7 @@ from turncoat import Experiment, PluginError
 from turncoat.process.clean_process import Crashed, run_apart
 from turncoat.queue.machine.bundle_builder import check_all
 from turncoat.system.files import salvage_lines
+from turncoat.training.forked import in_fork
 from turncoat.worker.adoptions import REJOINS_FILE, Rejoin, begin_logs, log_rejoin
 
 MODEL = SOURCES["model"]
@@ -70,11 +73,22 @@ def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path, capfd):
     assert len(builders[0]) == len(builders[1]) == len(set(builders[1])) > 0
 
 
+def test_a_fork_that_is_killed_begins_again_if_it_may(tmp_path):
+    def work():
+        (tmp_path / str(os.getpid())).touch()
+        if (tries := len(list(tmp_path.iterdir()))) < 3:
+            os.kill(os.getpid(), 9)
+        return tries
+
+    assert in_fork(work, int, kills=2) == 3
+
+
 def test_the_root_gradient_outlives_its_process(tmp_path):
     source = f"""
 class Net(nn.Linear):
     def forward(self, x):
-        if len(x) == 77 and not os.path.isdir({str(tmp_path / "killed")!r}):
+        is_step = any(each.filename.endswith("/root.py") for each in __import__("traceback").extract_stack())
+        if len(x) == 77 and is_step and not os.path.isdir({str(tmp_path / "killed")!r}):
             os.mkdir({str(tmp_path / "killed")!r}), os.kill(os.getpid(), 9)
         return super().forward(x)
 def build(shape, classes):
