@@ -120,6 +120,21 @@ logged()
     assert logs and all(log.read_text() == log.with_name("all").read_text() for log in logs)
 
 
+def test_a_locked_draft_that_was_renamed_keeps_its_contents(tmp_path):
+    source = """
+import fcntl
+def saved():
+    name = f"saved-{os.urandom(8).hex()}"
+    with open(draft := f"draft-{os.getpid()}", "w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.write(name)
+    return os.rename(draft, name) or 1
+"""
+    finished(tmp_path, source + MODEL.format("saved()"), table="model")
+    files = list(tmp_path.glob("run/scratch/**/saved-*"))
+    assert files and all(file.read_text() == file.name for file in files)
+
+
 @pytest.mark.parametrize("call", ["flock", "lockf"])
 def test_forks_lock_one_file(tmp_path, call):
     source = f"""

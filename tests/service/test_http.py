@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
@@ -119,7 +120,13 @@ def test_only_the_owner_or_an_administrator_cancels_or_deletes(cluster):
     ann.delete(first)
     with pytest.raises(NotFound):
         ann.job(first)
-    eventually(lambda: not [path for path in cluster.out.rglob(f"{first}-*") if path.parent.name != "logs"])
+
+    def left():
+        """Unlike `rglob`, `os.walk` outlasts a folder that is removed meanwhile."""
+        lists = (folders + files for at, folders, files in os.walk(cluster.out) if not at.endswith("/logs"))
+        return [name for names in lists for name in names if name.startswith(f"{first}-")]
+
+    eventually(lambda: not left())
 
 
 @pytest.mark.cluster

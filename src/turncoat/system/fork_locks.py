@@ -29,9 +29,10 @@ def _share(root: Path, descriptor: int) -> None:
     common.parent.mkdir(parents=True, exist_ok=True)
     with suppress(FileExistsError):
         common.hardlink_to(mine)
-    if is_of_fork and not os.path.samestat(found, common.stat()):
+    # One with contents may be a draft that has been renamed since.
+    if is_of_fork and not (first := common.stat()).st_size and not os.path.samestat(found, first):
         flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
-        shared = os.open(common, flags | (os.O_TRUNC if flags in (os.O_WRONLY, os.O_RDWR) else 0))
+        shared = os.open(common, flags)
         os.dup2(shared, descriptor, os.get_inheritable(descriptor))
         os.close(shared)
         for name in (root.joinpath(*place), mine):
