@@ -6,4 +6,4 @@
 - **Fix:** `process/child.py` starts every host with `worker_environment()`, as a node's starter already did. See
   [own-modes.md](../own-modes.md).
 - **Cost:** none.
-- **Test:** tests/plugins/test_one_set_of_bits.py (`test_a_command_a_notebook_a_job_and_a_simulation_give_one_model`) runs each spec from a notebook.
+- **Test:** tests/plugins/test_one_set_of_bits.py (`test_each_way_of_running_gives_the_simulations_model`) runs each spec from a notebook.

@@ -1,5 +1,6 @@
 """Drawn specs give one model however they are run, and every step of each run verifies."""
 
+import functools
 import json
 import random
 import subprocess
@@ -9,7 +10,7 @@ import pytest
 import tomli_w
 
 from tests.plugins.files import FIRST_LINES, SOURCES, write
-from tests.service.lasting import lasting_cluster
+from tests.service.lasting import Lasting, lasting_cluster
 from tests.support import PATIENCE_S
 from turncoat.defenses.defense import RULES
 from turncoat.training.arithmetic import PINNED
@@ -66,28 +67,61 @@ def tables_for(folder, defense, kinds):
     return tables
 
 
+def ending(run):
+    summary = json.loads((run / "summary.json").read_text())
+    return summary["state"], summary["model_hash"], summary["accuracy"]
+
+
+def write_spec(place, defense, kinds):
+    place.spec.write_text(tomli_w.dumps(tables_for(place.spec.parent, defense, kinds)))
+
+
+def verify(place, run):
+    place.turncoat("verify", run, "--steps", f"1-{STEPS}", "--cores", 2)
+
+
+@pytest.fixture(scope="session")
+def simulated(tmp_path_factory):
+    """How a draw's simulation ends. The tests of one draw run in one worker, which simulates it once."""
+
+    @functools.cache
+    def simulate(defense, *kinds):
+        place = Lasting(tmp_path_factory.mktemp("simulated"))
+        write_spec(place, defense, kinds)
+        place.turncoat("simulate", place.spec, "--out", place.out, "--cores", 2)
+        verify(place, place.out)
+        return ending(place.out)
+
+    return simulate
+
+
 @pytest.mark.cluster
+@pytest.mark.parametrize("way", ["command", "notebook", "job"])
 @pytest.mark.parametrize(
-    ("defense", "kinds"), drawn(), ids=lambda each: "+".join(each) if isinstance(each, list) else each
+    ("defense", "kinds"),
+    [pytest.param(*draw, marks=pytest.mark.xdist_group(f"bits-{draw[0]}")) for draw in drawn()],
+    ids=lambda each: "+".join(each) if isinstance(each, list) else each,
 )
-def test_a_command_a_notebook_a_job_and_a_simulation_give_one_model(tmp_path, monkeypatch, defense, kinds):
+def test_each_way_of_running_gives_the_simulations_model(
+    tmp_path, monkeypatch, simulated, defense, kinds, way
+):
     for name in (*PINNED, "PYTHONHASHSEED"):
         monkeypatch.delenv(name, raising=False)
-    runs = {name: tmp_path / name for name in ("simulated", "command", "notebook", "job")}
-    with lasting_cluster(tmp_path, "--machines", 3) as cluster:
-        spec = cluster.spec
-        spec.write_text(tomli_w.dumps(tables_for(spec.parent, defense, kinds)))
-        job = cluster.on("submit", spec).split()[-1]
-        assert cluster.admin.wait(job).state == "finished"
-        cluster.on("fetch", job, "--out", runs["job"])
-    cluster.turncoat("simulate", spec, "--out", runs["simulated"], "--cores", 2)
-    cluster.turncoat("run", spec, "--out", runs["command"], "--machines", 2)
-    subprocess.run(
-        [sys.executable, "-c", NOTEBOOK, spec, runs["notebook"]], check=True, timeout=2 * PATIENCE_S
-    )
+    run = tmp_path / way
+    if way == "job":
+        with lasting_cluster(tmp_path, "--machines", 3) as place:
+            write_spec(place, defense, kinds)
+            job = place.on("submit", place.spec).split()[-1]
+            assert place.admin.wait(job).state == "finished"
+            place.on("fetch", job, "--out", run)
+    else:
+        write_spec(place := Lasting(tmp_path), defense, kinds)
+        if way == "command":
+            place.turncoat("run", place.spec, "--out", run, "--machines", 2)
+        else:
+            subprocess.run(
+                [sys.executable, "-c", NOTEBOOK, place.spec, run], check=True, timeout=2 * PATIENCE_S
+            )
 
-    summaries = {name: json.loads((run / "summary.json").read_text()) for name, run in runs.items()}
-    ends = {name: (each["state"], each["model_hash"], each["accuracy"]) for name, each in summaries.items()}
-    assert ends == dict.fromkeys(runs, ("finished", *ends["simulated"][1:]))
-    for run in runs.values():
-        cluster.turncoat("verify", run, "--steps", f"1-{STEPS}", "--cores", 2)
+    assert ending(run) == ("finished", *simulated(defense, *kinds)[1:]) == simulated(defense, *kinds)
+    verify(place, run)
