@@ -28,6 +28,28 @@ if "turncoat.device.supervisor" in sys.orig_argv:
 
     Lane.begin, hangs.sleep_limit_s = begin, lambda: 2.0
 """
+KEEPS_CRASHING = """
+import os, sys
+
+if "turncoat.device.supervisor" in sys.orig_argv:
+    from turncoat.device.server import DeviceServer
+
+    def begin(self, connection, ask, usual=DeviceServer._begin):
+        if (ask.wants == "logits") == {scores} and os.path.exists({steps!r}) and os.path.getsize({steps!r}):
+            os._exit(7)
+        return usual(self, connection, ask)
+
+    DeviceServer._begin = begin
+"""
+
+
+@pytest.mark.parametrize("scores", [False, True])
+def test_a_simulation_whose_device_keeps_crashing_fails_with_that_reason(experiment, scores):
+    experiment.add('[compute]\ndevice = "cpu-process"\n')
+    experiment.plant(KEEPS_CRASHING.format(scores=scores, steps=str(experiment.out / "steps.jsonl")))
+    experiment.turncoat("simulate", experiment.spec, "--out", experiment.out, "--cores", 2, code=1)
+    summary = experiment.read("summary")
+    assert summary["state"] == "failed" and "the device process ended with code 7" in summary["reason"]
 
 
 @pytest.mark.cluster

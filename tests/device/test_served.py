@@ -146,6 +146,21 @@ def test_a_device_process_that_fails_is_replaced_until_it_has_crashed_five_times
     in_fork(work)
 
 
+def test_a_task_that_was_not_probed_outlasts_crashes_and_refused_memory(tmp_path, monkeypatch):
+    (tmp_path / "failing.py").write_text(FAILING)
+    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+
+    def work():
+        order.write_text("os._exit(7)")  # nor does one crash refuse the model
+        task, _ = served_task(tmp_path / "task", "cpu-process", model={"file": tmp_path / "failing.py"})
+        first = new_input(task, task.initial_model, 1, 0)
+        for fault in "os._exit(7)", "os._exit(7)", "torch.empty(1 << 55)":
+            order.write_text(fault)
+            assert np.array_equal(new_input(task, task.initial_model, 1, 0), first) and not order.read_text()
+
+    in_fork(work)
+
+
 @needs_gpu
 def test_cuda_refuses_an_operation_without_a_repeatable_kernel_by_name(tmp_path):
     (tmp_path / "pooling.py").write_text(

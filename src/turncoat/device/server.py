@@ -24,6 +24,7 @@ from turncoat.device.lane import Lane, logits_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.system.hangs import hang_limit_s
 from turncoat.system.packets import receive_whole, send_whole
+from turncoat.system.room import NO_MEMORY
 from turncoat.system.vigil import Vigil
 from turncoat.training.arithmetic import use_native_instructions
 from turncoat.training.device_frames import Array, Ask, Setup, Told, refusal
@@ -171,9 +172,9 @@ def _hold_to_repeatable_kernels() -> None:
 def _is_out_of_memory(error: Exception) -> bool:
     """The driver and cuBLAS say so only in words."""
     cause = error.__cause__ or error
-    return isinstance(cause, MemoryError) or any(
-        words in str(cause) for words in ("out of memory", "ALLOC_FAILED")
-    )
+    if isinstance(cause, MemoryError) or NO_MEMORY.search(str(cause)):
+        return True
+    return any(words in str(cause) for words in ("out of memory", "ALLOC_FAILED"))
 
 
 def _answer(connection: socket.socket, told: Told) -> None:

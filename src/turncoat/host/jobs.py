@@ -13,7 +13,7 @@ from turncoat.exchange.threads import Inbox, ThreadPool
 from turncoat.host.aggregation.room_ahead import MOST_AHEAD
 from turncoat.plugins.process import never_answered, set_patience
 from turncoat.protocol.messages import Attempt
-from turncoat.spec import PluginError
+from turncoat.spec import PluginError, SpecError
 
 THREADS = MOST_AHEAD + 4  # for those steps, the next two, a hashing, and a job that is just abandoned
 
@@ -85,7 +85,7 @@ class TicketJob:
             self._jobs.inbox.post(self._jobs.on_spoilt, refused.ticket.attempt, refused.senders)
         except Abandoned:
             pass
-        except (PluginError, Miscomputed) as error:
+        except (PluginError, SpecError, Miscomputed) as error:
             if never_answered(str(error)):  # whether or not it was abandoned meanwhile
                 self._jobs.inbox.post(self._jobs.fail, str(error))
             tell = partial(self.reporter(self._jobs.fail, waits=False), str(error))

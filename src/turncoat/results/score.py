@@ -45,7 +45,7 @@ from turncoat.results.files import (
 )
 from turncoat.results.summary import step_line, step_metrics, summarize
 from turncoat.results.trouble import STUCK_S, Trouble
-from turncoat.spec import PluginError
+from turncoat.spec import PluginError, SpecError
 from turncoat.system.disk import require_working
 from turncoat.system.files import sync
 from turncoat.training.stored import Rotten
@@ -258,7 +258,7 @@ class Scorer:
             return self._evaluations.of(history, step)
         except Killed:
             raise  # a fault, which says nothing against the run
-        except (Crashed, PluginError, Rotten) as error:
+        except (Crashed, PluginError, SpecError, Rotten) as error:
             if self._is_job and isinstance(error, Rotten):
                 self.rot = str(error)
                 raise

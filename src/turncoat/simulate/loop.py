@@ -91,7 +91,7 @@ class Simulation:
             head = self._resume(engine)
             announce(self._out, "running", self._head)
             return self._play(engine, voices, head, scorer)
-        except (NotRepeatable, PluginError, Crashed, OSError) as error:
+        except (NotRepeatable, PluginError, SpecError, Crashed, OSError) as error:
             return Status("failed", str(error))
 
     def _resume(self, engine: Engine) -> Version:

@@ -12,7 +12,7 @@ from turncoat.spec.errors import SpecError
 FIELD = "compute.device"
 AUDITS, INPUTS = b"a", b"i"  # what a new connection is for
 PIDS = b"devices"  # begins the frame that lists the device processes
-BOARD_BYTES = 4096
+BOARD_BYTES, COUNTS_BYTES = 4096, 24
 
 Wanted = Literal["logits", "gradient", "digest", "input"]
 
@@ -74,7 +74,7 @@ class Board:
 
     def __init__(self, file: int) -> None:
         self._page = mmap.mmap(file, BOARD_BYTES)
-        self._counts = memoryview(self._page)[:16].cast("q")
+        self._counts = memoryview(self._page)[:COUNTS_BYTES].cast("q")
 
     @property
     def has_served(self) -> bool:
@@ -85,13 +85,18 @@ class Board:
         return self._counts[1]
 
     @property
+    def shortages(self) -> int:
+        """How many have ended for want of memory."""
+        return self._counts[2]
+
+    @property
     def cause(self) -> str:
-        return self._page[16:].partition(b"\0")[0].decode(errors="replace")
+        return self._page[COUNTS_BYTES:].partition(b"\0")[0].decode(errors="replace")
 
     def on_served(self) -> None:
         self._counts[0] = 1
 
     def on_end(self, cause: str, is_crash: bool) -> None:
-        text = cause.encode(errors="replace")[: BOARD_BYTES - 17] + b"\0"
-        self._page[16 : 16 + len(text)] = text
-        self._counts[1] += is_crash
+        text = cause.encode(errors="replace")[: BOARD_BYTES - COUNTS_BYTES - 1] + b"\0"
+        self._page[COUNTS_BYTES : COUNTS_BYTES + len(text)] = text
+        self._counts[1 if is_crash else 2] += 1

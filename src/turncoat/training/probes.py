@@ -48,7 +48,8 @@ def probe_parts(
         from turncoat.training.task import Task  # loads PyTorch
 
         task = Task(bundle, digests)
-        return blake3(task.root_gradient(task.initial_model, 1, root_size).tobytes()).digest()
+        with task.on_trial():
+            return blake3(task.root_gradient(task.initial_model, 1, root_size).tobytes()).digest()
 
     found = in_fork(of_libraries, dict[str, bytes], KILLS) if LIBRARIES.keys() & parts else {}
     return found | ({ROOT: in_fork(of_root, bytes, KILLS)} if ROOT in parts else {})

@@ -11,7 +11,7 @@ import select
 import signal
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -74,6 +74,7 @@ class Served:
         self._files: list[int] = []
         self._maps: list[tuple[int, int, int, int]] = []  # an address and a size, with their file and offset
         self._noted = 0, 0
+        self._is_on_trial = False
         self._door: socket.socket | None = None
         self._connections: dict[tuple[int, bytes], socket.socket] = {}  # by process and purpose
         self.listener: int | None = None  # a socket that gets the pids of the device processes
@@ -127,7 +128,10 @@ class Served:
         key = os.getpid(), AUDITS if audits else INPUTS
         if self._door is None:
             self._start()
-        crashes, deadline = self._board.crashes, time.monotonic() + PATIENCE * hang_limit_s()
+        if not self._is_on_trial:
+            self._board.on_served()
+        crashes, shortages = self._board.crashes, self._board.shortages
+        deadline = time.monotonic() + (0 if self._is_on_trial else PATIENCE * hang_limit_s())
         while True:
             with contextlib.suppress(ConnectionError):
                 connection = self._connections.get(key) or self._connect(key)
@@ -143,13 +147,17 @@ class Served:
                 lost.close()
             board = self._board
             if board.crashes - crashes >= MAX_CRASHES or (
-                board.cause and (not board.has_served or time.monotonic() > deadline)
+                board.shortages > shortages and time.monotonic() > deadline
             ):
                 raise refusal(board.cause)
 
-    def on_probed(self) -> None:
-        """The task can run here, so from now on a device that lacks memory is waited for."""
-        self._board.on_served()
+    @contextlib.contextmanager
+    def on_trial(self) -> Iterator[None]:
+        self._is_on_trial = True
+        try:
+            yield
+        finally:
+            self._is_on_trial = False
 
     def _connect(self, key: tuple[int, bytes]) -> socket.socket:
         assert self._door

@@ -290,7 +290,7 @@ class Task:
 
     def probe(self) -> bytes:
         """A hash of this process's arithmetic: one gradient in full precision, and two inputs in a row."""
-        with self._once(min(self._local_steps, PROBED_LOCAL_STEPS)):
+        with self._once(min(self._local_steps, PROBED_LOCAL_STEPS)), self.on_trial():
             digest = blake3(self.gradient(self.initial_model, 1, 0)[0].view(np.uint8).data)
             parent = None
             for step in (2, 3):
@@ -300,8 +300,11 @@ class Task:
                 parent = out
             if self.device:
                 self._probe_device(out)
-                self.device.on_probed()
             return digest.digest()
+
+    def on_trial(self) -> AbstractContextManager[None]:
+        """For a block that finds out whether the task fits here. It does not wait for a device's memory."""
+        return self.device.on_trial() if self.device else nullcontext()
 
     def _probe_device(self, parent: Bytes) -> None:
         """One process's gradient, encoded and hashed here, must be the other's input."""

@@ -4,7 +4,6 @@ First everything that needs no gradient (`stored_files`): every stored byte, the
 files. Only if that is sound does it run the bundle's code to recompute steps and convictions (`recheck`).
 """
 
-import re
 import traceback
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -16,17 +15,13 @@ from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import tidy_up
-from turncoat.system.room import free_memory_bytes, usable_cores
+from turncoat.system.room import NO_MEMORY, free_memory_bytes, usable_cores
 from turncoat.verify.stored_files import StoredFiles
 
 __all__ = ["CannotReproduce", "sample_steps", "verify"]
 
 MAX_PROBLEMS_SHOWN = 20
 SAMPLE_STEPS = 4  # of each of the two cheap sorts
-NO_MEMORY = re.compile(  # PyTorch, the loader and other processes tell of it only in words
-    r"MemoryError\b|Cannot allocate memory|can't allocate memory|std::bad_alloc|can't start new thread"
-    r"|failed to map segment from shared object|cannot map zero-fill pages|\[Errno 12\]"
-)
 
 
 def verify(
