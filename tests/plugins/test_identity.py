@@ -14,10 +14,13 @@ from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, ma
 from tests.service.made_runs import make_run
 from turncoat.bundle.bundle import check_sources
 from turncoat.bundle.identity import changed_source, differences
+from turncoat.replay.branching import Fork, with_origin
 from turncoat.report.compare import metric_measures
 from turncoat.report.runs import read_run
+from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError
 from turncoat.spec.sweep import expand
+from turncoat.training.stored import map_array
 
 TINY = {"workers": 4, "steps": 1}
 VALUES = [1, 1.0, True, "1", "true", "unset", [1], [1.0], "[1]", {"0": {"a": 1}}, [{"a": 1}]]
@@ -125,3 +128,57 @@ def test_auto_counts_as_the_encoding_that_it_takes(tmp_path, named, has_own_step
     run, _ = simulated(tmp_path, "run", 1, **TINY, worker=worker, exchange={"encoding": named})
     with pytest.raises(SpecError, match='"auto" takes'):
         check_sources(small_spec(tmp_path, **TINY, worker=worker), tmp_path, run / "bundle")
+
+
+@pytest.mark.parametrize(
+    ("function", "counts"),
+    [
+        ("def defend(rows, **steps): return [*steps.values()][0] * rows.mean(0)", True),
+        ("def defend(rows, **steps): return steps['a'] * steps.get('b') * rows.mean(0)", False),
+    ],
+)
+def test_the_order_of_the_settings_themselves_counts_if_the_plug_in_can_see_it(tmp_path, function, counts):
+    one = {"file": write(tmp_path, "d", function), "a": 1, "b": 2}
+    other = dict(reversed(one.items()))
+    assert len(expand(TINY | {"sweep": {"defense": [one, other]}}, tmp_path)) == 1 + counts
+    runs = [simulated(tmp_path, str(at), 1, **TINY, defense=it)[0] for at, it in enumerate((one, other))]
+    assert len(set(places(runs))) == 1 + counts
+    assert any(differences(read_run(runs[0]).spec, runs[0] / "bundle", read_run(runs[1]).spec)) == counts
+
+
+def test_a_branch_knows_its_parts_by_their_settings_types_and_order(tmp_path):
+    model = {
+        "file": write(
+            tmp_path, "m", "def build(shape, classes, k): return torch.nn.Linear(40, 3)", "import torch"
+        )
+    }
+    defense = {"file": write(tmp_path, "d", "def defend(rows, state, f, k): return rows.mean(0)"), "k": 1}
+    tables = TINY | {"model": model | {"k": {"a": 1, "b": 2}}, "defense": defense}
+    run, _ = simulated(tmp_path, "run", 1, **tables)
+
+    def keeps_defense(**more):
+        spec = with_origin(small_spec(tmp_path, **tables | more), tmp_path, Fork(run, 1), tmp_path / "branch")
+        return bool(spec.origin.defenses_before)
+
+    assert [keeps_defense(defense=defense | it) for it in ({"f": 1}, {"k": True}, {"f": 0})] == [
+        True,
+        False,
+        False,
+    ]
+    with pytest.raises(SpecError, match="model: a branch must keep"):
+        keeps_defense(model=model | {"k": {"b": 2, "a": 1}})
+
+
+def test_instructions_that_follow_from_the_dtype_are_no_second_difference(tmp_path):
+    runs = [make_run(tmp_path / it, compute={"dtype": it}) for it in ("float32", "bfloat16")]
+    assert {key for place in places(runs) for key, _ in place.variant} == {"compute.dtype"}
+    runs.append(make_run(tmp_path / "native", compute={"instructions": "native"}))
+    assert len(set(places(runs))) == 3
+
+
+def test_a_label_that_a_branch_ignores_is_none_to_flip_to(tmp_path):
+    run, _ = simulated(tmp_path, "run", 1, **TINY)
+    data = {"name": "arrays", "path": "data.npz", "ignore_label": 2}
+    spec = small_spec(tmp_path, **TINY, data=data, attack=[{"name": "label_flip", "count": 1, "via": "data"}])
+    simulate(spec, tmp_path, tmp_path / "branch", cores=1, fork=Fork(run, 1))
+    assert set(map_array(tmp_path / "branch/bundle", "poisoned_y").tolist()) == {0, 1}

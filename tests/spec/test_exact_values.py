@@ -90,3 +90,17 @@ def test_plug_ins_get_both_in_every_step(tmp_path):
     own = {"file": "own.py", "phases": {"warm": 1, "cool": 2}}
     run, summary = simulated(tmp_path, steps=3, optimizer=own, defense=own, attack=[own | {"count": 1}])
     assert summary.state == "finished" and verdict(run)[0]
+
+
+def test_an_object_that_a_state_holds_twice_comes_back_as_one():
+    scores, vector = Counter(a=1), np.ones(2)
+    state = {
+        "first": (scores, {(1,): vector}),
+        "other": Counter(a=1),
+        "again": OrderedDict(k=(vector, [scores])),
+    }
+    state["itself"] = state
+    back = unpack_state(pack_state(state))
+    assert repr(back) == repr(state) and back["itself"] is back
+    assert back["first"][0] is back["again"]["k"][1][0] is not back["other"]
+    assert back["first"][1][1,] is back["again"]["k"][0]

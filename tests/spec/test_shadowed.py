@@ -60,6 +60,11 @@ def test_keys_that_no_setting_shadows_are_taken(spec_with):
         "import lib.rules as r, functools\nupdate = functools.partial(r.update, momentum=0)",
         "try:\n    from lib import update as rule\nfinally:\n    update = rule",
         "import lib.rules\ndef update(*given, **settings):\n    return lib.rules.update(*given, **settings)",
+        "def make(k):\n    def rule(*given, warmup=9): ...\n    return rule\nupdate = make(2)",
+        "def make():\n    return lambda *given, warmup=9: 0\nupdate = make()",
+        "def make():\n    from lib import rules\n    return rules.update\nupdate = make()",
+        "class Rule:\n    def __call__(self, *given, warmup=9): ...\nclass Mine(Rule): ...\nupdate = Mine()",
+        "class Rule:\n    def step(self, *given, warmup=9): ...\nrule = Rule()\nupdate = rule.step",
     ],
 )
 def test_a_setting_is_found_in_another_file(spec_with, tmp_path, source):

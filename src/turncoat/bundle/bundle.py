@@ -16,7 +16,14 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from turncoat.bundle.disk import with_storage_of, with_storage_that_fits
-from turncoat.bundle.identity import changed_source, details_of, differences, experiment_of, shown
+from turncoat.bundle.identity import (
+    changed_source,
+    details_of,
+    differences,
+    experiment_of,
+    mended_since_0_6,
+    shown,
+)
 from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
@@ -358,6 +365,7 @@ def _write_manifest(
         edition=EDITION,
         trunk=experiment_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
         trunk_details=details_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
+        trunk_mended=mended_since_0_6(read_manifest(start.bundle)[0], start.bundle) if start else [],
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],
         examples=shown(task.examples),
         names_encoding=names_encoding,

@@ -16,17 +16,26 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from turncoat.bundle.code import Code
 from turncoat.bundle.held import changed_file, contents_held, held_by_table, places_now, plugin_places
 from turncoat.bundle.listings import listed_by, spare_for, stored_in
+from turncoat.bundle.mended import mended_in
 from turncoat.bundle.survey import survey
 from turncoat.defenses.tables import stage_tables
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, spec_to_dict
-from turncoat.spec.flaws import flaws_of
+from turncoat.spec.flaws import AFTER_0_6, flaws_of, is_sorted
 from turncoat.spec.frozen.index import FOLDER, digest_of, read_index
 from turncoat.spec.load import KEYS_OF_0_6, without_later_defaults
-from turncoat.spec.own_settings import orders_of, plugin_tables, settings_of, with_types
+from turncoat.spec.own_settings import (
+    NEVER_SORTED,
+    keywords_of,
+    orders_of,
+    plugin_tables,
+    settings_of,
+    with_types,
+)
 from turncoat.spec.schema import TASK_TABLES, Column
 from turncoat.training.stored import ARRAYS_FOLDER, read_description
 
@@ -44,22 +53,28 @@ class Part(NamedTuple):
 
     read_files: frozenset[str]  # imported ones too. Up to 0.5.0 a run held only those that it had got to
     listed_files: frozenset[str]
-    order: frozenset[str]  # of the keys inside its settings
+    order: frozenset[str]  # of its keywords, and of the keys inside its settings
 
 
-def _as_it_ran(spec: Spec, bundle: Path) -> Spec:
-    """A model got its settings in their written order even when manifests were sorted."""
+def _orders(stored: Spec, bundle: Path, given: Spec | None = None) -> dict[str, dict[str, str]]:
+    """Those that the run's plug-ins got, or would have got from the `given` spec."""
+    spec = replace(given, flaws=stored.flaws) if given else stored
     with suppress(FileNotFoundError):
-        if "sorted_tables" in spec.flaws and spec.model.file:
-            return replace(spec, model=replace(spec.model, settings=read_description(bundle).model.settings))
-    return spec
+        for name in (each for each in NEVER_SORTED if not given and is_sorted(stored, each)):
+            if (table := getattr(stored, name)).file:
+                settings = getattr(read_description(bundle), name).settings
+                spec = replace(spec, **{name: replace(table, settings=settings)})
+    orders = orders_of(spec, keywords_of(stored, Code(stored, bundle).parameters))
+    if is_sorted(stored, "data"):  # which nothing recorded, but its examples show
+        orders.pop("data", None)
+    return orders
 
 
 def differences(stored: Spec, bundle: Path, given: Spec) -> Iterator[tuple[str, str, str]]:
-    """Each key that differs, with words for its stored and its given value."""
+    """Each key that differs, with words for its stored and its given value. It begins with its part."""
     yield from _differences(with_types(spec_to_dict(stored)), with_types(spec_to_dict(given)))
-    orders = orders_of(_as_it_ran(stored, bundle)), orders_of(replace(given, flaws=stored.flaws))
-    yield from ((key, "another", "a table with its keys in one order") for key, _, _ in _differences(*orders))
+    for key, _, _ in _differences(_orders(stored, bundle), _orders(stored, bundle, given)):
+        yield key.rstrip("."), "another", "a table with its keys in one order"
 
 
 def _differences(one: Any, other: Any, where: str = "") -> Iterator[tuple[str, str, str]]:
@@ -75,7 +90,7 @@ def _differences(one: Any, other: Any, where: str = "") -> Iterator[tuple[str, s
 def parts_of(spec: Spec, bundle: Path) -> dict[str, Part]:
     """Of a stored run, by table. What the spec's `files` names has no table."""
     frozen, held, settings = read_index(bundle / FOLDER), held_by_table(bundle), settings_of(spec)
-    orders, parts = orders_of(_as_it_ran(spec, bundle)), {}
+    orders, parts = _orders(spec, bundle), {}
     for where in sorted(held.keys() | orders.keys()):
         files, listings = by_name(held.get(where, {})), []
         if frozen:
@@ -195,7 +210,7 @@ def stored_scales(manifest: Manifest, bundle: Path) -> str:
 def experiment_of(manifest: Manifest, bundle: Path) -> str:
     """For its branches. Stored ones have this hash, so all that is new belongs in `details_of`."""
     contents = manifest.examples if manifest.spec.data.file else stored_contents(manifest)
-    tables = without_later_defaults(bearing_tables(manifest, manifest.spec.flaws), KEYS_OF_0_6)
+    tables = without_later_defaults(bearing_tables(manifest, {*manifest.spec.flaws} - AFTER_0_6), KEYS_OF_0_6)
     tables["arithmetic"] = manifest.arithmetic
     return _digest([tables, contents, *sorted(contents_held(bundle).values())])[: 2 * SHOWN_HASH_BYTES]
 
@@ -206,6 +221,11 @@ def details_of(manifest: Manifest, bundle: Path) -> str:
     found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - {_digest([])})}
     scales = "" if manifest.spec.data.file else stored_scales(manifest, bundle)
     return _digest([found, scales, manifest.trunk_details])[: 2 * SHOWN_HASH_BYTES]
+
+
+def mended_since_0_6(manifest: Manifest, bundle: Path) -> list[str]:
+    """What sets it and its origins apart from their likes of that release, for its branches."""
+    return sorted({*manifest.trunk_mended, *mended_in(manifest, bundle, AFTER_0_6)})
 
 
 def _digest(value: object) -> str:

@@ -180,7 +180,7 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
         rule,
         stages,
         _scope(rule, stages, table.scope),
-        (workers - 1) // 3 if table.f is None else table.f,
+        assumed_by(table, workers),
         build(RootSet, root, "defense").root_size if uses_root else 0,
     )
     most = defense.most_assumed(workers)
@@ -191,6 +191,10 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
         )
     rule.check(defense.outputs(workers))
     return defense
+
+
+def assumed_by(table: DefenseSpec, workers: int) -> int:
+    return (workers - 1) // 3 if table.f is None else table.f
 
 
 def _traits(rule: Rule, stages: tuple[Stage, ...]) -> list[Rule | Stage | Hook]:

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.protocol.statements import Hash, hash_of
-from turncoat.spec.flaws import EDITION, as_of
+from turncoat.spec.flaws import EDITION, as_of, is_sorted
 from turncoat.spec.layout import FEW_STRIPES, Layout, Norm, layout_of
 from turncoat.spec.schema import MAX_STEPS, Column, Spec
 
@@ -37,6 +37,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     edition: int = 0  # how many flaws its release had mended
     trunk: str = ""  # which experiment a branch's origin is
     trunk_details: str = ""  # what that leaves out, after release 0.6.0
+    trunk_mended: list[str] = []  # the flaws of 0.6.0 that its origins lack, and that could have changed them
     trunk_seeds: list[int] = []  # the `seeds` of that origin
     examples: str = ""  # which examples a data plug-in gives, whatever the run's seed
     names_encoding: bool = False  # whether its spec did, and not "auto". Unknown up to release 0.6.0
@@ -57,9 +58,9 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def encode(self) -> bytes:
         """Sorted, but for the spec's tables that name a plug-in, which gets its settings as written."""
         tables = msgspec.to_builtins(self, order="sorted")
-        if "sorted_tables" not in self.spec.flaws:
-            written = msgspec.to_builtins(self.spec).items()
-            tables["spec"] |= {name: table for name, table in written if _names_file(table)}
+        for name, table in msgspec.to_builtins(self.spec).items():
+            if _names_file(table) and not is_sorted(self.spec, name):
+                tables["spec"][name] = table
         return msgspec.json.format(msgspec.json.encode(tables)) + b"\n"
 
 

@@ -1,22 +1,24 @@
 """What a branch inherits from its origin: every part that its spec does not change.
 
-A plug-in is known by its code and by what that imports and reads, whatever its file is called.
+bundle/identity.py says which parts differ. A plug-in's file may have any name.
 Attacks, audits and convictions are no part: they start afresh.
 What a running branch must know of this is in its `Origin`, and the rest in its bundle.
 """
 
 import dataclasses
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.held import changed_file, held_by_table
+from turncoat.bundle.identity import differences
 from turncoat.defenses import RULES, STAGES
+from turncoat.defenses.defense import RootSet, assumed_by
 from turncoat.defenses.tables import stages_by_key
 from turncoat.lab.attacks.encoded import zero_input
 from turncoat.protocol.statements import hash_of
@@ -25,8 +27,12 @@ from turncoat.spec.flaws import flaws_of
 from turncoat.spec.frozen.index import FOLDER, HUBS, digest_of, read_index
 from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.spec.memory import fixed_rows, memory_of, next_state
-from turncoat.spec.schema import Origin
+from turncoat.spec.schema import DataSpec, Origin
 from turncoat.training.state import MODEL_ROW, make_optimizer, state_rows
+
+PARTS = ("model", "data", "loss", "optimizer", "worker", "defense")
+# What these two remember is their own under any settings, so only these keys make another of them.
+KNOWN_BY = {"optimizer": ("name", "file"), "worker": ("file", "slots")}
 
 
 class Inheritance:
@@ -34,13 +40,13 @@ class Inheritance:
 
     def __init__(self, spec: Spec, base: Path, theirs: Spec, bundle: Path) -> None:
         self._spec, self._theirs, self._bundle = spec.or_encoding(theirs.exchange.encoding), theirs, bundle
-        ours, had = _parts(spec, base), _parts(theirs, bundle)
+        others = {*_other_parts(theirs, bundle, spec, base)}
         self._changed = {
             where.partition(".")[0]: changed
             for where, file in plugin_files(spec).items()
             if (changed := _changed_source(bundle, base, where, file))
         }
-        self.kept = {part for part in ours if ours[part] == had[part] and part not in self._changed}
+        self.kept = set(PARTS).difference(others, self._changed)
 
     def check(self, run: Path) -> None:
         spec, theirs = self._spec, self._theirs
@@ -76,9 +82,14 @@ class Inheritance:
             sends_from=before.sends_from if "worker" in self.kept else step + before.steps_before,
             planned_updates=(had.settings.decay_steps or had.planned_updates) if keeps_plan else None,
         )
-        flaws = [flaw.name for flaw in flaws_of(theirs) if flaw.part in self.kept]
-        if spec.optimizer.settings != theirs.optimizer.settings:  # a setting that is changed must take effect
-            flaws = [name for name in flaws if name != "lost_optimizer_settings"]
+        overruled = set()  # a setting that is changed must take effect
+        if spec.optimizer.settings != theirs.optimizer.settings:
+            overruled |= {"lost_optimizer_settings", "sorted_optimizer"}
+        if spec.data.settings.get("channels") != theirs.data.settings.get("channels"):
+            overruled.add("guessed_channels")
+        flaws = [
+            flaw.name for flaw in flaws_of(theirs) if flaw.part in self.kept and flaw.name not in overruled
+        ]
         spec = replace(spec, origin=origin, flaws=flaws)
         if keeps_plan and not make_optimizer(spec).rate(origin.updates_before + 1):
             raise SpecError(
@@ -143,32 +154,46 @@ def _changed_source(bundle: Path, base: Path, where: str, file: str) -> str | No
     return None
 
 
-def _parts(spec: Spec, folder: Path) -> dict[str, object]:
-    """What tells each part from another. An optimizer stays itself under other settings."""
-    code = {}
+def _other_parts(theirs: Spec, bundle: Path, spec: Spec, base: Path) -> Iterator[str]:
+    """Those that differ in their tables or in their plug-ins' own code."""
+    ours, had = _code_of(spec, base), _code_of(theirs, bundle)
+    yield from (where.partition(".")[0] for where, _ in ours.items() ^ had.items())
+    names = {f"{where}.{key}" for where in ours.keys() & had for key in ("name", "file")}
+    for field, _, _ in differences(_spelled_out(theirs), bundle, _spelled_out(spec)):
+        part, _, key = field.partition(".")
+        if field not in names and key in KNOWN_BY.get(part, [key]):
+            yield part
+    if "optimizer" in ours and state_rows(spec) != state_rows(theirs):
+        yield "optimizer"
+
+
+def _code_of(spec: Spec, folder: Path) -> dict[str, bytes]:
     for where, file in plugin_files(spec).items():
         if not (folder / file).is_file():
             raise SpecError(f"{where}.file", f"{folder / file} is not a file.")
-        code[where] = hash_of((folder / file).read_bytes())
+    return {where: hash_of((folder / file).read_bytes()) for where, file in plugin_files(spec).items()}
 
-    def defense(where: str, name: Any, settings: dict[str, Any], known: Mapping[str, Any]) -> object:
-        own = {key: value for key, value in settings.items() if key not in ("before", "root_size", "file")}
-        return (
-            (code[where], own)
-            if where in code
-            else build(choose(known, str(name).lower(), where), own, where)
-        )
 
-    stages = stages_by_key(spec.defense.settings.get("before", []))
-    data = spec.data.settings | {"path": Path(str(spec.data.settings.get("path"))).name}  # a job's has moved
-    return {
-        "model": (code.get("model", spec.model.name), spec.model.settings),
-        "data": (code.get("data", spec.data.name), data),
-        "loss": (code.get("loss", spec.loss.name), spec.loss.settings),
-        "optimizer": (code["optimizer"], state_rows(spec)) if "optimizer" in code else spec.optimizer.name,
-        "worker": (code.get("worker"), spec.worker.slots),
-        "defense": [
-            *(defense(where, table.pop("name", ""), table, STAGES) for where, table in stages.items()),
-            defense("defense", spec.defense.name, spec.defense.settings, RULES),
-        ],
+def _spelled_out(spec: Spec) -> Spec:
+    """With the defense's defaults, and of the data only how it is read. A job's path has another folder."""
+
+    def filled(where: str, name: Any, settings: dict[str, Any], known: Mapping[str, Any]) -> dict[str, Any]:
+        return asdict(build(choose(known, str(name).lower(), where), settings, where))
+
+    def stage(where: str, table: dict[str, Any]) -> dict[str, Any]:
+        name = str(table.pop("name", "")).lower()
+        return table if "file" in table else {"name": name} | filled(where, name, table, STAGES)
+
+    table, own = spec.defense, dict(spec.defense.settings)
+    shared = {
+        "before": [stage(*each) for each in stages_by_key(own.pop("before", [])).items()],
+        "root_size": own.pop("root_size", RootSet().root_size),
     }
+    settings = (own if table.file else filled("defense", table.name, own, RULES)) | shared
+    is_usual = table.f == assumed_by(replace(table, f=None), spec.drawn)
+    path = {"path": Path(str(spec.data.settings.get("path"))).name}
+    return replace(
+        spec,
+        data=DataSpec(name=spec.data.name, file=spec.data.file, settings=spec.data.settings | path),
+        defense=replace(table, settings=settings, scope=None, f=None if is_usual else table.f),
+    )

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from turncoat.bundle.identity import Part, bearing_tables, parts_of, shown, stored_contents, stored_scales
+from turncoat.bundle.mended import mended_in
 from turncoat.defenses.defense import DEFAULT_SCOPE, RULES, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of
 from turncoat.lab.attacks import ATTACKS
@@ -20,8 +21,9 @@ from turncoat.protocol.statements import hash_of
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, spec_to_dict
-from turncoat.spec.flaws import FLAWS, adds_integers
+from turncoat.spec.flaws import adds_integers
 from turncoat.spec.own_settings import UNSET, with_types
+from turncoat.spec.schema import ComputeSpec
 
 NO_ATTACK = "no attack"
 EMPTY_BY_DEFAULT = ("attack", "fault", "flaws", "before")
@@ -46,6 +48,9 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     for defense in defenses:
         if defense.get("scope") == DEFAULT_SCOPE:  # which a run stores
             del defense["scope"]
+    if all(_has_usual_instructions(run.spec.compute) for run in runs):
+        for other in others:  # since they follow from the dtype
+            del other["compute.instructions"]
     precisions = [other.pop("exchange.precision") for other in others]
     adding = [index for index, run in enumerate(runs) if adds_integers(run.spec)]
     for index in adding if len({precisions[index] for index in adding}) > 1 else ():
@@ -116,11 +121,11 @@ def _text(value: Any) -> str:
 
 def _mended_in_some(runs: Sequence[StoredRun]) -> set[str]:
     """Only these flaws tell runs apart. Any other follows from the rest of a spec."""
-    return {
-        flaw.name
-        for flaw in FLAWS
-        if any(flaw.name not in run.spec.flaws and flaw.touches(run.spec) for run in runs)
-    }
+    had = {flaw for run in runs for flaw in run.spec.flaws}
+    mended: set[str] = set()
+    for run in runs:
+        mended.update(mended_in(run.manifest, run.folder / BUNDLE, had - mended))
+    return mended
 
 
 def _split(run: StoredRun, flaws: set[str]) -> tuple[list[Settings], Settings, Settings]:
@@ -166,6 +171,9 @@ def _tell_origins_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -
         if len({run.manifest.trunk_details for run, _ in group if run.spec.origin} - {""}) > 1:
             for run, other in group:
                 other["origin.experiment"] += run.manifest.trunk_details
+        if len({tuple(run.manifest.trunk_mended) for run, _ in group if run.spec.origin}) > 1:
+            for run, other in group:
+                other["origin.mended"] = " ".join(run.manifest.trunk_mended) or UNSET
 
 
 def _namesakes(
@@ -203,6 +211,10 @@ def _tell_parts_apart(
         for table, own in group:
             if odd := frozenset().union(*(own - theirs for theirs in kinds if theirs - own)):
                 table[aspect] = shown(hash_of(" ".join([table.get(aspect, ""), *sorted(odd)]).encode()))
+
+
+def _has_usual_instructions(table: ComputeSpec) -> bool:
+    return table.instructions == ComputeSpec(dtype=table.dtype).instructions
 
 
 def _scope_is_an_axis(defenses: Sequence[Settings]) -> bool:

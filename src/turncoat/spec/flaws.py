@@ -16,6 +16,7 @@ from turncoat.spec.schema import TASK_TABLES, AttackSpec, Spec
 Part = Literal["model", "data", "loss", "optimizer", "defense", "attack"]
 
 BY_COORDINATE = ("mean", "median", "trimmed_mean", "mean_around_median")
+LOOSE_STATE = "what `state` holds comes back as plain lists, dicts and numbers"
 
 
 class Flaw(NamedTuple):
@@ -107,6 +108,10 @@ def _has_plugin(spec: Spec) -> bool:
     files = [getattr(spec, name).file for name in (*TASK_TABLES, "defense")]
     has_stage = "file" in str(spec.defense.settings.get("before"))
     return has_stage or any(files) or any(table.file for table in spec.attack)
+
+
+def _has_own_defense(spec: Spec) -> bool:
+    return bool(spec.defense.file) or "file" in str(spec.defense.settings.get("before"))
 
 
 def _weighs_by_slices(spec: Spec) -> bool:
@@ -248,7 +253,7 @@ FLAWS = (
     Flaw(
         "unseeded_defense",
         "defense",
-        lambda spec: bool(spec.defense.file) or "file" in str(spec.defense.settings.get("before")),
+        _has_own_defense,
         "what a defense plug-in draws from the global generators is the same under every seed",
     ),
     Flaw(
@@ -338,7 +343,7 @@ FLAWS = (
     Flaw("loose_labels", "data", _has_own_data, ""),
     Flaw(
         "tags_as_tokens",
-        "data",
+        "model",  # whose shape it decides
         _may_have_tags,
         "if each token has a tag, the model has a class for each token of the vocabulary",
     ),
@@ -351,7 +356,7 @@ FLAWS = (
         ),
         "an attack may train on the label that ignore_label names",
     ),
-    Flaw("guessed_channels", "data", _has_own_data, ""),
+    Flaw("guessed_channels", "model", _has_own_data, ""),
     Flaw(
         "zero_as_black",
         "data",
@@ -376,8 +381,10 @@ FLAWS = (
         lambda spec: any(t.file or (t.name == "rush" and _may_have_statistics(spec)) for t in spec.attack),
         "an attack may take running statistics or padding for parameters, or report stale ones",
     ),
-    Flaw("loose_defense_state", "defense", _has_plugin, ""),
-    Flaw("loose_attack_state", "attack", lambda spec: bool(spec.attack), ""),
+    Flaw("loose_defense_state", "defense", _has_own_defense, LOOSE_STATE),
+    Flaw("loose_attack_state", "attack", lambda spec: bool(spec.attack), LOOSE_STATE),
+    Flaw("sorted_defense", "defense", _has_own_defense, ""),
+    Flaw("sorted_optimizer", "optimizer", lambda spec: bool(spec.optimizer.file), ""),
     Flaw("sorted_tables", "attack", lambda spec: _has_plugin(spec) or any(t.file for t in spec.metric), ""),
     Flaw(
         "empty_slots",
@@ -405,6 +412,8 @@ FLAWS = (
     Flaw("constant_targets", "data", lambda spec: any(table.name == "r2" for table in spec.metric), ""),
 )
 EDITION = len(FLAWS)
+EDITION_0_6 = 36
+AFTER_0_6 = frozenset(flaw.name for flaw in FLAWS[EDITION_0_6:])
 
 
 def as_of(edition: int, spec: Spec) -> Spec:
@@ -416,3 +425,8 @@ def as_of(edition: int, spec: Spec) -> Spec:
 def flaws_of(spec: Spec, edition: int = EDITION) -> list[Flaw]:
     """Those that a release of that edition knew."""
     return [flaw for flaw in FLAWS[:edition] if flaw.name in spec.flaws]
+
+
+def is_sorted(spec: Spec, table: str) -> bool:
+    """Whether its manifest has that table with sorted keys. A branch keeps this part by part."""
+    return not {"sorted_tables", f"sorted_{table}"}.isdisjoint(spec.flaws)

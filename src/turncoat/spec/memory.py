@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from turncoat.spec.errors import PluginError
-from turncoat.spec.exact_values import array_extension, exact, from_extension
+from turncoat.spec.exact_values import array_extension, decoded, exact
 from turncoat.spec.layout import Bytes, Floats
 
 Buffer = bytes | memoryview
@@ -31,7 +31,9 @@ def pack_state(state: dict[Any, Any], is_loose: bool = False) -> bytes:
     """A plug-in's `state` as its section. It `is_loose` with types in runs of releases up to 0.6.0."""
     try:
         return (
-            msgspec.msgpack.encode(state if is_loose else exact(state), enc_hook=_loosely) if state else b""
+            msgspec.msgpack.encode(state if is_loose else exact(state, {}), enc_hook=_loosely)
+            if state
+            else b""
         )
     except (TypeError, ValueError, OverflowError, RecursionError) as error:
         kinds = "numbers, text, lists, tuples, sets, dicts and NumPy arrays"
@@ -42,7 +44,8 @@ def unpack_state(section: Buffer) -> dict[Any, Any]:
     """A fresh copy, which its owner may change."""
     if not section:
         return {}
-    return dict(msgspec.msgpack.decode(section, ext_hook=from_extension))
+    state: dict[Any, Any] = decoded(section)
+    return state
 
 
 def _loosely(value: Any) -> Any:

@@ -1,14 +1,28 @@
-"""A plug-in's settings, as far as it could tell two apart: with their types, and the order inside them."""
+"""A plug-in's settings, as far as it could tell two apart: with their types and their order."""
 
 import json
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
+from turncoat.spec.flaws import is_sorted
 from turncoat.spec.load import spec_to_dict
 from turncoat.spec.schema import OPEN_TABLES, TASK_TABLES, Spec
 from turncoat.spec.settings import common_keys
+from turncoat.spec.signatures import IN_ORDER
 
+# An attack is a class, whose fields have no order.
+FUNCTIONS = {
+    "model": "build",
+    "data": "load",
+    "loss": "loss",
+    "optimizer": "update",
+    "worker": "send",
+    "defense": "defend",
+    "defense.before": "stage",
+    "metric": "metric",
+}
+NEVER_SORTED = ("model", "loss", "worker")  # they got their settings from the task's file, not the manifest
 UNSET = "unset"
 LIKE_A_VALUE = re.compile(rf'true|false|null|{UNSET}|-?[0-9][0-9.e+-]*|["\[{{].*', re.DOTALL)
 
@@ -55,20 +69,36 @@ def settings_of(spec: Spec) -> dict[str, dict[str, Any]]:
     return {where: own_settings(where, table) for where, table in plugin_tables(spec_to_dict(spec)).items()}
 
 
-def orders_of(spec: Spec) -> dict[str, dict[str, str]]:
-    """By plug-in and setting. The settings themselves are keywords, and have no order."""
+def files_of(spec: Spec) -> dict[str, str]:
+    return {where: table["file"] for where, table in plugin_tables(spec_to_dict(spec)).items()}
+
+
+def keywords_of(spec: Spec, parameters: Callable[[str, str], set[str]]) -> dict[str, set[str]]:
+    """By plug-in, the settings whose order it may see: those that go to its `**keywords`.
+
+    `parameters` gives those of a table's function.
+    """
+    found = {}
+    for where, settings in settings_of(spec).items():
+        function = FUNCTIONS.get(where.rstrip(".0123456789"))
+        if function and len(settings) > 1 and IN_ORDER in (named := parameters(where, function)):
+            found[where] = settings.keys() - named
+    return found
+
+
+def orders_of(spec: Spec, keywords: Mapping[str, Collection[str]]) -> dict[str, dict[str, str]]:
+    """By plug-in and setting. That of its `keywords` has no setting's name."""
 
     def keys(value: Any) -> Any:
         if isinstance(value, dict):
             return {key: keys(item) for key, item in value.items()}
         return [keys(item) for item in value] if isinstance(value, list | tuple) else None
 
-    were_sorted = "sorted_tables" in spec.flaws
-    return {
-        where: {
-            key: text
-            for key, value in sorted(settings.items())
-            if "{" in (text := json.dumps(keys(value), sort_keys=were_sorted and where != "model"))
-        }
-        for where, settings in settings_of(spec).items()
-    }
+    orders = {}
+    for where, settings in settings_of(spec).items():
+        if len(its := [key for key in settings if key in keywords.get(where, ())]) > 1:
+            settings[""] = dict.fromkeys(its)
+        was_sorted = where not in NEVER_SORTED and is_sorted(spec, where.partition(".")[0])
+        texts = {key: json.dumps(keys(settings[key]), sort_keys=was_sorted) for key in sorted(settings)}
+        orders[where] = {key: text for key, text in texts.items() if "{" in text}
+    return orders

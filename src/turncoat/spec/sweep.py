@@ -11,6 +11,7 @@ import json
 import math
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +20,10 @@ from blake3 import blake3
 
 from turncoat.spec import Spec, SpecError, parse_assignment, read_toml, set_key, spec_from_dict
 from turncoat.spec.load import without_later_defaults
-from turncoat.spec.own_settings import orders_of
+from turncoat.spec.own_settings import files_of, keywords_of, orders_of
 from turncoat.spec.schema import MAX_NAME_CHARS, OPEN_TABLES, REPEATED_TABLES
 from turncoat.spec.settings import common_keys
+from turncoat.spec.signatures import settings_in
 
 MAX_CELLS = 1000
 KEY_BYTES = 8
@@ -99,10 +101,16 @@ def expand(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> l
         return [Cell(spec_from_dict(common, base))]
     cells: dict[tuple[str, str, str], Cell] = {}
     keys: set[str] = set()
+    parameters = cache(lambda file, function: settings_in(base / file, function, base))
+
+    def order_of(spec: Spec) -> str:
+        keywords = keywords_of(spec, lambda where, function: parameters(files_of(spec)[where], function))
+        return repr(orders_of(spec, keywords))
+
     for grid in grids:
         for choice in _choices(grid):
             spec = _spec_of(common, choice, base)
-            if (experiment := (_fingerprint(spec), spec.exchange.encoding, repr(orders_of(spec)))) in cells:
+            if (experiment := (_fingerprint(spec), spec.exchange.encoding, order_of(spec))) in cells:
                 continue
             if (cell := Cell(_named(spec, choice))).key in keys:  # its name is cut before the difference
                 cell = Cell(_named(spec, choice, blake3(repr(experiment).encode()).hexdigest(KEY_BYTES)))

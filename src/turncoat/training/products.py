@@ -19,8 +19,8 @@ from turncoat.kernels.buffers import NO_SPAN, Span
 from turncoat.kernels.codec import MAX_FACTOR_ROWS
 from turncoat.training.node_hooks import is_hooked
 from turncoat.training.recognition import has_hooks
+from turncoat.training.stored import MIN_NATIVE_WEIGHTS as MIN_NATIVE_WEIGHTS
 
-MIN_NATIVE_WEIGHTS = 4096  # below this, calling back into Python costs more than it saves
 LEAST_GAINED_SHARE = 0.1
 MATRIX_PRODUCTS = (torch.matmul, Tensor.matmul, Tensor.__matmul__, torch.mm, Tensor.mm)
 BIASED_PRODUCTS = (torch.addmm, Tensor.addmm)

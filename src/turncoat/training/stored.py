@@ -29,6 +29,7 @@ INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a bran
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
 IGNORED = -100  # in place of a label that counts in no loss and no score
 LOST = (errno.EIO, errno.ENOENT, errno.EBADMSG)  # the last is a file system's own checksum
+MIN_NATIVE_WEIGHTS = 4096  # for a shortcut. Below this, calling back into Python costs more than it saves
 MAX_HEADER_BYTES = 4096  # of an array that we wrote
 
 Digests = Mapping[str, bytes]  # of a bundle's files, by their names there

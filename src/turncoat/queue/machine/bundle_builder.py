@@ -37,7 +37,7 @@ from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
-from turncoat.spec.shadowed import settings_in
+from turncoat.spec.signatures import settings_in
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.data.sources import fetch_examples
 from turncoat.training.stored import Form

@@ -269,8 +269,7 @@ def from_arrays(
     form = Form(
         x.shape[1:], classes, tokens, is_regression, max(classes, int(x.max()) + 1) if is_tagging else 0
     )
-    if labels is None:
-        handling = structs.replace(handling, ignored_class=ignored_class(ignore_label, classes, flaws))
+    handling = structs.replace(handling, ignored_class=ignored_class(ignore_label, classes, flaws, labels))
     if keys.augment:
         handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
         if is_regression:

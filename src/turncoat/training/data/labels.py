@@ -61,10 +61,16 @@ def given_classes(given: int | None, found: int) -> int:
     return given or found
 
 
-def ignored_class(ignore_label: int | str, classes: int, flaws: Collection[str]) -> int:
-    """For labels that keep their ids."""
+def ignored_class(
+    ignore_label: int | str, classes: int, flaws: Collection[str], labels: Array | None = None
+) -> int:
+    """The label has a class if the labels keep their ids, or if a branch has kept its origin's `labels`."""
+    if "poisoned_padding" in flaws or (labels is not None and ignore_label == IGNORED):
+        return IGNORED
+    if labels is not None:
+        return names.index(str(ignore_label)) if str(ignore_label) in (names := spelled(labels)) else IGNORED
     is_class = INTEGER.fullmatch(str(ignore_label)) and int(ignore_label) in range(classes)
-    return int(ignore_label) if is_class and "poisoned_padding" not in flaws else IGNORED
+    return int(ignore_label) if is_class else IGNORED
 
 
 def are_tokens(x: Array, y: Array, ignore_label: int | str) -> bool:

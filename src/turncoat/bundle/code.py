@@ -1,0 +1,64 @@
+"""The code of a stored run's plug-ins, for readers that may not run it."""
+
+import ast
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from turncoat.bundle.held import plugin_places
+from turncoat.spec import Spec
+from turncoat.spec.frozen.index import FOLDER, Frozen, read_index
+from turncoat.spec.own_settings import files_of
+from turncoat.spec.signatures import Sources
+
+PLAIN_LIBRARIES = frozenset({*sys.stdlib_module_names, "numpy", "torch", "turncoat"})
+
+
+class Code:
+    """Its methods take a table's dotted key."""
+
+    def __init__(self, spec: Spec, bundle: Path) -> None:
+        self._frozen = frozen = read_index(bundle / FOLDER) or Frozen(folder="/")
+        self._copies = {Path(place): bundle / FOLDER / digest for place, digest in frozen.files.items()}
+        self._places = {}
+        for where, file in files_of(spec).items():
+            self._places[where] = place = plugin_places(frozen).get(where, str(bundle / file))
+            self._copies[Path(place)] = bundle / file
+
+    def tables(self, *parts: str) -> list[str]:
+        """Those of these parts that name a plug-in."""
+        return [where for where in self._places if where.partition(".")[0] in parts]
+
+    def parameters(self, where: str, function: str) -> set[str]:
+        roots = [*map(Path, self._frozen.roots(place := self._places[where]))]
+        return Sources(roots, self._read).parameters(Path(place), function)
+
+    def mentions(self, where: str, *words: str) -> bool:
+        return any(word.encode() in module for module in self._modules(where) for word in words)
+
+    def may_mention(self, where: str, *words: str) -> bool:
+        """Also through any library of which we know nothing."""
+        own = {part for each in self._imported(where) for part in Path(each).with_suffix("").parts}
+        packages = {name for module in self._modules(where) for name in _packages(module)}
+        return bool(packages - own - PLAIN_LIBRARIES) or self.mentions(where, *words)
+
+    def _imported(self, where: str) -> set[str]:
+        return {self._places[where], *self._frozen.imported.get(self._places[where], ())}
+
+    def _modules(self, where: str) -> list[bytes]:
+        return [self._read(Path(each)) or b"" for each in self._imported(where)]
+
+    def _read(self, place: Path) -> bytes | None:
+        with suppress(KeyError, OSError):  # `verify` tells of a file that is lost
+            return self._copies[place].read_bytes()
+        return None
+
+
+def _packages(module: bytes) -> Iterator[str]:
+    with suppress(SyntaxError, ValueError, RecursionError):
+        for node in ast.walk(ast.parse(module)):
+            if isinstance(node, ast.Import):
+                yield from (each.name.partition(".")[0] for each in node.names)
+            elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+                yield node.module.partition(".")[0]

@@ -1,0 +1,71 @@
+"""Which flaws of earlier releases a run is the better without.
+
+A spec shows only which flaws may touch it. The run shows more: its model's size, its data's form, its code
+and its `state`. An earlier run's flaw sets it apart from this one only if it could have changed this one too.
+"""
+
+from collections.abc import Callable, Collection
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from turncoat.bundle.code import Code
+from turncoat.ledger.errors import Damaged
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.protocol.manifest import Manifest
+from turncoat.spec.exact_values import is_plain
+from turncoat.spec.flaws import FLAWS
+from turncoat.spec.memory import memory_of, state_from_log, unpack_state
+from turncoat.training.stored import MIN_NATIVE_WEIGHTS, read_description
+
+OF_GRADIENT = ("model", "loss", "worker")
+
+
+def mended_in(manifest: Manifest, bundle: Path, among: Collection[str]) -> list[str]:
+    """Those that it does not have, and that could have changed its result."""
+    spec = manifest.spec
+    lacking = (each for each in FLAWS if each.name in among and each.name not in spec.flaws)
+    return [it.name for it in lacking if it.effect and it.touches(spec) and _bears(it.name, manifest, bundle)]
+
+
+def _bears(flaw: str, manifest: Manifest, bundle: Path) -> bool:
+    try:
+        return flaw not in SIGNS or (bundle.exists() and SIGNS[flaw](manifest, bundle))
+    except (OSError, LookupError, Damaged):
+        return True
+
+
+def _may_write_into_factors(manifest: Manifest, bundle: Path) -> bool:
+    task, code = read_description(bundle), Code(manifest.spec, bundle)
+    has_factors = task.shortcuts != "none" and max(task.sizes, default=0) >= MIN_NATIVE_WEIGHTS
+    return has_factors and any(code.may_mention(it, "backward", "hook") for it in code.tables(*OF_GRADIENT))
+
+
+def _writes_own_inputs(manifest: Manifest, bundle: Path) -> bool:
+    code = Code(manifest.spec, bundle)
+    return bool(manifest.statistics) or any(
+        code.may_mention(it, "write_input") for it in code.tables("attack")
+    )
+
+
+def _needs_exact_state(part: str, manifest: Manifest, bundle: Path) -> bool:
+    """By the state after its last step."""
+    code, history = Code(manifest.spec, bundle), FolderHistory(bundle.parent)
+    word = "learn" if part == "attack" else "state"
+    if not (tables := [where for where in code.tables(part) if code.may_mention(where, word)]):
+        return False
+    if (log := history.aggregate(history.head()[0])) is None:
+        return True
+    memory = memory_of(state_from_log(np.zeros((1, manifest.layout.padded), np.float32), log))
+    return not all(is_plain(unpack_state(memory.get(where, b""))) for where in tables)
+
+
+SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
+    "shared_factors": _may_write_into_factors,
+    "tags_as_tokens": lambda _, bundle: bool(read_description(bundle).form.vocabulary),
+    "median_statistics": lambda manifest, _: bool(manifest.statistics),
+    "loose_statistics": _writes_own_inputs,
+    "loose_defense_state": partial(_needs_exact_state, "defense"),
+    "loose_attack_state": partial(_needs_exact_state, "attack"),
+}
