@@ -42,5 +42,8 @@ def native_module(name: str) -> Extension:
 
 
 if __name__ == "__main__":
-    file_calls = Extension("turncoat.system._file_calls", ["src/turncoat/system/c/file_calls.c"])
-    setup(ext_modules=[file_calls, *(native_module(source.stem) for source in sorted(SOURCES.glob("*.c")))])
+    of_system = [
+        Extension(f"turncoat.system._{name}", [f"src/turncoat/system/c/{name}.c"])
+        for name in ("file_calls", "labels")
+    ]
+    setup(ext_modules=[*of_system, *(native_module(source.stem) for source in sorted(SOURCES.glob("*.c")))])

@@ -136,7 +136,6 @@ def test_an_attack_cannot_read_a_key_on_a_command_line(experiment):
 
 
 @pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
-@known("the sandbox has rules only for files")
 def test_a_jobs_process_cannot_signal_one_outside_its_sandbox(tmp_path):
     (folder := tmp_path / "disk" / "job").mkdir(parents=True)
     limits = for_a_job(tmp_path / "lab" / "cluster.toml", folder.parent, folder)

@@ -177,7 +177,6 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=Exposed, reason="Landlock has no rule for a file's mode")
 def test_a_plugin_cannot_change_the_mode_of_a_key(cluster):
     cluster.spec.with_name("mode.py").write_text(CHANGES_A_MODE.format(str(cluster.out / "keys" / "secret")))
     with pytest.raises(BadRequest) as refusal:

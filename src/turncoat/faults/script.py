@@ -39,6 +39,7 @@ Target = Literal["worker", "owner", "auditor", "referee", "host", "leader", "kee
 
 WORKER_TARGETS = ("worker", "owner", "auditor")
 SUPERVISED_TARGETS = ("host", "leader", "keeper", "machine")  # those that the supervisor can keep down
+SHARED_TARGETS = ("keeper", "etcd", "machine")  # by the runs of one cluster
 SIGNALS = {
     "kill": signal.SIGKILL,
     "terminate": signal.SIGTERM,
@@ -159,7 +160,7 @@ def _misplacement(
 
 def reaches_other_runs(spec: Spec) -> bool:
     """Whether a fault strikes something that the runs of one cluster share."""
-    return any(fault.target in ("keeper", "etcd", "machine") for fault in check_faults(spec))
+    return any(fault.target in SHARED_TARGETS for fault in check_faults(spec))
 
 
 def scripts_machines(spec: Spec) -> bool:

@@ -161,8 +161,9 @@ class Machine:
             prepare = partial(self._prepare_host, run_id, check, is_job, edition, listed)
             exited = partial(self._on_host_exit, run_id)
             child = Supervised(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
+            strikes = Strikes(folder, (lambda: child.pid) if is_job else None)
             self._hosts[run_id] = SupervisedHost(
-                folder, bundle.resolve(), child, Strikes(folder), standby=standby, pause_s=pause_s
+                folder, bundle.resolve(), child, strikes, standby=standby, pause_s=pause_s
             )
             child.start()
 

@@ -40,7 +40,7 @@ def for_a_job(
     )
     readable = [*installed, disk / SHOWN_FOLDER, *blobs]
     if edition <= LAST_UNBOUND_EDITION:
-        return Sandbox(hidden, [*own, *readable, *temporary_folders()])
+        return Sandbox(hidden, [*own, *readable, *temporary_folders()], labelled=[folder])
     return Sandbox(hidden, readable, own, [*installed, *clusters])
 
 

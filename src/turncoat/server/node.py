@@ -27,10 +27,11 @@ from turncoat.queue.job import NODE_FOLDER
 from turncoat.results.events import Event
 from turncoat.system.files import lock_folder, make_folder, names_in
 from turncoat.system.heap import return_freed_memory
+from turncoat.system.labels import with_library
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.processes import PROCESSES_FILE, raise_open_files_limit
 from turncoat.system.processes.programs import keep_warm
-from turncoat.system.sandbox import landlock_version
+from turncoat.system.sandbox import what_is_missing
 from turncoat.training.arithmetic import worker_environment
 
 EXIT_REPLACED, EXIT_REMOVED = 2, 4
@@ -77,12 +78,9 @@ def run_node(cluster: Cluster, index: int, folder: Path, keep_days: float | None
     make_folder(folder)
     owner = DiskOwner(cluster, index, folder)
     os.environ.pop(TOKEN_VARIABLE, None)  # jobs get this environment
-    keep_warm("turncoat.queue.machine.warm_up", worker_environment())
-    if not landlock_version():
-        log.warning(
-            "this kernel offers no Landlock, so jobs' plug-ins can open keys/ and each other's files. "
-            "Use Linux 5.13 or later with it on, or give tokens only to people you trust with the cluster"
-        )
+    keep_warm("turncoat.queue.machine.warm_up", with_library(worker_environment()))
+    if missing := what_is_missing():
+        log.warning("%s, or give tokens only to people you trust with the cluster", missing)
     if uses_tls(cluster) and not (cluster.keys_folder / HTTPS_NAME).exists():
         log.warning(
             "keys/ca.pem is of 0.3.3 or before, and can vouch for any site. Remove it from every browser, "

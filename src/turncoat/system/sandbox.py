@@ -3,19 +3,24 @@
 Landlock can only allow, and a rule holds for all that lies below its folder. So a folder with something
 hidden in it is not allowed itself, but each of its other entries is, as they are when the rules are made.
 Rules bind the calling thread and whatever it starts later, so a process enters them before it has threads.
-It then cannot read the memory or the descriptors of any process outside, either.
+It then cannot read the memory or the descriptors of any process outside, either. A job's cannot signal one,
+and a filter of calls (c/outward_calls.h) keeps it from their limits and priorities, and from files' labels.
 """
 
 import ctypes
 import os
+import secrets
 import stat
 import struct
 import tempfile
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 
+from turncoat.system.labels import LIBRARY
+from turncoat.system.scratch import OWNER_VARIABLE, TEMPORARY_NAME
 from turncoat.system.truncation import refuse_truncation
 
 ROOT = Path("/")
@@ -31,14 +36,16 @@ _MAKE_OR_REMOVE_PLAIN = sum(1 << bit for bit in (4, 5, 7, 8))  # files and folde
 _OF_A_FILE = _READ | _WRITE | _TRUNCATE
 _CHANGE = _WRITE | _TRUNCATE | _MAKE_OR_REMOVE | _REFER
 _SINCE_VERSION = {_REFER: 2, _TRUNCATE: 3}
+_SCOPE_SIGNAL, _SCOPES_SINCE = 1 << 1, 6
 _PR_SET_NO_NEW_PRIVS = 38
 _CAPABILITIES_VERSION = 0x20080522
-# Over files' owners and modes, signals, priorities and limits. With others root could see past the rules.
-_KEPT_CAPABILITIES = sum(1 << bit for bit in (0, 1, 3, 5, 23, 24))
+# Over files' owners and modes, signals and limits. With others root could see past the rules.
+_KEPT_CAPABILITIES = sum(1 << bit for bit in (0, 1, 3, 5, 24))
 _OVERRIDE = 1 << 1
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _syscall, _prctl, _capget, _capset = _libc.syscall, _libc.prctl, _libc.capget, _libc.capset
+_refuse_outward_calls = ctypes.CDLL(str(LIBRARY), use_errno=True).turncoat_refuse_outward_calls
 
 
 def landlock_version() -> int:
@@ -46,6 +53,21 @@ def landlock_version() -> int:
     with suppress(OSError):
         return _call(_CREATE_RULESET, 0, 0, _ASK_VERSION)
     return 0
+
+
+def what_is_missing() -> str:
+    """What jobs can do because this kernel is lacking something, and the remedy."""
+    if not (version := landlock_version()):
+        return (
+            "this kernel offers no Landlock, so jobs' plug-ins can open keys/, change the node's and each "
+            "other's files, and stop their processes. Use Linux 6.12 or later with it on"
+        )
+    if version < _SCOPES_SINCE:
+        return (
+            "this kernel's Landlock does not govern signals, so jobs' plug-ins can stop the node's and each "
+            "other's processes. Use Linux 6.12 or later"
+        )
+    return ""
 
 
 def temporary_folders() -> list[Path]:
@@ -62,20 +84,44 @@ class Sandbox:
     readable: Collection[Path] = ()  # besides all that is not hidden
     own: Collection[Path] | None = None  # all it may write besides temporary files. None: anything
     fixed: Collection[Path] = ()  # not to be written, even in a temporary folder
+    labelled: Collection[Path] = ()  # its folders inside something hidden, if it may write anything
+    name: str = field(default_factory=lambda: secrets.token_hex(3), compare=False)  # of its scratch folders
 
     def environment(self) -> dict[str, str]:
         """Has the `MARK`, and names a temporary folder in which new files can be made and read."""
-        shut = _resolved([*self.hidden, *self.fixed])
+        shut, marks = _resolved([*self.hidden, *self.fixed]), {MARK: "1", OWNER_VARIABLE: self.name}
         for folder in _resolved([*temporary_folders(), *(self.own or self.readable)]):
             if os.access(folder, os.W_OK) and not any(path.is_relative_to(folder) for path in shut):
-                return {MARK: "1", "TMPDIR": str(folder)}
-        return {MARK: "1"}
+                return marks | {"TMPDIR": str(folder)}
+        return marks
+
+    def may_label(self, real: Path) -> bool:
+        """Only what it may write. Of the scratch folders among the temporary files, only its own."""
+        own, shared, shut = self._places
+        if not real.is_absolute() or real.is_char_device() or real.is_block_device():
+            return False
+        if any(map(real.is_relative_to, own)):
+            return real not in own  # which the node has made
+        _, is_scratch, below = f"{real}/".partition(f"/{TEMPORARY_NAME}{os.getuid()}/")
+        if is_scratch and not below.startswith(self.name):
+            return False
+        if not (root := max(filter(real.is_relative_to, shared), default=None)):
+            return False
+        within = (each for each in shut if each.is_relative_to(root))
+        return real != root and not any(real.is_relative_to(it) or it.is_relative_to(real) for it in within)
+
+    @cached_property
+    def _places(self) -> tuple[list[Path], ...]:
+        own = self.labelled if self.own is None else self.own
+        shared = [*temporary_folders(), *([ROOT] if self.own is None else [])]
+        return tuple(map(_resolved, (own, shared, [*self.hidden, *self.fixed])))
 
     @contextmanager
     def rules(self, outputs: Collection[int] = ()) -> Iterator[int]:
         """For `enter`, on a kernel that has Landlock. `outputs` can be opened again, as /dev/stdout does."""
         handled = _known(_READ | (_REFER if self.own is None else _CHANGE))
-        rules = _call(_CREATE_RULESET, struct.pack("=Q", handled), 8, 0)
+        scopes = _SCOPE_SIGNAL * (landlock_version() >= _SCOPES_SINCE)
+        rules = _call(_CREATE_RULESET, struct.pack("=3Q", handled, 0, scopes), 24, 0)
         try:
             for path, rights in self._grants(_resolved(self.hidden)):
                 _allow(rules, path, rights & handled)
@@ -104,6 +150,7 @@ def enter(rules: int) -> None:
     """Bind this process, which must have one thread, and all that it starts, for good."""
     _keep_only(_KEPT_CAPABILITIES)
     _restrict(rules)
+    _checked(_refuse_outward_calls())
     if landlock_version() < _SINCE_VERSION[_TRUNCATE]:
         refuse_truncation()
 

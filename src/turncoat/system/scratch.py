@@ -13,6 +13,7 @@ from pathlib import Path
 UNREAD = 0  # the time of access of a file that we have put there
 DYING_S = 1.0
 TEMPORARY_NAME = "turncoat-scratch-"
+OWNER_VARIABLE = "TURNCOAT_SCRATCH_OF"  # how the names of a sandbox's folders begin, in the temporary root
 RECORD = ".placed-by-turncoat"  # in a folder: each thing that we have put there
 
 
@@ -29,6 +30,8 @@ def temporary_root() -> Path:
 def new_scratch(root: Path, prefix: str = "") -> tuple[Path, int]:
     """A folder, and the descriptor that keeps it."""
     tidy(root)
+    if root.name.startswith(TEMPORARY_NAME):
+        prefix = os.environ.get(OWNER_VARIABLE, "") + prefix
     while True:
         root.mkdir(exist_ok=True)
         with suppress(FileNotFoundError, BlockingIOError):  # another process has taken it for an old one

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
@@ -17,6 +18,7 @@ import msgspec
 
 from turncoat.system.family import is_paused
 from turncoat.system.files import write_all
+from turncoat.system.labels import ADDRESS_VARIABLE, Labeller, with_library
 from turncoat.system.processes import starter as starters
 from turncoat.system.processes.children import spawn
 from turncoat.system.processes.starter import Request
@@ -52,6 +54,7 @@ class Process:
         self.pid = pid
         self._source, self._starter = source, starter
         self._code: int | None = None
+        self.on_end: Callable[[], object] = lambda: None
 
     def send_signal(self, number: int) -> None:
         if self._code is None:
@@ -87,6 +90,7 @@ class Process:
         elif self._code is None:
             with self._source:
                 self._code = int(_answer(self._source, self._starter) or -signal.SIGKILL)
+        self.on_end()
         return self._code
 
 
@@ -163,11 +167,17 @@ def start_program(
     passes through no file on a disk, and not through the starter's memory. A `starter` takes the place
     of this process's own.
     """
-    with contextlib.ExitStack() as held:
+
+    def served(process: Process) -> Process:
+        process.on_end = weakref.finalize(process, serving.pop_all().close)
+        return process
+
+    with contextlib.ExitStack() as held, contextlib.ExitStack() as serving:
         rules, stdin, env = None, None, {**(env or os.environ), **PRINTS_ANYTHING}
         if sandbox and landlock_version():
             rules = held.enter_context(sandbox.rules(outputs))
-            env |= sandbox.environment()
+            labeller = serving.enter_context(contextlib.closing(Labeller(sandbox.may_label)))
+            env = with_library(env) | sandbox.environment() | {ADDRESS_VARIABLE: labeller.address}
         if handed:
             stdin = held.enter_context(os.fdopen(os.memfd_create("turncoat-handed"), "w+b")).fileno()
             write_all(stdin, memoryview(handed))
@@ -176,7 +186,7 @@ def start_program(
             files |= {1: outputs[0], 2: outputs[1]}
             # A forked starter may have died, and a process with threads cannot fork another.
             if process := ask_starter(starter, command, env, files, leads, rules):
-                return process
+                return served(process)
         options = {
             "stdout": outputs[0],
             "stderr": outputs[1],
@@ -185,7 +195,7 @@ def start_program(
         }
         stdin = subprocess.DEVNULL if stdin is None else stdin
         started = spawn(command, rules, stdin=stdin, env=env, **options)
-        return Process(started.pid, started)
+        return served(Process(started.pid, started))
 
 
 def take_handed(kind: type[T]) -> T:

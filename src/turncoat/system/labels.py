@@ -1,0 +1,80 @@
+"""Changes the *labels* of files for a sandbox: their modes, owners and dates.
+
+Landlock has no rule for those, and a filter of calls cannot see a path. So a sandbox may change none itself.
+A library in each of its programs (c/labels.c) sends the open file to a thread of the process that made it.
+"""
+
+import ctypes
+import errno
+import os
+import secrets
+import socket
+import stat
+import struct
+import sysconfig
+import threading
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+LIBRARY = Path(__file__).with_name(f"_labels{sysconfig.get_config_var('EXT_SUFFIX')}")
+ADDRESS_VARIABLE = "TURNCOAT_LABELS"
+
+_MODE, _OWNER, _DATES = range(3)
+_CHANGE = struct.Struct("=5q32s")
+_AT_FDCWD = -100
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def with_library(env: Mapping[str, str]) -> dict[str, str]:
+    """For a program that is to enter a sandbox, or whose forks are."""
+    added = {"LD_PRELOAD": str(LIBRARY)}
+    if " " in str(LIBRARY):  # which would end the name there
+        added = {"LD_PRELOAD": LIBRARY.name, "LD_LIBRARY_PATH": str(LIBRARY.parent)}
+    return {**env, **{name: ":".join(filter(None, [env.get(name), each])) for name, each in added.items()}}
+
+
+class Labeller:
+    """Serves whoever knows its `address`, until it is closed."""
+
+    def __init__(self, may_change: Callable[[Path], bool]) -> None:
+        name, password = secrets.token_hex(16), secrets.token_hex(16)
+        self.address, self._password, self._may_change = name + password, password.encode(), may_change
+        self._is_closed = False
+        self._requests = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        self._requests.bind(f"\0{name}")
+        threading.Thread(target=self._serve, name="labeller", daemon=True).start()
+
+    def close(self) -> None:
+        self._is_closed = True
+        with suppress(OSError):
+            self._requests.shutdown(socket.SHUT_RD)
+
+    def _serve(self) -> None:
+        with self._requests:
+            while not self._is_closed:
+                packet, files, _, _ = socket.recv_fds(self._requests, _CHANGE.size, 2)
+                with suppress(OSError):  # the caller has died
+                    if len(files) == 2 and secrets.compare_digest(packet[40:], self._password):
+                        os.write(files[1], struct.pack("i", self._answer(files[0], packet)))
+                for file in files:
+                    with suppress(OSError):  # its disk's
+                        os.close(file)
+
+    def _answer(self, file: int, packet: bytes) -> int:
+        """An errno, or 0."""
+        kind, *values, _ = _CHANGE.unpack(packet)
+        try:
+            if not self._may_change((link := Path(f"/proc/self/fd/{file}")).readlink()):
+                return errno.EPERM
+            if kind == _MODE:  # no program is to run with the node's rights
+                dropped = 0 if link.is_dir() else stat.S_ISUID | stat.S_ISGID
+                result = _libc.chmod(bytes(link), values[0] & 0o7777 & ~dropped)
+            elif kind == _OWNER:
+                result = _libc.chown(bytes(link), *map(ctypes.c_uint, values[:2]))
+            else:
+                result = _libc.utimensat(_AT_FDCWD, bytes(link), struct.pack("4q", *values), 0)
+        except OSError as error:
+            return error.errno or errno.EPERM
+        return ctypes.get_errno() if result else 0
