@@ -48,7 +48,8 @@ PAUSED_LOOKS = 20  # in a row, after which a process is replaced
 KEPT_LOADERS = 8  # of plug-ins that nothing refers to
 LOADING_PATIENCE = 10  # times the hang limit
 MAX_LAST_WORDS_BYTES = 4000
-SECRET_VARIABLES = ("TURNCOAT_TOKEN",)
+# As NAME=VALUE. `sudo` and batch systems put the whole command line in one.
+SECRET_VARIABLE = re.compile(r"(?is)TURNCOAT_TOKEN=|\w*AUDIT_?KEY|.*audit(\W+|\W*=\W*\{[^}]*)key\W*=")
 HANDLERS = "turncoat.lab.plugin.hooks"  # which imports the others
 MAY_NEED_TORCH = re.compile(rb"torch|write_input|poison|trigger")  # only saves each process the import
 
@@ -296,7 +297,8 @@ def _starter(modules: str) -> tuple[socket.socket, int]:
 
 
 def _environment() -> dict[str, str]:
-    shown = {name: value for name, value in worker_environment().items() if name not in SECRET_VARIABLES}
+    variables = worker_environment().items()
+    shown = {name: value for name, value in variables if not SECRET_VARIABLE.match(f"{name}={value}")}
     return shown | PRINTS_ANYTHING | {"PYTHONDONTWRITEBYTECODE": "1"}
 
 

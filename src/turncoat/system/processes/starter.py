@@ -22,7 +22,7 @@ import socket
 import sys
 import tempfile
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -184,9 +184,14 @@ def _run(flag: str, what: str, *arguments: str) -> int:
     return 0
 
 
+@cache
+def _place_of_arguments() -> list[int]:
+    """A fork has the same, and may be unable to ask."""
+    return [*map(int, Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[_ARGUMENTS])]
+
+
 def _set_title(command: Sequence[bytes]) -> None:
     """Have `ps` show this command, by writing over the arguments, of which Python keeps a copy."""
-    fields = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
-    start, end = map(int, fields[_ARGUMENTS])
+    start, end = _place_of_arguments()
     if start:
         ctypes.memmove(start, b"\0".join(command)[: end - start - 1].ljust(end - start, b"\0"), end - start)
