@@ -9,4 +9,6 @@
   A real run of 0.4.0 with two paused attackers verified, and its report named the 5 steps.
 - **Cost.** That report reads all lines of such a run, if an attacker was ever left out. An attacker whose input overflows now counts as not delivered.
 - **Tests.** `tests/attacks/test_notes.py`, `tests/lab/test_absent_attackers.py`, `tests/cli/test_late_hooks.py`.
-- **Left.** A report runs no plug-in, so it keeps the stored count of a run with one. Stored `strikes` and `never_caught` stay as they were written.
+- **Plug-ins.** A report runs none, and so at first kept the stored count of a run with one. Now a built-in attack stands in, with the schedule that the plug-in's text gives.
+  Going by each line's `struck` failed: 0.4.0 left a plug-in's absent workers out of it. A schedule that the plug-in computes keeps the stored count.
+- **Left.** Stored `strikes` and `never_caught` stay as they were written.

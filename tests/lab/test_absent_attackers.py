@@ -14,6 +14,7 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.report.contents import gather
 from turncoat.report.exports import summary_files
 from turncoat.report.page import render_report
+from turncoat.report.runs import read_run
 from turncoat.verify.stored_files import StoredFiles
 
 OVERFLOWS = [{"name": "backdoor", "value": 1e25, "ids": [3], "from_step": 5}]
@@ -47,3 +48,20 @@ def test_only_an_earlier_releases_run_verifies_so_and_its_report_counts_anew(run
     assert not files.result_problems()
     assert "did not deliver its attack in 8 steps" in render_report([run])
     assert read_csv(summary_files(gather([run]))["runs.csv"])[0]["steps_not_delivered"] == "8"
+
+
+def test_so_does_that_of_a_run_with_an_attack_plug_in(tmp_path, monkeypatch):
+    (tmp_path / "model.py").write_text(NORMED)
+    (tmp_path / "own.py").write_text(
+        "from turncoat.lab.attacks.poison import Backdoor\nclass attack(Backdoor):\n    period: int = 2"
+    )
+    attack = [OVERFLOWS[0] | {"name": "own", "file": "own.py"}]
+    run, summary = simulated(tmp_path, model={"file": "model.py"}, attack=attack)
+    lines = (run / "metrics.jsonl").read_text().replace('"attack_delivered":false', '"attack_delivered":true')
+    (run / "metrics.jsonl").write_text(lines)
+    change_summary(run, steps_not_delivered=0)
+    manifest, genesis = read_manifest(run / "bundle")
+    monkeypatch.setattr(
+        "turncoat.report.runs.read_manifest", lambda _: (replace(manifest, edition=0), genesis)
+    )
+    assert read_run(run).steps_not_delivered == summary.steps_not_delivered == 4

@@ -1,5 +1,7 @@
 """Release 0.5.0 pinned each file that a plug-in read. Those of pinned-by-0.5.0.tar.xz are gone."""
 
+import json
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -7,6 +9,7 @@ import numpy as np
 import pytest
 
 import turncoat
+from tests.plugins.test_files_by_seed import places
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.queue.submission import earlier_identity, identity, pack
 from turncoat.simulate.command import simulate
@@ -55,3 +58,20 @@ def test_its_submission_is_known_again_though_a_helper_now_travels_with_it(tmp_p
     body = pack([spec], tmp_path)
     in_its_receipt = "e245ef135e4ab827924a034011aa6f554c11d4d3a612ea6579566088382ec1d0"
     assert earlier_identity(body) == in_its_receipt != identity(body)
+
+
+def test_its_runs_are_apart_if_one_read_a_file_more_unless_the_other_wrote_it_or_ended_early(stored):
+    def copy(name, digest):
+        run = shutil.copytree(stored / "run", stored / name)
+        with (run / "bundle/read/index.jsonl").open("a") as index:
+            print(
+                json.dumps({"name": "k", "place": "/k", "digest": digest, "reader": "defense call"}),
+                file=index,
+            )
+        return run
+
+    plain, reader, writer = stored / "run", copy("reader", "ab"), copy("writer", "")
+    assert len(set(places([plain, reader]))) == 2
+    assert len(set(places([writer, reader]))) == 1
+    (plain / "summary.json").unlink()
+    assert len(set(places([plain, reader]))) == 1

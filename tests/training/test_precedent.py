@@ -116,6 +116,16 @@ def test_no_row_that_any_ancestor_trained_on_is_held_out(lab):
         lab.arrays(SETS, second)
 
 
+@pytest.mark.parametrize("width", [1, 3, 60])
+def test_nor_is_one_that_was_rounded_anew(lab, width):
+    x, y = np.random.default_rng(1).normal(5, 3, size=(3000, width)), np.arange(3000) % 4
+    origin = lab.arrays({"x": x[:1000], "y": y[:1000]})
+    lab.arrays({"x": x[:1000].round(4), "y": y[:1000]}, origin)
+    lab.arrays({"x": x[1000:], "y": y[1000:]}, origin)
+    with pytest.raises(SpecError, match="has trained on, but for rounding"):
+        lab.arrays({"x": x[:1200].round(4), "y": y[:1200]}, origin)
+
+
 def test_rows_that_occur_many_times_stay_on_both_sides(lab):
     origin = lab.table({"pet": WORDS[Y], "label": np.arange(400) % 3})
     same = lab.table({"pet": WORDS[Y], "label": np.arange(400) % 3}, origin)

@@ -11,7 +11,6 @@ from contextlib import AbstractContextManager
 from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING, TypeVar
 
-import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
@@ -60,6 +59,7 @@ from turncoat.spec.schema import (
     WorkerSpec,
 )
 from turncoat.spec.seeds import derive
+from turncoat.spec.task import task_of
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.data.one_copy import note_copy
@@ -110,16 +110,10 @@ def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form, int]]
     with watching_files([spec], base):
         with watched():
             check_settings(spec, base)
-        if (task := task_of(spec)) not in tasks:
+        if (task := task_of(spec, with_steps=True)) not in tasks:
             tasks[task] = check_task_here(spec, base)
         check_with_task_here(spec, base, *tasks[task][:2])
     return tasks[task][0]
-
-
-def task_of(spec: Spec) -> bytes:
-    """All that `check_task_here` reads, but for the seed."""
-    own = [table for table in (spec.optimizer, spec.worker) if table.file]
-    return msgspec.json.encode((spec.model, spec.data, spec.loss, own, spec.metric, spec.workers, spec.flaws))
 
 
 def check_task_here(spec: Spec, base: Path) -> tuple[int, Form, int]:

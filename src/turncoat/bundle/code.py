@@ -2,9 +2,10 @@
 
 import ast
 import sys
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from turncoat.bundle.held import plugin_places
 from turncoat.spec import Spec
@@ -42,6 +43,18 @@ class Code:
         own = {part for each in self._imported(where) for part in Path(each).with_suffix("").parts}
         packages = {name for module in self._modules(where) for name in _packages(module)}
         return bool(packages - own - PLAIN_LIBRARIES) or self.mentions(where, *words)
+
+    def defaults(self, where: str, name: str, keys: Collection[str]) -> dict[str, Any]:
+        """Those that its class gives these fields. Raises ValueError if they are computed or in doubt."""
+        found: dict[str, Any] = {}
+        keys = self.parameters(where, name).intersection(keys)
+        nodes = (node for module in self._modules(where) if keys for node in ast.walk(ast.parse(module)))
+        for each in (each for node in nodes if isinstance(node, ast.ClassDef) for each in node.body):
+            if isinstance(each, ast.AnnAssign) and each.value and (key := ast.unparse(each.target)) in keys:
+                value = ast.literal_eval(each.value)
+                if found.setdefault(key, value) != value:
+                    raise ValueError(key)
+        return found
 
     def _imported(self, where: str) -> set[str]:
         return {self._places[where], *self._frozen.imported.get(self._places[where], ())}

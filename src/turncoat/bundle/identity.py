@@ -51,9 +51,9 @@ UPLOADED = re.compile(r"\Afiles/[0-9]+/")  # the number depends on what else the
 class Part(NamedTuple):
     """What counts of a plug-in beside its own text and its settings' values. Each is empty if unknown."""
 
-    read_files: frozenset[str]  # imported ones too. Up to 0.5.0 a run held only those that it had got to
-    listed_files: frozenset[str]
-    order: frozenset[str]  # of its keywords, and of the keys inside its settings
+    read_files: frozenset[str] = frozenset()  # imported ones too
+    listed_files: frozenset[str] = frozenset()
+    order: frozenset[str] = frozenset()  # of its keywords, and of the keys inside its settings
 
 
 def _orders(stored: Spec, bundle: Path, given: Spec | None = None) -> dict[str, dict[str, str]]:
@@ -105,6 +105,21 @@ def parts_of(spec: Spec, bundle: Path) -> dict[str, Part]:
             listings = [_digest([sorted(found) for each in listed if (found := each.entries(frozen))])]
         order = [_digest(orders[where])] if orders.get(where) else []
         parts[where] = Part(frozenset(files), frozenset(listings), frozenset(order))
+    return parts
+
+
+def pinned_parts(spec: Spec, bundle: Path, has_ended: bool, caches: Collection[str]) -> dict[str, Part]:
+    """`parts_of` a run of 0.5.0. It holds all that it reads only once it has ended.
+
+    `caches` are the names of files that some such run has written, and a later one may have read.
+    """
+    held, parts = held_by_table(bundle), parts_of(spec, bundle)
+    for where in {"", *parts}:
+        files = by_name(
+            {it: digest for it, digest in held.get(where, {}).items() if Path(it).name not in caches}
+        )
+        part = parts.get(where, Part())
+        parts[where] = part._replace(read_files=frozenset(files + [_digest(files)] * has_ended))
     return parts
 
 

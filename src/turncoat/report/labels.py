@@ -10,9 +10,18 @@ import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
-from turncoat.bundle.identity import Part, bearing_tables, parts_of, shown, stored_contents, stored_scales
+from turncoat.bundle.identity import (
+    Part,
+    bearing_tables,
+    parts_of,
+    pinned_parts,
+    shown,
+    stored_contents,
+    stored_scales,
+)
 from turncoat.bundle.mended import mended_in
 from turncoat.defenses.defense import DEFAULT_SCOPE, RULES, with_scope_to_store
 from turncoat.defenses.tables import plugin_files_of
@@ -22,7 +31,9 @@ from turncoat.report.runs import StoredRun
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.flaws import adds_integers
-from turncoat.spec.own_settings import UNSET, with_types
+from turncoat.spec.frozen.index import FOLDER
+from turncoat.spec.frozen.pinned import Pinned
+from turncoat.spec.own_settings import UNSET, files_of, with_types
 from turncoat.spec.schema import ComputeSpec
 
 NO_ATTACK = "no attack"
@@ -58,7 +69,7 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     _tell_data_apart(runs, others)
     _tell_scales_apart(runs, others)
     _tell_origins_apart(runs, others)
-    parts = [parts_of(run.spec, run.folder / BUNDLE) for run in runs]
+    parts = _parts(runs)
     for aspect in Part._fields:
         _tell_parts_apart(aspect, parts, list(zip(attacks, defenses, others, strict=True)))
     attack_label = _labeller([table for tables in attacks for table in tables])
@@ -186,12 +197,28 @@ def _namesakes(
     return list(groups.values())
 
 
+def _parts(runs: Sequence[StoredRun]) -> list[dict[str, Part]]:
+    def is_pinned(run: StoredRun) -> bool:
+        has_files = run.manifest.edition and files_of(run.spec).keys() - {"data"} and not run.planned
+        return bool(has_files) and not (run.folder / BUNDLE / FOLDER).exists()
+
+    caches = {
+        Path(each).name for run in filter(is_pinned, runs) for each in Pinned(run.folder / BUNDLE).written
+    }
+    return [
+        pinned_parts(run.spec, run.folder / BUNDLE, run.state == "finished", caches)
+        if is_pinned(run)
+        else parts_of(run.spec, run.folder / BUNDLE)
+        for run in runs
+    ]
+
+
 def _tell_parts_apart(
     aspect: str, parts: Sequence[dict[str, Part]], splits: Sequence[tuple[list[Settings], Settings, Settings]]
 ) -> None:
     """Give that key to the tables that are alike, and whose plug-ins yet differ in it.
 
-    For a run of 0.5.0 to have read fewer files is no difference: it may have ended early.
+    It is no difference if less is known of one, as of a run of 0.5.0 that ended early.
     """
     alike: dict[tuple[str, Variant], list[tuple[Settings, frozenset[str]]]] = defaultdict(list)
     for its, (attacks, defense, other) in zip(parts, splits, strict=True):
@@ -200,17 +227,20 @@ def _tell_parts_apart(
         alike[whole, ()].append((other, frozenset(read.pop("", ()))))
         for index, table in enumerate(attacks):
             alike["attack", _frozen(table)].append((table, frozenset(read.pop(f"attack.{index}", ()))))
-        of_defense = [read.pop(name) for name in list(read) if name.startswith("defense")]
-        alike["defense", _frozen(defense)].append((defense, frozenset().union(*of_defense)))
-        code = {
-            key: value for key, value in other.items() if key.partition(".")[0] in ("model", "loss", "worker")
-        }
-        alike["other", _frozen(code)].append((other, frozenset().union(*read.values())))
+        of_defense = {name: read.pop(name) for name in list(read) if name.startswith("defense")}
+        alike["defense", _frozen(defense)].append((defense, _joined(of_defense)))
+        code = {key: other[key] for key in other if key.startswith(("model.", "loss.", "worker."))}
+        code |= {key: "" for key in ("data.file", "optimizer.file") if key in other}
+        alike["other", _frozen(code)].append((other, _joined(read)))
     for group in alike.values():
         kinds = {own for _, own in group}
         for table, own in group:
             if odd := frozenset().union(*(own - theirs for theirs in kinds if theirs - own)):
                 table[aspect] = shown(hash_of(" ".join([table.get(aspect, ""), *sorted(odd)]).encode()))
+
+
+def _joined(by_table: Mapping[str, frozenset[str]]) -> frozenset[str]:
+    return frozenset(f"{table} {each}" for table, its in by_table.items() for each in its)
 
 
 def _has_usual_instructions(table: ComputeSpec) -> bool:

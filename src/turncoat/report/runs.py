@@ -10,8 +10,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from turncoat.bundle.code import Code
 from turncoat.bundle.identity import columns_of
 from turncoat.bundle.planned import PLANNED_FILE, Planned, read_planned
+from turncoat.lab.attacks import ATTACKS, Attack, disruption
 from turncoat.lab.notes import absent_strikers
 from turncoat.lab.roster import Roster
 from turncoat.ledger.errors import Damaged
@@ -36,12 +38,18 @@ from turncoat.results.files import (
 )
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.schema import Column
+from turncoat.spec.schema import AttackSpec, Column
 
 MAX_DEPTH = 3  # of folders searched below the one given
 PANEL_POINTS = 75
 UNFINISHED = "unfinished"
 WITH_RESULT = ("finished", "diverged")
+# Words by which an attack's code sends false or poisoned inputs, or stays away on purpose.
+OF_INPUTS = (
+    *("write_input", "poison", "CraftedAttack"),
+    *(each.__name__ for each in ATTACKS.values() if each.__module__ != disruption.__name__),
+)
+OF_ABSENCE = ("withholds", "Withhold", "Silent", "NotFinite")
 
 
 @dataclass(frozen=True)
@@ -90,12 +98,10 @@ class StoredRun:
     @cached_property
     def steps_not_delivered(self) -> int | None:
         """Up to 0.4.0 a summary counted only crafted vectors. To count anew must not run a plug-in."""
-        summary, has_plugin = self.summary, any(table.file for table in self.spec.attack)
-        if summary is None:
+        if (summary := self.summary) is None:
             return None
-        if self.manifest.edition or has_plugin or summary.attackers_included in (None, 1):
+        if self.manifest.edition or summary.attackers_included in (None, 1) or not (roster := self._roster()):
             return summary.steps_not_delivered
-        roster = Roster(self.spec, self.folder / BUNDLE)
         anew = sum(
             not line.attack_delivered or bool(absent_strikers(roster, line.step, line.left_out, line.caught))
             for line in read_metrics(self.folder)
@@ -122,22 +128,33 @@ class StoredRun:
         )
 
     def attackers_by_attack(self) -> list[tuple[str, list[int]]]:
-        """Once it has ended. No plug-in is run to tell, so there are none if one has placed its own."""
-        tables = [
-            replace(
-                table, name="sign_flip", file=None, settings=_only(table.settings, "same_as", "placement")
-            )
-            for table in self.spec.attack
+        """Once it has ended."""
+        if not (roster := self._roster()):
+            return []
+        names = [table.name for table in self.spec.attack]
+        return [
+            (name + f" as {each.name}" * (names.count(name) > 1), sorted(each.members))
+            for name, each in zip(names, roster.coalitions, strict=True)
         ]
-        with suppress(SpecError):
+
+    def _roster(self) -> Roster | None:
+        """With a built-in attack in place of each plug-in. None if only running one could tell."""
+        code = Code(self.spec, self.folder / BUNDLE)
+
+        def stand_in(where: str, table: AttackSpec) -> AttackSpec:
+            sends = code.mentions(where, *OF_INPUTS) and not code.mentions(where, *OF_ABSENCE)
+            keys = Attack.__struct_fields__
+            settings = code.defaults(where, "attack", keys) | _only(table.settings, *keys)
+            return replace(table, name="sign_flip" if sends else "cover_up", file=None, settings=settings)
+
+        with suppress(SpecError, ValueError, SyntaxError):
+            tables = [
+                stand_in(f"attack.{at}", it) if it.file else it for at, it in enumerate(self.spec.attack)
+            ]
             roster = Roster(replace(self.spec, attack=tables), self.folder / BUNDLE)
             if self.summary and roster.attackers == self.summary.attackers:
-                names = [table.name for table in self.spec.attack]
-                return [
-                    (name + f" as {each.name}" * (names.count(name) > 1), sorted(each.members))
-                    for name, each in zip(names, roster.coalitions, strict=True)
-                ]
-        return []
+                return roster
+        return None
 
     def ending(self) -> Iterator[str]:
         """Unless it has finished."""

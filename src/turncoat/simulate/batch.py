@@ -24,7 +24,6 @@ from turncoat.bundle.bundle import (
     check_task_here,
     check_with_task_here,
     open_bundle,
-    task_of,
     with_encoding,
 )
 from turncoat.bundle.disk import disk_of, in_gb, with_storage_that_fits
@@ -37,6 +36,7 @@ from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary
 from turncoat.simulate.command import final_summary, simulate
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.sweep import Cell
+from turncoat.spec.task import task_of
 from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
 from turncoat.system.room import free_disk_bytes, free_memory_bytes, usable_cores
 
@@ -167,7 +167,7 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None 
                     else:
                         process.call(check_sources_here, cell.spec, base, bundle)
                     continue
-                if (task := task_of(cell.spec)) not in tasks:
+                if (task := task_of(cell.spec, with_steps=True)) not in tasks:
                     tasks[task] = process.call(check_task_here, cell.spec, base)
                 process.call(check_with_task_here, cell.spec, base, *tasks[task][:2])
                 sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]

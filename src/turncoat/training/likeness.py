@@ -46,13 +46,6 @@ def may_differ(spec: Spec) -> bool:
     return bool(spec.data.file or spec.model.file or spec.loss.file or Path(path).is_absolute())
 
 
-def kind_of(spec: Spec) -> bytes:
-    """All that `likeness_of` reads."""
-    data = spec.data
-    source = data.name, data.file, data.settings, data.split == "groups"
-    return msgspec.json.encode([source, data.batch, spec.model, spec.loss])
-
-
 def likeness_of(spec: Spec, base: Path) -> Likeness:
     """Under one fixed seed. For a clean process."""
     import torch  # noqa: F401  so that its generator is seeded too

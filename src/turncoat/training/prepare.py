@@ -19,7 +19,6 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 import torch
 from blake3 import blake3
-from msgspec.json import encode
 from msgspec.structs import replace
 from safetensors.torch import save
 from torch import Tensor
@@ -29,6 +28,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
+from turncoat.spec.task import task_of
 from turncoat.training.data.examples import Array, Examples
 from turncoat.training.data.names import blocks_of
 from turncoat.training.data.overlap import refuse_trained
@@ -50,6 +50,7 @@ from turncoat.training.own_step import vet_own_step
 from turncoat.training.precedent import has_reading, precedent_of, write_reading
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
+from turncoat.training.rounded import refuse_rounded_anew
 from turncoat.training.served import kind_here
 from turncoat.training.shortcuts import allowed_shortcuts, tried_shortcuts
 from turncoat.training.state import MODEL_ROW, make_optimizer
@@ -91,7 +92,7 @@ BY_BATCHES = (
 )
 NO_SEED = derive(0, "loading")  # for what must be the same under every seed
 
-_chosen: dict[bytes, Encoding] = {}
+_chosen: dict[tuple[bytes, Path], Encoding] = {}
 
 
 class TaskInfo(NamedTuple):
@@ -297,6 +298,7 @@ def _branch_examples(
         )
     before = before or precedent_of(origin, examples.reading)
     refuse_trained(examples.test_x, examples.scaling.apply, before, is_stream, where)
+    refuse_rounded_anew(examples, origin, where)
     return examples, before
 
 
@@ -321,8 +323,7 @@ def encoding_of(spec: Spec, base: Path) -> Encoding:
     """What `prepare_task` will choose. Specs that differ in nothing that bears on it share one trial."""
     if spec.exchange.encoding != "auto":
         return spec.exchange.encoding
-    bearing = spec.model, spec.data, spec.loss, spec.workers, spec.optimizer.worker_momentum
-    if (key := encode((*bearing, spec.worker.file, spec.exchange.path, str(base)))) not in _chosen:
+    if (key := (task_of(spec), base)) not in _chosen:
         _chosen[key] = _encoding(spec, base, _checked_examples(spec, base, base, NO_SEED))[0]
     return _chosen[key]
 

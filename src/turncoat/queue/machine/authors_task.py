@@ -12,7 +12,8 @@ from turncoat.process.clean_process import watched
 from turncoat.queue.submission import Trial
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.index import ADVICE, HUBS
-from turncoat.training.likeness import DATA, Likeness, differences, kind_of, likeness_of, may_differ
+from turncoat.spec.task import task_of
+from turncoat.training.likeness import DATA, Likeness, differences, likeness_of, may_differ
 
 MAX_NAMED = 5
 MAX_READ = 100  # files that a trial lists
@@ -23,7 +24,7 @@ def try_tasks(specs: list[Spec], base: Path) -> list[Trial]:
     kinds: dict[bytes, list[int]] = {}
     for at, spec in enumerate(specs):
         if may_differ(spec):
-            kinds.setdefault(kind_of(spec), []).append(at)
+            kinds.setdefault(task_of(spec), []).append(at)
     trials = []
     for places in kinds.values():
         with suppress(SpecError, PluginError, MemoryError):

@@ -17,7 +17,6 @@ from turncoat.bundle.bundle import (
     bundle_problems,
     check_here,
     plugin_files,
-    task_of,
     watching_files,
     with_encoding,
 )
@@ -38,6 +37,7 @@ from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
 from turncoat.spec.signatures import settings_in
+from turncoat.spec.task import task_of
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.data.sources import fetch_examples
 from turncoat.training.stored import Form
@@ -216,7 +216,8 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int]]:
             if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
                 with watched(PREPARE_PATIENCE):
                     times_s[kind] = gradient_s(spec, base, size)
-            input_s, data_bytes = times_s[kind] * spec.worker.local_steps, tasks[task_of(spec)][2]
+            input_s = times_s[kind] * spec.worker.local_steps
+            data_bytes = tasks[task_of(spec, with_steps=True)][2]
             costs.append((with_encoding(spec, base), size, input_s, data_bytes))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""

@@ -72,6 +72,10 @@ class Pinned:
             self._refusals.append(f"{words} Add it {ADVICE}, and submit it again.")
             raise PluginError(self._refusals[-1])
 
+    @property
+    def written(self) -> set[str]:
+        return self._written
+
     def by_table(self) -> dict[str, dict[str, str]]:
         """The hashes by place. Code has no table, and a file that no step has read is left out."""
         found = defaultdict[str, dict[str, str]](dict)

@@ -62,14 +62,18 @@ def refuse_trained(
     twins, then = _trained(before.test, before), len(before.test)
     for shift, cut in enumerate(cuts):
         share = (twins + bool(shift)) / (then + bool(shift))  # among so many cuts, some phrase recurs
-        variance = len(cut) * share * (1 - share) * (1 + len(cut) / then)
-        found = _trained(fingerprints(cut, as_seen), before)
-        if found > len(cut) * share + DEVIATIONS * math.sqrt(variance):
+        if is_beyond_chance(found := _trained(fingerprints(cut, as_seen), before), len(cut), share, then):
             raise SpecError(
                 where,
                 f"gives {len(test_x):,} test examples, and the model that this branch inherits has trained "
                 f"on {found:,} of them. Keep the origin's test set, or give one of new examples.",
             )
+
+
+def is_beyond_chance(found: int, among: int, share: float, then: int) -> bool:
+    """Whether it is more than the `share` that was found among `then` explains."""
+    variance = among * share * (1 - share) * (1 + among / then)
+    return found > among * share + DEVIATIONS * math.sqrt(variance)
 
 
 def _trained(rows: Fingerprints, before: Precedent) -> int:
