@@ -125,7 +125,7 @@ def test_an_outage_is_one_stall_that_lasts_from_commit_to_commit(page, cluster, 
         log_event(folder, Event(time=at, kind="state", step=step, state=state, text=text))
     show_run(page, cluster, folder)
     expect(page.locator("#stalls")).to_contain_text("too few")
-    assert [cells(page, "#stalls", column).all_inner_texts() for column in (1, 3)] == [["5"], ["21 s"]]
+    assert [cells(page, "#stalls", column).all_inner_texts() for column in (1, 3)] == [["5"], ["21\xa0s"]]
     show_report(page, folder)
     assert page.locator("details", has_text="Stalls (").locator("td").all_inner_texts()[:-1] == ["5", "20.9"]
 
@@ -168,7 +168,7 @@ def test_the_time_left_after_a_stall_follows_the_steps_since(page, cluster, stal
     )
     open_job(page, cluster, {"steps": 1})
     expect(page.locator("#job")).to_contain_text("left")
-    assert re.search(r"about [5-9]\.\d s left", page.locator("#job").inner_text())
+    assert re.search(r"about [5-9]\.\d\xa0s left", page.locator("#job").inner_text())
 
 
 def test_a_jobs_page_has_its_reports_warnings_its_settings_and_who_ran_which_attack(page, cluster):

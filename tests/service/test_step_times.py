@@ -17,7 +17,7 @@ from turncoat.protocol.lead import Lead, Slow, Status
 from turncoat.report.page import render_report, write_report
 from turncoat.results.events import FILE_NAME, read_events
 from turncoat.results.follow import Follower
-from turncoat.results.step_times import MAX_SLOW_EVENTS, SlowLog, TimingLog, step_times
+from turncoat.results.step_times import MAX_SLOW_EVENTS, PHASE_WORDS, SlowLog, TimingLog, step_times
 from turncoat.spec.schema import MAX_STEPS
 
 DAWDLE = """
@@ -93,7 +93,8 @@ def test_an_ended_job_s_page_and_its_fetched_report_name_the_machine_with_the_sl
         page.fill("#token", cluster.admin.add_token("reader"))
         page.keyboard.press("Enter")
         expect(page.locator("#times")).to_contain_text(words)
-        names = list(json.loads(log.parent.with_name("phases.jsonl").read_text().splitlines()[0])["ms"])
+        keys = json.loads(log.parent.with_name("phases.jsonl").read_text().splitlines()[0])["ms"]
+        names = [PHASE_WORDS[key][0] for key in keys]
         expect(page.locator("#times td:first-child")).to_have_text(names)
         cluster.on("fetch", job, "--out", tmp_path / "fetched")
     assert words in render_report([tmp_path / "fetched"])
@@ -108,5 +109,5 @@ def test_a_lone_host_s_means_are_those_of_its_log_across_an_extension(experiment
         line["ms"] for line in map(json.loads, log.read_text().splitlines()) if line["step"] not in (1, 6)
     ]
     times = step_times(read_events(experiment.out))
-    means = {name: sum(line[name] for line in lines) / 7 for name in lines[0]}
-    assert dict(times.phases) == pytest.approx(means, abs=0.06) and "ran all workers" in times.notes[1]
+    means = {PHASE_WORDS[key][0]: sum(line[key] for line in lines) / 7 for key in lines[0]}
+    assert dict(times.phases) == pytest.approx(means, abs=0.06) and "Only machine" in times.notes[1]

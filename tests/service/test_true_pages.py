@@ -187,9 +187,14 @@ def test_a_restart_leaves_nothing_of_the_session_and_its_length_counts_in_no_sta
 
     sign_in(page, page.url, cluster.token)
     stalls = page.locator("#stalls tbody tr").filter(has=page.locator("td:first-child", has_text="2"))
-    expect(stalls.nth(1)).to_be_visible()
-    assert "unknown" in stalls.locator("td:nth-child(3)").all_inner_texts()
+    [folder] = cluster.out.glob(f"machines/0/node/live/{job}-*")
+    eventually(
+        lambda: re.search("running.*stalled.*starting.*stalled", str([e.state for e in read_events(folder)]))
+    )
+    expect(stalls.locator(".state")).to_have_text("stalled")
     cluster.admin.cancel(job)
+    expect(page.locator("#result")).to_contain_text("Attackers (2)")
+    assert stalls.locator("td:nth-child(3)").all_inner_texts() == ["unknown"]
 
 
 def test_without_a_quorum_a_researchers_first_page_shows_who_answers_also_when_reloaded(page, tmp_path):

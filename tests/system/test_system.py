@@ -84,3 +84,10 @@ def test_a_child_starts_in_a_folder_that_exists(tmp_path, monkeypatch):
     monkeypatch.chdir(gone)
     gone.rmdir()
     assert spawn([sys.executable, "-c", "import os; os.getcwd()"]).wait() == 0
+
+
+def test_a_users_file_with_the_locks_name_stays(tmp_path):
+    (tmp_path / LOCK_FILE).write_text("mine")
+    with lock_folder(tmp_path):
+        assert is_locked(tmp_path)
+    assert (tmp_path / LOCK_FILE).read_text() == "mine"

@@ -42,8 +42,13 @@ def find_stalls(events: Iterable[Event], lines: Sequence[StepLine] = ()) -> list
             seen.step = max(range(seen.step, seen.step + UNSEEN_STEPS + 1), key=gap_s)
         if gap_s(seen.step):
             seen.time, seen.seconds, seen.is_over = lines[seen.step - 1].time, gap_s(seen.step), True
-        if stalls and (stalls[-1].step, stalls[-1].time) == (seen.step, seen.time):
-            seen.causes = list(dict.fromkeys(stalls.pop().causes + seen.causes))
+        if stalls and stalls[-1].step == seen.step:
+            first = stalls.pop()
+            if first.seconds is None or seen.seconds is None:
+                seen.seconds = None
+            elif first.time != seen.time:
+                seen.seconds += first.seconds
+            seen.time, seen.causes = first.time, list(dict.fromkeys(first.causes + seen.causes))
         stalls.append(seen)
     return stalls
 

@@ -1,7 +1,7 @@
 """Where a run's time goes, and which machines were slow. Both are events, so they last and are fetched.
 
-The means so far are logged each time that the steps have grown by a quarter, and at the end. So the longest
-run has about 70 such events, and each names only its slowest machines.
+The means so far are logged each time that the steps have grown by a quarter or more machines have
+reported, and at the end. So the longest run has about 70 such events. Each names only its slowest machines.
 """
 
 import time
@@ -23,6 +23,17 @@ MAX_MACHINES = 8
 MAX_SLOW_EVENTS = 20  # for each machine
 LAST_WAIT_S, POLL_S = 1.0, 0.05  # for the hosts' last totals
 
+# By the key in stored files: a phase's name in the manual, and what a host does or awaits in it.
+PHASE_WORDS = {
+    "send": ("send", "Workers compute their inputs, until enough are in"),
+    "craft": ("preview", "Attackers see the honest inputs, and make their own"),
+    "extension": ("seal", "The step waits for late workers, until its inputs are fixed"),
+    "combine": ("combine", "The defense runs"),
+    "build": ("build", "Hosts share the aggregate, and apply it"),
+    "audit": ("audit", "The step waits for the workers who check inputs and slices, late ones too"),
+    "commit": ("commit", "Keepers store the step"),
+}
+
 
 def timing_of(totals: Mapping[int, Totals]) -> Timing:
     whole = sum(totals.values(), Totals())
@@ -39,6 +50,7 @@ class TimingLog:
     def __init__(self, folder: Path, events: Sequence[Event], stored: StoredTotals) -> None:
         self._folder, self.stored = folder, stored
         self._logged_step = max((event.step or 0 for event in events if event.timing), default=0)
+        self._logged_machines = max((event.timing.machines for event in events if event.timing), default=0)
 
     def on_totals(self, totals: Mapping[int, Totals]) -> None:
         self._log(totals, GROWTH * self._logged_step)
@@ -53,8 +65,9 @@ class TimingLog:
             self._log(totals, self._logged_step)
 
     def _log(self, totals: Mapping[int, Totals], beyond: float) -> None:
-        if (step := max((each.last_step for each in totals.values()), default=0)) > beyond:
-            self._logged_step, timing = step, timing_of(totals)
+        step = max((each.last_step for each in totals.values()), default=0)
+        if step > beyond or len(totals) > self._logged_machines:
+            self._logged_step, self._logged_machines, timing = step, len(totals), timing_of(totals)
             event = Event(kind="timing", step=step, machine=timing.inputs_ms[0][0], timing=timing)
             log_event(self._folder, event)
 
@@ -85,6 +98,7 @@ class StepTimes(Struct):
     """What a report and a job's page show."""
 
     phases: list[tuple[str, float]]  # with their milliseconds
+    meanings: dict[str, str]
     notes: list[str]
     slow: list[str]
 
@@ -93,15 +107,18 @@ def step_times(events: Sequence[Event]) -> StepTimes:
     slow = [f"From step {event.step or 0:,}: {event.text}." for event in events if event.kind == "slow"]
     for event in reversed(events):
         if timing := event.timing:
+            phases = [(PHASE_WORDS.get(key, [key])[0], ms) for key, ms in timing.phase_ms]
             means = f"Means over the machines, up to step {event.step or 0:,}."
             overlap = "A step's last phases overlap the next step, so they may add up to more than one."
-            return StepTimes(list(timing.phase_ms), [f"{means} {overlap}", *_slowest(timing)], slow)
-    return StepTimes([], [], slow)
+            return StepTimes(
+                phases, dict(PHASE_WORDS.values()), [f"{means} {overlap}", *_slowest(timing)], slow
+            )
+    return StepTimes([], {}, [], slow)
 
 
 def _slowest(timing: Timing) -> list[str]:
     return [
-        f"Machine {machine} ran all workers, and had their last input after {ms:,.1f} ms."
+        f"Only machine {machine} has reported its times. It had its workers' last input after {ms:,.1f} ms."
         if timing.machines == 1
         else f"The slowest of {timing.machines} machines is machine {machine}. It had its workers' "
         f"last input after {ms:,.1f} ms, and the median machine after {timing.median_inputs_ms:,.1f} ms."

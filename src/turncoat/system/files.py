@@ -250,7 +250,8 @@ def _take_file(held: ExitStack, file: Path) -> bool:
 
     def remove() -> None:
         with suppress(OSError):
-            file.unlink()
+            if not file.lstat().st_size:  # or it is somebody's file or link of that name
+                file.unlink()
 
     with suppress(OSError):
         if not _take(held, file, os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX):

@@ -16,9 +16,9 @@ import math
 import shutil
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -62,6 +62,7 @@ class JobFiles:
         self._locks: dict[str, threading.RLock] = {}  # by run
         self._bundles: dict[str, dict[str, str]] = {}  # by run: the blob of each path, the manifest last
         self._copied_at: dict[str, float] = {}
+        self._being_read: list[Path] = []
         self.scoring: set[str] = set()  # runs whose logs are written here
         self.misled: set[str] = set()  # runs whose last scorer here may have read damaged files
         self.stuck_at = -math.inf  # when files last failed to reach a majority of keepers that answered
@@ -165,10 +166,19 @@ class JobFiles:
                 self._copy_logs(job, self._cluster.keepers)
         return folder
 
+    @contextmanager
+    def reading(self, job: Job) -> Iterator[None]:
+        """Its folder stays meanwhile, unless the job is deleted."""
+        self._being_read.append(folder := self.folder_of(job))
+        try:
+            yield
+        finally:
+            self._being_read.remove(folder)
+
     def drop(self, folder: Path, is_deleted: bool) -> None:
-        """Remove one of a run's folders, unless a scorer works there."""
+        """Remove one of a run's folders, unless a scorer or a reader works there."""
         with self.lock_of(run := folder.name):
-            if run not in self.scoring:
+            if run not in self.scoring and (is_deleted or folder not in [*self._being_read]):
                 shutil.rmtree(folder, ignore_errors=True)
                 self._copied_at.pop(run, None)
                 if is_deleted:

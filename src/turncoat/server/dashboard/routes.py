@@ -17,10 +17,13 @@ from aiohttp.typedefs import Handler
 from turncoat.ledger.client import Ledger
 from turncoat.queue.errors import NoToken
 from turncoat.queue.job import Job, JobView
+from turncoat.report.labels import flatten
 from turncoat.server.dashboard.reports import Reports, Source
 from turncoat.server.dashboard.views import Watch
 from turncoat.server.http.context import CONTEXT, Context
-from turncoat.server.http.planned import jobs_of, planned_runs
+from turncoat.server.http.planned import is_known, jobs_of, planned_runs
+from turncoat.server.http.run_folders import run_folder
+from turncoat.spec import spec_to_dict
 
 MAX_WATCHED_RUNS = 32
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
@@ -52,6 +55,7 @@ def add_routes(app: web.Application) -> None:
         path = "/" if file.name == "index.html" else f"/static/{file.name}"
         _add_file(app, path, file.read_bytes(), CONTENT_TYPES[Path(file.name).suffix])
     app.router.add_get("/api/jobs/{id}/view", _view)
+    app.router.add_get("/api/jobs/{id}/settings", _settings)
     app.router.add_get("/api/jobs/{id}/proofs/{worker:[0-9]{1,9}}", _proof)
     app.router.add_get("/api/jobs/{id}/report", _job_report)
     app.router.add_get("/api/submissions/{id}/report", _submission_report)
@@ -78,7 +82,7 @@ def _add_file(app: web.Application, path: str, body: bytes, content_type: str) -
 
 
 async def _watch(request: web.Request) -> Watch:
-    folder = await request.app[CONTEXT].run_folder(request.match_info["id"])
+    folder = await run_folder(request, request.match_info["id"])
     return await asyncio.to_thread(request.app[WATCH], folder)
 
 
@@ -94,6 +98,12 @@ async def _view(request: web.Request) -> web.Response:
         request.app[REPORTS].draw_ahead(Source(job.id, watch.run))
     view = await asyncio.to_thread(watch.view, _ledger_at_rest(context, job))
     return web.Response(body=view, content_type="application/json")
+
+
+async def _settings(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    [planned] = await planned_runs(context, [await context.view(context.job(request.match_info["id"]))])
+    return web.json_response(flatten(spec_to_dict(planned.spec)) if is_known(planned) else {})
 
 
 async def _proof(request: web.Request) -> web.Response:
@@ -117,7 +127,7 @@ async def _submission_report(request: web.Request) -> web.Response:
 
 async def _source(request: web.Request, job: Job) -> Source:
     context = request.app[CONTEXT]
-    folder = await context.run_folder(job.id)
+    folder = await run_folder(request, job.id)
     if (ledger := _ledger_at_rest(context, job)) is None:
         return Source(job.id, folder)
     watch = await asyncio.to_thread(request.app[WATCH], folder)

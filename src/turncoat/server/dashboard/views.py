@@ -18,7 +18,7 @@ from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
-from turncoat.report.compare import LOSS
+from turncoat.report.compare import LOSS, metric_measures
 from turncoat.report.curves import Curve, Scale, Trace, charts_for, drawn_columns, thin
 from turncoat.report.labels import shared_settings
 from turncoat.report.runs import StoredRun
@@ -38,7 +38,7 @@ class Latest(Struct):
 
     step: int
     value: float | None
-    is_infinite: bool
+    infinite: str  # "∞" or "-∞", if it has overflowed
 
 
 class ChartView(Struct):
@@ -63,7 +63,7 @@ class Result(Struct):
     strikes: int
     uncaught_strikes: int
     notes: list[str]
-    loss_is_infinite: bool = False
+    infinite: dict[str, str] = {}  # by the name of each figure that has overflowed
     shown_metrics: list[tuple[str, float | None, bool]] = []  # with whether each is a share
     doubts: list[str] = []  # as its report has them
     attackers_by_attack: list[tuple[str, list[int]]] = []
@@ -189,20 +189,21 @@ class Watch:
             for conviction in record.convictions
         ]
 
-    def _charts(self, summary: Summary | None) -> list[ChartView]:
+    def _charts(self, run: StoredRun) -> list[ChartView]:
         columns, last = self._trace.columns(self._manifest.columns), self._trace.steps
         evaluated = {*Evaluation.__struct_fields__, *(each.name for each in self._manifest.columns)}
         scores = [columns[name] for name in evaluated if name in columns]
         scored = max((int(np.flatnonzero(np.isfinite(each))[-1]) + 1 for each in scores), default=0)
-        if summary and summary.state == "diverged":
+        if run.summary and run.summary.state == "diverged":
             scored = last
-        if scored:  # and a test loss that was never finite has overflowed
-            columns.setdefault("loss", np.full(last, np.nan))
+        infinite = _infinite(run) | {"loss": "∞"}
+        for name in infinite if scored else ():  # also if it was never finite
+            columns.setdefault(name, np.full(last, np.nan))
 
         def latest(name: str) -> Latest:
             step = scored if name in evaluated else last
             value = finite(columns[name][step - 1])
-            return Latest(step, value, name == "loss" and value is None)
+            return Latest(step, value, infinite.get(name, "") if value is None else "")
 
         charts = []
         for chart in charts_for(self._manifest.columns):
@@ -230,7 +231,7 @@ class Watch:
             attacks=[attack.name for attack in spec.attack],
             seed=str(spec.seed),
             settings=shared_settings([run]),
-            charts=self._charts(summary),
+            charts=self._charts(run),
             left_out=last.left_out if last else [],
             drawn=(last.drawn or None) if last and spec.is_partial else None,
             holding_up=holding_up,
@@ -244,10 +245,15 @@ class Watch:
         )
 
 
+def _infinite(run: StoredRun) -> dict[str, str]:
+    figures = ((each, each.of_run(run) or 0.0) for each in (LOSS, *metric_measures([run])))
+    return {each.name: each.shown(value) for each, value in figures if math.isinf(value)}
+
+
 def _result(run: StoredRun, summary: Summary) -> Result:
     return replace(
         msgspec.convert(summary, Result, from_attributes=True),
-        loss_is_infinite=LOSS.of(summary) == math.inf,
+        infinite=_infinite(run),
         shown_metrics=[
             (each.name, summary.figures.get(each.name), each.is_share)
             for each in drawn_columns(run.manifest.columns)

@@ -25,6 +25,7 @@ from turncoat.queue.files.job_logs import LOGS
 from turncoat.queue.job import Job
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, STEPS_FILE, RunStatus, reconcile
 from turncoat.server.http.context import CONTEXT
+from turncoat.server.http.run_folders import run_folder
 from turncoat.server.http.wire import BLOCK_BYTES, SILENCE_S
 
 log = logging.getLogger(__name__)
@@ -41,7 +42,7 @@ async def send_archive(request: web.Request) -> web.StreamResponse:
     job = context.job(request.match_info["id"])
     if job.phase == "closing":
         raise NotNow(f"job {job.id}'s {BEING_STORED}")
-    folder = await context.run_folder(job.id)
+    folder = await run_folder(request, job.id)
     if context.archives >= MAX_AT_ONCE:
         raise NotNow(f"it is sending {MAX_AT_ONCE} runs already, which is its limit")
     context.archives += 1

@@ -15,7 +15,7 @@ from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.files.history import History
 from turncoat.queue.access import Grant, Researcher, url_of
-from turncoat.queue.errors import NotFound, WrongState
+from turncoat.queue.errors import NotFound
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import Job, JobView
@@ -23,7 +23,6 @@ from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.outlook import Forecasts, view_jobs
 from turncoat.queue.table import QueueTable
 
-FRESH_S = 1.0
 OPEN_HISTORIES = 32
 
 
@@ -80,16 +79,6 @@ class Context:
             jobs = [job for job in jobs if job.live] + closed[:ended]
         jobs.sort(key=lambda job: int(job.id))
         return view_jobs(self.cluster, self.table, jobs, self._forecasts)
-
-    async def run_folder(self, job_id: str) -> Path:
-        """A folder with the job's bundle and its results so far. Read it, and write nothing there."""
-        job = self.job(job_id)
-        if job.bundle is None or job.started is None:
-            raise WrongState(f"job {job_id} {'has not started yet' if job.live else 'never started'}")
-        folder = await asyncio.to_thread(self.job_files.complete_for_pages, job)
-        if job.live and (scheduler := self.table.board.machine) is not None:
-            await asyncio.to_thread(self.job_files.copy_logs, job, [scheduler], FRESH_S)
-        return folder
 
     def ledger(self, job_id: str) -> Ledger:
         """Its calls block."""

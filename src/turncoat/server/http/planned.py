@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
 
 import msgspec
@@ -17,10 +18,11 @@ from turncoat.queue.job import Job, JobView
 from turncoat.queue.submission import unpack
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.wire import answer
-from turncoat.spec import Spec, spec_from_dict
+from turncoat.spec import Spec, SpecError, spec_from_dict
 from turncoat.spec.schema import DefenseSpec
 
 KEPT_PACKAGES = 8
+UNKNOWN = "unknown"  # the defense of a job whose spec is gone, or is one that only an earlier release took
 
 routes = web.RouteTableDef()
 
@@ -47,21 +49,29 @@ async def planned_runs(context: Context, views: Sequence[JobView]) -> list[Plann
     return await asyncio.to_thread(list, map(planned, views))
 
 
+def is_known(planned: Planned) -> bool:
+    return planned.spec.defense.name != UNKNOWN or bool(planned.plugins)
+
+
 def _planned(job_files: JobFiles, job: Job) -> Planned:
     if job.bundle:
         manifest = msgspec.json.decode(job_files.need(job.bundle).read_bytes(), type=Manifest)
         plugins = {file: manifest.files[file] for file in plugin_files(manifest.spec).values()}
         return Planned(folder="", state="", spec=manifest.spec, plugins=plugins)
-    if keeps_package(job) or job_files.blobs.has(job.package):
-        return _unpacked(job_files, job.package)[int(job.id) - int(job.submission)]
-    spec = Spec(workers=job.workers, steps=job.steps, name=job.name, defense=DefenseSpec(name="unknown"))
+    has_package = keeps_package(job) or job_files.blobs.has(job.package)
+    readable = _unpacked(job_files, job.package) if has_package else {}
+    if planned := readable.get(int(job.id) - int(job.submission)):
+        return planned
+    spec = Spec(workers=job.workers, steps=job.steps, name=job.name, defense=DefenseSpec(name=UNKNOWN))
     return Planned(folder="", state="", spec=spec, plugins={})
 
 
 @lru_cache(KEPT_PACKAGES)
-def _unpacked(job_files: JobFiles, package: str) -> list[Planned]:
-    with job_files.blobs.scratch() as base:
-        return [
-            plan(spec_from_dict(each, base), base, "", "")
-            for each in unpack(job_files.need(package), base).specs
-        ]
+def _unpacked(job_files: JobFiles, package: str) -> dict[int, Planned]:
+    """By their places in the submission."""
+    readable = {}
+    with job_files.blobs.scratch() as base, suppress(SpecError):
+        for place, tables in enumerate(unpack(job_files.need(package), base).specs):
+            with suppress(SpecError):
+                readable[place] = plan(spec_from_dict(tables, base), base, "", "")
+    return readable

@@ -28,6 +28,7 @@ from turncoat.server.http.away_keepers import AWAY_KEEPERS, AwayKeepers
 from turncoat.server.http.context import CONTEXT, Context
 from turncoat.server.http.door import IDLE_S, Door, connection_log
 from turncoat.server.http.own_disk import OwnDisk
+from turncoat.server.http.run_folders import hold_folders
 from turncoat.server.http.sessions import Sessions
 from turncoat.server.http.wire import MAX_BODY_BYTES, answer
 from turncoat.spec import PluginError, SpecError
@@ -59,17 +60,21 @@ async def end_requests(app: web.Application) -> None:
 
 @web.middleware
 async def answer_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    def refuse(text: object, status: int) -> web.Response:
+        folder = request.app[CONTEXT].folder
+        return answer({"error": str(text).replace(f"{folder.absolute()}/", f"{folder.name}/")}, status)
+
     try:
         return await handler(request)
     except RequestError as error:
-        return answer({"error": str(error)}, error.status)
+        return refuse(error, error.status)
     except (SpecError, PluginError) as error:
-        return answer({"error": str(error)}, BadRequest.status)
+        return refuse(error, BadRequest.status)
     except Unavailable as error:
         return answer({"error": await request.app[AWAY_KEEPERS].explain(error)}, NotNow.status)
     except (OSError, FormatError) as error:
         problem = "its disk is full" if isinstance(error, OSError) and error.errno in FULL else error
-        return answer({"error": f"machine {request.app[CONTEXT].index}: {problem}"}, NotNow.status)
+        return refuse(f"machine {request.app[CONTEXT].index}: {problem}", NotNow.status)
     except web.HTTPError as error:
         return answer({"error": error.text}, error.status)
 
@@ -103,7 +108,14 @@ def make_app(context: Context, disk_problem: Callable[[], str]) -> web.Applicati
     diskless = [route for module in (jobs, machines, tokens, last_grants) for route in module.routes]
     own_disk = OwnDisk(disk_problem, {route.handler for route in diskless if isinstance(route, web.RouteDef)})
     app = web.Application(
-        middlewares=[keep_track, answer_errors, dashboard.open_reports, check_token, own_disk.guard],
+        middlewares=[
+            keep_track,
+            answer_errors,
+            dashboard.open_reports,
+            check_token,
+            own_disk.guard,
+            hold_folders,
+        ],
         client_max_size=MAX_BODY_BYTES,
     )
     app[UNDER_WAY] = set()

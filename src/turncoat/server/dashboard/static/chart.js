@@ -5,6 +5,7 @@ import { count, el, number, percent, svg } from "./dom.js";
 const [WIDTH, HEIGHT] = [420, 200];
 const [LEFT, RIGHT, TOP, BOTTOM] = [48, WIDTH - 16, 8, HEIGHT - 22];
 const TICKS = 4;
+const COLOURS = 6;
 const LOG_ABOVE = 10; // the ratio of greatest to least value from which a log axis helps
 
 /** From `low`, which is zero unless a metric is negative, to `high`, with ticks at round numbers. */
@@ -37,6 +38,10 @@ function nearest(steps, step) {
   return steps.reduce((best, at, index) => (Math.abs(at - step) < Math.abs(steps[best] - step) ? index : best), 0);
 }
 
+const look = (index) => ({ class: `line${index % COLOURS}${index < COLOURS ? "" : " dashed"}` });
+const sample = (index) =>
+  svg("svg", { class: "sample", viewBox: "0 0 16 4" }, svg("polyline", { points: "0,2 16,2", ...look(index) }));
+
 export function chart({ title, scale, lines, latest }) {
   const curves = Object.values(lines);
   const lastStep = Math.max(...latest.map((figure) => figure.step));
@@ -48,8 +53,8 @@ export function chart({ title, scale, lines, latest }) {
   const worded = (value) => (scale === "share" ? percent(value) : number(value));
   function readLatest() {
     where.textContent = `figures as of step ${count(lastStep)}`;
-    latest.forEach(({ step, value, is_infinite }, index) => {
-      values[index].textContent = (is_infinite ? "∞" : worded(value)) + (step < lastStep ? ` at step ${count(step)}` : "");
+    latest.forEach(({ step, value, infinite }, index) => {
+      values[index].textContent = (infinite || worded(value)) + (step < lastStep ? ` at step ${count(step)}` : "");
     });
   }
   function read(step) {
@@ -78,13 +83,13 @@ export function chart({ title, scale, lines, latest }) {
     curves.map(({ step, mean, low, high }, index) =>
       !step.length ? null : svg(
         "g",
-        { class: `line${index}` },
+        look(index),
         svg("polygon", { points: [...points(step, high), ...points(step, low).reverse()].join(" ") }),
         svg("polyline", { points: points(step, mean).join(" ") }),
         svg("circle", { cx: x.place(step.at(-1)), cy: y.place(mean.at(-1)), r: 2.5 }),
       ),
     ),
   );
-  const keys = Object.keys(lines).map((label, i) => el("span", {}, el("i", { class: `dash line${i}` }), label, values[i]));
+  const keys = Object.keys(lines).map((label, i) => el("span", {}, sample(i), label, values[i]));
   return el("figure", { class: "card" }, el("h3", {}, `${title} `, where), drawing, el("p", { class: "keys" }, keys));
 }

@@ -13,6 +13,7 @@ export const hasEnded = (job) => ENDED_STATES.includes(job.state);
 export function timeLeft(job) {
   if (job.wait_s != null) return `starts in about ${duration(job.wait_s)}`;
   if (job.state !== "running" || !job.steps_per_s) return "";
+  if (job.step >= job.steps) return "scoring its last steps";
   return `about ${duration((job.steps - job.step) / job.steps_per_s)} left`;
 }
 

@@ -49,7 +49,7 @@ async function showProof(path, worker, isVoid) {
 
 function drawJob(path, { job, defense, attacks, seed }) {
   const facts = [
-    `${count(job.workers)} workers${job.machines.length ? ` on machines ${job.machines.join(", ")}` : ""}`,
+    `${count(job.workers)} workers${job.machines.length ? ` on machine${job.machines.length > 1 ? "s" : ""} ${job.machines.join(", ")}` : ""}`,
     defense && `${defense} against ${attacks.join(" + ") || "no attack"}`,
     seed && `seed ${seed}`,
     job.state === "running" && job.steps_per_s && `${number(job.steps_per_s)} steps/s`,
@@ -80,13 +80,13 @@ function ranges(workers) {
 
 function drawResult({ result, convicted }) {
   if (!result) return [];
-  const attacked = result.attackers.length > 0;
+  const [attacked, infinite] = [result.attackers.length > 0, new Map(Object.entries(result.infinite))];
   const last = (name) =>
     result.state === "finished" ? `Final ${name.toLowerCase()}` : `${name} at step ${count(result.steps)}`;
   const figures = [
     (result.accuracy != null || !result.shown_metrics.length) && [last("Test accuracy"), percent(result.accuracy)],
-    ...result.shown_metrics.map(([name, value, isShare]) => [last(`Test ${name}`), (isShare ? percent : number)(value)]),
-    [last("Test loss"), result.loss_is_infinite ? "∞" : number(result.loss)],
+    ...result.shown_metrics.map(([name, value, isShare]) => [last(`Test ${name}`), infinite.get(name) ?? (isShare ? percent : number)(value)]),
+    [last("Test loss"), infinite.get("loss") ?? number(result.loss)],
     result.backdoor_rate != null && [last("Backdoor success"), percent(result.backdoor_rate)],
     ["Honest inputs admitted", percent(result.honest_included)],
     attacked && ["Strikes not caught", `${count(result.uncaught_strikes)} of ${count(result.strikes)}`],
@@ -176,13 +176,13 @@ function drawStalls({ stalls, isStalled }) {
   ];
 }
 
-function drawTimes({ phases, notes, slow }) {
+function drawTimes({ phases, meanings, notes, slow }) {
   if (!phases.length && !slow.length) return [];
   const total = phases.reduce((sum, [, ms]) => sum + ms, 0);
-  const row = ([phase, ms]) => [phase, `${number(ms)} ms`, bar(ms, total)];
+  const row = ([phase, ms]) => [phase, `${number(ms)}\u00a0ms`, bar(ms, total), meanings[phase] ?? ""];
   return [
     el("h2", {}, "Where a step's time goes"),
-    phases.length ? table(["Phase", "Takes", ""], phases.map(row)) : null,
+    phases.length ? table(["Phase", "Takes", "", "What happens"], phases.map(row)) : null,
     ...notes.map(note),
     ...slow.map((line) => el("p", {}, line)),
   ];
@@ -216,11 +216,13 @@ export function runPage(id) {
   ]);
   let job = null;
   let view = null;
+  let planned = null;
   let complete = false;
 
   async function refresh() {
     job = await request(path);
     try {
+      if (job.started == null) settings.show((planned ??= await request(`${path}/settings`)));
       if (complete || job.started == null) return;
       view = await request(`${path}/view`);
       const convicted = view.void ? [] : view.convicted.map(({ worker }) => worker).sort((a, b) => a - b);
