@@ -12,7 +12,9 @@ from tests.service.lasting import ENDLESS, Lasting, lasting_cluster
 from tests.support import eventually
 from turncoat import Client, Run
 from turncoat.ledger.cluster import write_local_cluster
+from turncoat.ledger.errors import ClusterError
 from turncoat.queue.errors import NotNow
+from turncoat.server.node import refuse_others_files
 
 
 @contextmanager
@@ -38,6 +40,14 @@ def test_a_node_refuses_a_folder_with_files_that_it_would_take_for_its_own(tmp_p
     file, mine = write_local_cluster(tmp_path, 1), own_file(tmp_path / name / "notes")
     said = Lasting(tmp_path).turncoat("node", "--cluster", file, "--folder", tmp_path, code=2)
     assert "no node made" in said and mine.exists()
+
+
+@pytest.mark.parametrize("namesake", ["keeper/notes", "machine.json"])
+def test_a_namesake_of_its_marks_does_not_make_a_folder_a_nodes(tmp_path, namesake):
+    own_file(tmp_path / "srv" / namesake)
+    own_file(tmp_path / "srv/etcd/backup.db")
+    with pytest.raises(ClusterError, match="no node made"):
+        refuse_others_files(tmp_path / "srv")
 
 
 @pytest.mark.cluster

@@ -6,6 +6,7 @@ duties load their code side by side, and this module imports little.
 
 import logging
 import os
+import re
 import socket
 import sys
 from contextlib import suppress
@@ -19,6 +20,7 @@ from turncoat.launch.sandboxes import MARKER_FILE
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.quorum.member import check_etcd
+from turncoat.ledger.replication import identity
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.ledger.trust.keys import HTTPS_NAME, TOKEN_VARIABLE
 from turncoat.queue.access import uses_tls
@@ -35,6 +37,7 @@ from turncoat.system.sandbox import what_is_missing
 from turncoat.training.arithmetic import worker_environment
 
 EXIT_REPLACED, EXIT_REMOVED = 2, 4
+MARKER, MAX_MARKER_BYTES = re.compile(rb'\{"format": 1, "machine": \d+}\n|\0*'), 100
 
 log = logging.getLogger(__name__)
 
@@ -49,12 +52,19 @@ def machines_here(cluster: Cluster) -> list[int]:
     return here
 
 
+def _is_marked(folder: Path) -> bool:
+    """A marker is not synced, so a power loss can leave it empty or as zeros."""
+    with suppress(OSError), (folder / MARKER_FILE).open("rb") as file:
+        return bool(MARKER.fullmatch(file.read(MAX_MARKER_BYTES)))
+    return False
+
+
 def refuse_others_files(folder: Path) -> None:
     """A folder that no machine has marked must have nothing under the names that one uses.
 
     One that was wiped under a running node may have what that node has made since.
     """
-    if (folder / MARKER_FILE).exists() or (folder / "keeper").is_dir():
+    if _is_marked(folder) or (folder / identity.FILE).is_file():
         return
     taken = [name for name in ("etcd", "store", "machines") if names_in(folder / name)]
     taken += [name for name in ("runs", "logs") if not all(map(is_of_a_job, folder.glob(f"{name}/*")))]
