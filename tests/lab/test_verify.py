@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.small_runs import forge, simulated, stored_file, verdict
+from turncoat import Run
 from turncoat.bundle import bundle
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import death, run_apart
@@ -45,6 +46,10 @@ def run(original, tmp_path):
 def assert_fails(run, step, words="", steps=(1,)):
     sound, said = verdict(run, steps)
     assert not sound and re.search(f"FAILED: step {step}: .*{words}", said), said
+
+
+def test_steps_may_be_numpys_integers(original):
+    assert Run(original).verify(np.array([1, 2]))
 
 
 def test_a_copy_verifies_with_each_distance_beside_its_bound(run):

@@ -264,8 +264,12 @@ def _answer(module: str, name: str, arguments: list[object]) -> bytes:
 
 
 def _encode(value: object) -> bytes:
-    """Paths travel whole, since a plug-in may change the folder of the process."""
-    return msgspec.msgpack.encode(value, enc_hook=lambda path: os.fsencode(path.absolute()))
+    return msgspec.msgpack.encode(value, enc_hook=_plain)
+
+
+def _plain(value: Any) -> object:
+    """Of a path, or of NumPy's or PyTorch's numbers. A path is whole, since a plug-in may change folders."""
+    return os.fsencode(value.absolute()) if isinstance(value, Path) else value.tolist()
 
 
 def _convert(value: object, kind: Any) -> Any:
