@@ -131,6 +131,7 @@ def recall(node: Node, job: str, record: Path) -> None:
             commits = [step.time for step in _history(node, other.id, asked)[0]]
             jobs[index] = msgspec.structs.replace(other, commits=commits)
     outcome = f"{view['state']}: {view['reason']}" if view["ended"] else ""
-    found = Recall(asked, steps, jobs, node.convicted(job, SLOW_TIMEOUT_S), outcome, view["owner"])
+    times = view["started"], view["ended"] if view["state"] == "cancelled" else None
+    found = Recall(asked, steps, jobs, node.convicted(job, SLOW_TIMEOUT_S), outcome, view["owner"], *times)
     record.mkdir(parents=True, exist_ok=True)
     write_atomically(record / RECALL, msgspec.json.encode(found))

@@ -69,6 +69,8 @@ class Recall(Struct, frozen=True):
     convicted: list[Convicted]
     outcome: str = ""  # the job's state and reason if it had ended, so that no further step was due
     owner: str = ""
+    started: float | None = None
+    cancelled: float | None = None  # until when a step was due
 
 
 class Fault(Struct, frozen=True):
@@ -123,8 +125,8 @@ class Evidence:
     def gaps(self) -> Iterator[tuple[Step, float]]:
         """Each step, with the time at which the next committed or, if one was due, the record ended."""
         steps = self.recall.steps
-        ends = [step.time for step in steps[1:]] + ([] if self.recall.outcome else [self.recall.asked])
-        return zip(steps, ends, strict=False)
+        last = self.recall.cancelled if self.recall.outcome else self.recall.asked
+        return zip(steps, [step.time for step in steps[1:]] + ([last] if last else []), strict=False)
 
     def next_start(self, fault: Fault) -> float:
         """Of the first fault after this one has ended."""

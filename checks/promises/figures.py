@@ -4,10 +4,10 @@ import statistics
 from collections.abc import Iterator
 
 from checks.promises.evidence import Answer, Evidence, Fault, Step
-from checks.promises.returns import Absences, Return
+from checks.promises.returns import RETURN_S, Absences, Return
 
 AFTERMATH_S = 10.0  # a fault's return can cost as much as its start
-GAP_TARGET_S, RETURN_TARGET_S = 1.5, 10.0  # for a fault that is not disabling
+GAP_TARGET_S = 1.5  # for a fault that is not disabling
 REASON_WIDTH = 100
 
 
@@ -81,8 +81,8 @@ def costs(evidence: Evidence) -> Iterator[str]:
     yield (
         f"Of {len(returns)} faults that were not disabling: "
         f"{sum(gap_s > GAP_TARGET_S for gap_s in gaps_s)} gaps over {GAP_TARGET_S:g} s, "
-        f"{sum(back.after_s > RETURN_TARGET_S for back in returns)} returns over {RETURN_TARGET_S:g} s, "
-        f"{sum(not back.seen and back.after_s <= RETURN_TARGET_S for back in returns)} more never seen"
+        f"{sum(back.after_s > RETURN_S for back in returns)} returns over {RETURN_S:g} s, "
+        f"{sum(not back.seen and back.after_s <= RETURN_S for back in returns)} more never seen"
     )
 
 

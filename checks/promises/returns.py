@@ -11,6 +11,7 @@ from pathlib import PurePath
 
 from checks.promises.evidence import Evidence, Fault, Step
 
+RETURN_S = 10.0  # from a fault's end until its workers are back
 MIRRORED_PARTS = 5  # TIME/runs/RUN/adopted/WORKER.log
 UNDER_WAY_STEPS = 2  # may commit with inputs from before a fault
 NOTED_LATE_S = 2.0  # a fault's start may be written down so much after it struck
@@ -54,9 +55,11 @@ class Absences:
         self._evidence, self._moved = evidence, moved_workers(evidence)
         self._left_out = {line.step: line.left_out for line in evidence.metrics if line.left_out is not None}
 
+    def left_out(self, step: Step) -> set[int]:
+        return set(self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.drawn else []))
+
     def away(self, step: Step) -> set[int]:
-        left_out = self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.drawn else [])
-        return {*left_out, *self._moved.get(step.step, ())}
+        return {*self.left_out(step), *self._moved.get(step.step, ())}
 
     def _away_since_the_last(self, fault: Fault, before: list[Step]) -> set[int]:
         """The workers whom an earlier fault's figure is still following, if that one is counted."""

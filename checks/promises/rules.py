@@ -3,21 +3,23 @@
 The recalled history is the reference: whatever a client was told or a worker adopted must be in it.
 """
 
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 
-from checks.promises.evidence import Evidence
+from checks.promises.evidence import Answer, Evidence
 from checks.promises.pauses import pause_after
-from checks.promises.returns import machine_of
+from checks.promises.returns import RETURN_S, Absences, machine_of
 from turncoat.worker.adoptions import Rejoin
 
 PROGRESS_S = 10.0  # the longest wait for a commit while enough machines are there
 RESUME_S = 30.0  # the same after a disabling fault, which may end with every process starting anew
 VISIBLE_S = 5.0  # after this long without a commit, no node may call the job running
+AHEAD_STEPS = 5  # by which a worker's inputs may run ahead of its adoptions
 WANTED_ENDS = ("finished", "cancelled")
 UNWANTED_ENDS = ("failed", "diverged")
-WITHOUT_WORD = ("silent", *WANTED_ENDS)
+MIRROR_S = 10.0  # by which one machine's copies may end before another's
 
 
 def complete(evidence: Evidence) -> Iterator[str]:
@@ -82,6 +84,32 @@ def ordered(evidence: Evidence) -> Iterator[str]:
             last = step
     if len(initial) > 1:
         yield "workers started from different states"
+    yield from _over_all_machines(evidence)
+
+
+def _over_all_machines(evidence: Evidence) -> Iterator[str]:
+    """No worker applies a step on two machines, and its logs go on for as long as its inputs are admitted."""
+    names: dict[int, list[str]] = defaultdict(list)
+    for name, log in evidence.adoptions.items():
+        if log:
+            names[int(PurePath(name).stem)].append(name)
+    ends = {worker: max(evidence.adoptions[name][-1].step for name in own) for worker, own in names.items()}
+    times = {step.step: step.time for step in evidence.recall.steps}
+    mirrored = times.get(statistics.median_low(ends.values() or [0]), 0.0) - MIRROR_S
+    logged = [line for line in evidence.metrics if times.get(line.step, mirrored) < mirrored]
+    for worker, own in names.items():
+        applied_on: dict[int, str | None] = {}
+        for name in own:
+            machine = machine_of(name)
+            for each in evidence.adoptions[name]:
+                if not each.joined and applied_on.setdefault(each.step, machine) != machine:
+                    yield f"worker {worker} applied step {each.step} on two machines"
+        if evidence.participation == 1 and worker not in evidence.attackers:
+            admitted = (
+                line.step for line in logged if line.left_out is not None and worker not in line.left_out
+            )
+            if (last := max(admitted, default=0)) > ends[worker] + AHEAD_STEPS:
+                yield f"worker {worker} sent an input for step {last}, and its logs end at {ends[worker]}"
 
 
 def fair(evidence: Evidence) -> Iterator[str]:
@@ -125,16 +153,53 @@ def live(evidence: Evidence) -> Iterator[str]:
         if job.id in submitted and job.state in UNWANTED_ENDS:
             yield f"small job {job.id} has {job.state}"
     for step, end in evidence.gaps():
-        due = step.time + PROGRESS_S
-        excuses = list(_excuses(evidence))
-        if pause := pause_after(evidence, step, end):
-            yield from pause.breaches
-            excuses += [(time, time, RESUME_S) for time in pause.signs]
-        for start, until, grace_s in sorted(excuses):
-            if start <= due and until >= step.time:
-                due = max(due, until + grace_s)
-        if end > due:
+        pause = pause_after(evidence, step, end)
+        yield from pause.breaches if pause else ()
+        if end > (due := _due(evidence, step.time, pause.signs if pause else [])):
             yield f"no commit for {end - step.time:.1f} s after step {step.step}, {end - due:.1f} s too long"
+    if (started := evidence.recall.started) is not None:
+        for first in evidence.recall.steps[:1]:
+            if first.time > _due(evidence, started, [started]):
+                yield f"the first step came {first.time - started:.1f} s after the job had started"
+    yield from _late_returns(evidence)
+
+
+def _due(evidence: Evidence, since: float, signs: list[float]) -> float:
+    """When the next commit is due. A gap gets each grace once: a further fault only stops the clock."""
+    due, granted_s, stopped_until = since + PROGRESS_S, 0.0, since
+    excuses = [(*each, False) for each in _excuses(evidence)] + [(at, at, RESUME_S, True) for at in signs]
+    for start, until, grace_s, is_sign in sorted(excuses):
+        if start > due or until < since:
+            continue
+        if is_sign:
+            due, granted_s = max(due, until + grace_s), 0.0
+        elif grace_s > granted_s:
+            due, granted_s = max(due, until + grace_s), grace_s
+        else:
+            due += max(0.0, until - max(start, stopped_until))
+        stopped_until = max(stopped_until, until)
+    return due
+
+
+def _late_returns(evidence: Evidence) -> Iterator[str]:
+    """A spare may take a machine's place for good, so one that never returns counts if inputs lack."""
+    absences = Absences(evidence)
+    is_lacking = any(absences.left_out(step) - evidence.attackers for step in evidence.recall.steps[-1:])
+    for fault in evidence.faults:
+        due = fault.end + RETURN_S
+        is_alone = not any(other.start < due and other.end > fault.end for other in evidence.faults)
+        if is_alone and not fault.disabling:
+            back = absences.return_after(fault)
+            if back.after_s > RETURN_S and (back.seen or is_lacking):
+                yield f"workers were still away {back.after_s:.1f} s after this had ended: {fault.text}"
+
+
+def _hides_a_stall(evidence: Evidence, answer: Answer) -> bool:
+    if answer.state == "silent":
+        return not any(
+            each.start <= answer.answered and answer.asked <= each.end + RESUME_S for each in evidence.faults
+        )
+    return answer.state not in WANTED_ENDS and (answer.state == "running" or not answer.reason)
 
 
 def visible(evidence: Evidence) -> Iterator[str]:
@@ -148,8 +213,7 @@ def visible(evidence: Evidence) -> Iterator[str]:
                 for answer in answers
                 if step.time + VISIBLE_S < answer.asked <= answer.answered < end
                 and not any(told.step > step.step for told in answer.steps)
-                and answer.state not in WITHOUT_WORD
-                and (answer.state == "running" or not answer.reason)
+                and _hides_a_stall(evidence, answer)
             ]
             if hiding:
                 waited_s = hiding[-1].asked - step.time

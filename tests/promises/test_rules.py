@@ -81,6 +81,29 @@ def test_a_draw_needs_over_two_thirds_of_its_own_number(drawn, quorum):
         assert any(RULES["Bounded"](evidence)) == (inputs < quorum)
 
 
+def apply_on_two_machines(evidence):
+    for machine in "01":
+        evidence.adoptions[f"workers/{machine}/7/runs/1-a/adopted/0.log"] = [adoption(1, True), adoption(2)]
+
+
+def stop_a_log_early(evidence):
+    later = range(6, 40)
+    evidence.recall.steps.extend(Step(k, f"{k:02x}" * 32, f"{100 + k:02x}" * 32, 6, 40 + k) for k in later)
+    evidence.metrics += [Measured(k, [], None, None, []) for k in later]
+    for name, log in evidence.adoptions.items():
+        log += [] if name == LOG else map(adoption, later)
+
+
+def return_late(evidence):
+    evidence.faults.append(Fault(45.5, 46, "machine 1 is paused"))
+    evidence.recall.steps.extend(Step(k, "", "", 5 + (k > 20), 40 + k) for k in range(6, 23))
+    evidence.away_s = 60
+
+
+def recalled(evidence, **fields):
+    evidence.recall = replace(evidence.recall, **fields)
+
+
 DOCTORINGS = {
     "Complete record": {
         "a worker has no log": lambda e: log_of(e),
@@ -96,6 +119,8 @@ DOCTORINGS = {
     },
     "Ordered": {
         "applied twice": lambda e: log_of(e, adoption(1, True), adoption(2), adoption(2)),
+        "applied on two machines": apply_on_two_machines,
+        "a log that stops early": stop_a_log_early,
         "skipped": lambda e: log_of(e, adoption(1, True), adoption(3)),
         "rejoined in the past": lambda e: log_of(e, adoption(3, True), adoption(2, True)),
         "a repeat that only calls itself a rejoin": lambda e: e.rejoins[REJOINS].remove(Rejoin(2, 0)),
@@ -120,10 +145,14 @@ DOCTORINGS = {
         "too few inputs": commit_too_few,
     },
     "Live": {
-        "a stall without a fault": lambda e: e.faults.clear(),
+        "a stall without a fault": lambda e: (e.faults.clear(), e.answers["client"].pop(1)),
         "a stall for a minority's fault": lambda e: change(e.faults, 0, disabling=False),
         "a slow recovery": lambda e: change(e.faults, 0, end=10),
         "an early end": lambda e: setattr(e, "recall", replace(e.recall, outcome="diverged: overflow")),
+        "a chain of excuses": lambda e: setattr(e, "faults", [Fault(at, at + 1, "", True) for at in (4, 30)]),
+        "a hang until it is cancelled": lambda e: recalled(e, outcome="cancelled: ", cancelled=100),
+        "a slow start": lambda e: recalled(e, started=-40),
+        "a late return": return_late,
         "a small job fails": lambda e: change(e.recall.jobs, 0, state="failed"),
         "a stall that never ends": lambda e: setattr(e, "recall", replace(e.recall, asked=100)),
     },
@@ -163,6 +192,16 @@ def test_an_answer_with_the_next_step_is_after_the_stall_even_if_the_leaders_clo
     assert broken(evidence) == set()
     change(answers, 3, steps=steps[2:3])
     assert broken(evidence) == {"Stalls are visible"}
+
+
+def test_a_node_that_no_fault_has_struck_must_answer_during_a_stall(evidence):
+    evidence.faults.clear()
+    assert broken(evidence) == {"Live", "Stalls are visible"}
+
+
+def test_a_second_fault_stops_the_clock_while_it_lasts(evidence):
+    evidence.faults = [Fault(4, 5, "power loss", True), Fault(20, 30, "another", True)]
+    assert broken(evidence) == set()
 
 
 def test_a_history_with_a_hole_fails(evidence):
