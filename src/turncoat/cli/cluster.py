@@ -60,7 +60,7 @@ def node(
         if machine is not None:
             raise SpecError("--machine", "does not go with --join, which finds the number by itself.")
         refuse_others_files(folder)
-        machine = join_as(known, join, sizes)
+        machine = join_as(known, join, sizes, folder)
     here = machines_here(known)
     if machine is None and len(here) == 1:
         machine = here[0]

@@ -73,6 +73,9 @@ class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def peer_url(self) -> str:
         return f"https://{self.address}:{self.peer_port}"
 
+    def shares_ports_with(self, other: "Machine") -> bool:
+        return other.address == self.address and abs(other.port - self.port) < PORTS_PER_MACHINE
+
     def listen_address(self) -> str:
         """The address in numbers, because etcd binds to no name.
 
@@ -197,14 +200,19 @@ def check_machines(machines: Sequence[Machine], path: Path) -> None:
     if keepers not in KEEPER_COUNTS:
         raise ClusterError(f"{path}: {keepers} machines have `keeper = true`, and 3 or 5 (or just 1) must")
     for index, machine in enumerate(machines):
-        if machine.address == ALL_INTERFACES:
-            raise ClusterError(f"{path}: machine {index} needs the `address` at which the others reach it")
-        for earlier, other in enumerate(machines[:index]):
-            if other.address == machine.address and abs(other.port - machine.port) < PORTS_PER_MACHINE:
-                raise ClusterError(
-                    f"{path}: machines {earlier} and {index} share an address, "
-                    f"so their `port` must differ by at least {PORTS_PER_MACHINE}"
-                )
+        check_next_machine(machines[:index], machine, path)
+
+
+def check_next_machine(machines: Sequence[Machine], machine: Machine, path: Path) -> None:
+    index = len(machines)
+    if machine.address == ALL_INTERFACES:
+        raise ClusterError(f"{path}: machine {index} needs the `address` at which the others reach it")
+    for earlier, other in enumerate(machines):
+        if machine.shares_ports_with(other):
+            raise ClusterError(
+                f"{path}: machines {earlier} and {index} share an address, "
+                f"so their `port` must differ by at least {PORTS_PER_MACHINE}"
+            )
 
 
 def write_machines(path: Path, machines: Sequence[Machine]) -> None:

@@ -4,11 +4,13 @@ The cluster file has the first machines, and no node writes it. What has changed
 etcd, which every node reads with the queue. Jobs name their machines, so no number is ever given to another.
 """
 
+from collections.abc import Callable, Sequence
+
 from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger import etcd
-from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_machines
+from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_next_machine
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Condition, Etcd
 from turncoat.queue.job import FORMAT, Health
@@ -19,12 +21,20 @@ ROSTER = "queue/roster"
 
 class MachineRoster(Struct, frozen=True):
     format: int
-    machines: list[Machine] = []  # all, as of the last that joined
+    machines: list[Machine] = []  # all, up to the last that joined or was removed
     removed: frozenset[int] = frozenset()
 
     def apply(self, cluster: Cluster) -> None:
         cluster.take_in(self.machines)
         cluster.removed[:] = sorted(self.removed)
+
+    def without(self, number: int, known: Sequence[Machine]) -> "MachineRoster":
+        """It lists that machine, whose number thus stays taken if it is deleted from the cluster file."""
+        machines = [*self.machines, *known[len(self.machines) : number + 1]]
+        return replace(self, machines=machines, removed=self.removed | {number})
+
+    def with_restored(self, number: int) -> "MachineRoster":
+        return replace(self, removed=self.removed - {number})
 
 
 def read_roster(store: Etcd) -> tuple[MachineRoster, Condition]:
@@ -34,8 +44,8 @@ def read_roster(store: Etcd) -> tuple[MachineRoster, Condition]:
     return decode(entry, MachineRoster) if entry else MachineRoster(FORMAT), unchanged
 
 
-def join(cluster: Cluster, store: Etcd, machine: Machine) -> int:
-    """The number of the machine at that address and port, which is added if there is none."""
+def join(cluster: Cluster, store: Etcd, machine: Machine, check: Callable[[int], None]) -> int:
+    """The number of the machine at that address and port. A new one is added if its number passes `check`."""
     while True:
         healths = {keeper: store.get(f"{HEALTH}{keeper}") for keeper in cluster.keepers}
         roster, unchanged = read_roster(store)  # second, so that it has every joiner that they count
@@ -48,7 +58,13 @@ def join(cluster: Cluster, store: Etcd, machine: Machine) -> int:
                 raise ClusterError(f"{cluster.path} is out of date. Copy that of machine {keeper}")
         if len(cluster.machines) >= MAX_MACHINES:
             raise ClusterError(f"a cluster has at most {MAX_MACHINES} machines, with those that were removed")
-        check_machines(machines := [*cluster.machines, replace(machine, joined=True)], cluster.path)
+        if (number := len(cluster.machines)) in roster.removed:  # 0.6.0 did not list it
+            raise ClusterError(
+                f"{cluster.path} lacks machine {number}, which was removed. Put its table back"
+            )
+        check_next_machine(cluster.machines, machine, cluster.path)
+        check(number)
+        machines = [*cluster.machines, replace(machine, joined=True)]
         store.txn(
             [unchanged], [etcd.put(ROSTER, encode(replace(roster, machines=machines)))], repeatable=True
         )

@@ -226,11 +226,10 @@ class QueueTable:
         running = [job for job in self.kept.started if job.phase == "running"]
         return [job.id for job in running if machine in (*job.placed(count), *job.leaving)]
 
-    def set_removed(self, machine: int, is_removed: bool, by: Grant | None) -> None:
+    def change_roster(self, change: Callable[[MachineRoster], MachineRoster], by: Grant | None) -> None:
         while True:
             roster, unchanged = read_roster(self._etcd)
-            removed = roster.removed | {machine} if is_removed else roster.removed - {machine}
-            if self._write([unchanged], [etcd.put(ROSTER, encode(replace(roster, removed=removed)))], by):
+            if self._write([unchanged], [etcd.put(ROSTER, encode(change(roster)))], by):
                 return
 
     def receipt(self, owner: str, key: str) -> Receipt | None:

@@ -4,19 +4,23 @@ import socket
 import sys
 import time
 from contextlib import closing
+from functools import partial
+from pathlib import Path
 
 from turncoat.ledger.cluster import Cluster, Machine
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.queue.access import is_loopback, uses_tls
 from turncoat.queue.roster import join
 from turncoat.spec import SpecError, build
+from turncoat.system.files import lock_folder, make_folder
 from turncoat.system.room import usable_cores
 
 RETRY_S = 0.2
 
 
-def join_as(cluster: Cluster, where: str, sizes: dict[str, float]) -> int:
+def join_as(cluster: Cluster, where: str, sizes: dict[str, float], folder: Path) -> int:
     """Waits for the keepers. `sizes` are those keys of the cluster file that were given as flags."""
     address, colon, port = where.partition(":")
     given = {"address": address} | ({"port": int(port) if port.isdecimal() else port} if colon else {})
@@ -34,7 +38,7 @@ def join_as(cluster: Cluster, where: str, sizes: dict[str, float]) -> int:
     with closing(Etcd(cluster)) as store:
         while True:
             try:
-                number = join(cluster, store, machine)
+                number = join(cluster, store, machine, partial(_try_disk, cluster, store, folder))
                 break
             except Unavailable as error:
                 if not has_said:
@@ -45,3 +49,11 @@ def join_as(cluster: Cluster, where: str, sizes: dict[str, float]) -> int:
         if (known := getattr(cluster.machines[number], key) or 0) != size:
             raise SpecError(f"--{key}", f"machine {number} has {known:g}, which cannot change.")
     return number
+
+
+def _try_disk(cluster: Cluster, store: Etcd, folder: Path, number: int) -> None:
+    """Whatever would refuse the node must do so before the cluster has the machine."""
+    owner = DiskOwner(cluster, number, folder)
+    make_folder(folder)
+    with lock_folder(folder):
+        owner.confirm(store)

@@ -12,6 +12,7 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -38,6 +39,7 @@ from turncoat.process.supervised import Supervised
 from turncoat.queue.access import admin_token, is_loopback, url_of
 from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.job import NODE_FOLDER, MachineView
+from turncoat.queue.roster import read_roster
 from turncoat.queue.scheduling.retention import keep_for
 from turncoat.results.files import BUNDLE
 from turncoat.server.node import EXIT_REMOVED
@@ -55,6 +57,7 @@ READY_S = 120.0
 NODE_GRACE_S = 45.0
 LOCK_S = 2.0  # another command may hold the lock for a moment, to see whether it is free
 POLL_S = 0.1
+ROSTER_EVERY_S = 1.0
 
 
 def up(folder: Path, machines: int | None = None, keep_days: float | None = None) -> str:
@@ -154,13 +157,25 @@ def down(folder: Path) -> bool:
     return True
 
 
+def _stays_removed(cluster: Cluster, machine: int, stop: threading.Event, code: int) -> bool:
+    """If its node has exited as removed, this waits until the machine is restored or the cluster stops."""
+    if code != EXIT_REMOVED:
+        return False
+    with closing(Etcd(cluster)) as store:
+        while not stop.wait(ROSTER_EVERY_S):
+            with suppress(Unavailable):
+                if machine not in read_roster(store)[0].removed:
+                    return False
+    return True
+
+
 def supervise(folder: Path) -> None:
     stop = threading.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: stop.set())
     write_atomically(folder / PID_FILE, f"{os.getpid()}\n".encode(), durable=False)
-    nodes = {}
-    for index in range(len(load_cluster(folder / FILE_NAME).machines)):
+    nodes, cluster = {}, load_cluster(folder / FILE_NAME)
+    for index in range(len(cluster.machines)):
         disk = disk_of(folder / FILE_NAME, index)
         flags = [
             f"--cluster={folder / FILE_NAME}",
@@ -168,9 +183,8 @@ def supervise(folder: Path) -> None:
             f"--folder={disk}",
         ]
         command = [*module_command("turncoat"), "node", *flags]
-        nodes[disk] = Supervised(
-            command, folder / f"node{index}.log", exited=lambda code: code == EXIT_REMOVED
-        )
+        stays_removed = partial(_stays_removed, cluster, index, stop)
+        nodes[disk] = Supervised(command, folder / f"node{index}.log", exited=stays_removed)
         nodes[disk].start()
     listed = None
     while not all(node.done for node in nodes.values()):

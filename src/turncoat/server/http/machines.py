@@ -14,10 +14,11 @@ from prometheus_client import CollectorRegistry, Gauge, generate_latest
 from prometheus_client.exposition import CONTENT_TYPE_LATEST
 
 from turncoat.protocol.lead import Part
-from turncoat.queue.errors import BadRequest, Forbidden, NotFound, WrongState
+from turncoat.queue.errors import Forbidden, WrongState
 from turncoat.queue.files.peers import Peers, Silent
 from turncoat.queue.job import JobState, MachineView
 from turncoat.queue.policy.outlook import view_machines
+from turncoat.queue.removals import remove_machine, restore_machine
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer
 
@@ -94,14 +95,8 @@ async def remove_or_restore(request: web.Request) -> web.StreamResponse:
     context, machine = request.app[CONTEXT], int(request.match_info["machine"])
     if not request[CALLER].admin:
         raise Forbidden("only an administrator can remove or restore a machine")
-    if machine >= len(context.cluster.machines):
-        raise NotFound(f"there is no machine {machine}")
-    if (removes := request.method == "PUT") and machine in context.cluster.keepers:
-        raise BadRequest(
-            f"machine {machine} is a keeper, and the number of keepers is fixed. "
-            "`turncoat replace-keeper` gives its place to another machine"
-        )
-    await asyncio.to_thread(context.table.set_removed, machine, removes, request[GRANT])
+    change = remove_machine if (removes := request.method == "PUT") else restore_machine
+    await asyncio.to_thread(change, context.cluster, context.table, machine, request[GRANT])
     return await watch_removal(request) if removes else answer({})
 
 
