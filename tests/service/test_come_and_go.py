@@ -4,6 +4,7 @@ import signal
 import subprocess
 from contextlib import ExitStack, closing, suppress
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -17,6 +18,7 @@ from turncoat import Run
 from turncoat.ledger.cluster import FIXED_PORTS, load_cluster, port_claim, reserve_ports, write_local_cluster
 from turncoat.queue.errors import Forbidden
 from turncoat.queue.job import Pace
+from turncoat.queue.machine.hosts import Hosts
 from turncoat.queue.policy.outlook import Outlook
 from turncoat.queue.policy.pool import Resources
 from turncoat.queue.scheduling.scheduler import Scheduler
@@ -76,6 +78,27 @@ def test_no_job_starts_or_resumes_with_a_place_for_a_removed_machine(without_3, 
 def test_a_leaving_host_stays_until_its_copies_are_outdated_or_it_dies(without_3, step, is_up, goes):
     job = replace(RUNNING, machines=(0, 1), leaving=(3,), left_at=200)
     assert changes_to(job, without_3, is_up, step) == [{"leaving": ()}] * goes
+
+
+def test_hosts_restart_when_a_jobs_last_machine_begins_to_leave(without_3, tmp_path):
+    jobs = [replace(RUNNING, machines=(0, 1, 2, 3))]
+    machine = Mock(index=0, folder=tmp_path)
+    machine.host_state = lambda _: "running" if machine.start_host.called else "absent"
+    hosts = Hosts(without_3, Mock(live_jobs=lambda: jobs), machine, Mock(folder_of=lambda _: tmp_path))
+    hosts.tick(), hosts.tick()
+    assert machine.start_host.called and not machine.stop_host.called
+    jobs[0] = replace(RUNNING, machines=(0, 1, 2), leaving=(3,))
+    hosts.tick()
+    machine.stop_host.assert_called_once_with(RUNNING.run)
+
+
+@pytest.mark.cluster
+def test_a_cluster_of_up_starts_a_restored_machine_again(tmp_path):
+    with lasting_cluster(tmp_path, "--machines", "2") as lab:
+        lab.admin.remove_machine(1)
+        eventually(lambda: "has been removed" in (lab.out / "node1.log").read_text())
+        lab.admin.restore_machine(1)
+        eventually(lambda: [each.up for each in lab.admin.machines()] == [True, True])
 
 
 @pytest.mark.cluster

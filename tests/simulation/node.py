@@ -22,7 +22,7 @@ from turncoat.host.services import Services
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
-from turncoat.protocol.placement import place_workers, working_machines
+from turncoat.protocol.placement import linked_machines, place_workers
 from turncoat.protocol.ports import Readings
 from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
@@ -37,7 +37,7 @@ class Node:
         self._world, self.machine, self.inputs = world, machine, inputs
         scenario, random = world.scenario, world.random
         self.process = Process(world.clock, random)
-        peers = [other for other in working_machines(scenario.setting) if other != machine]
+        peers = [other for other in linked_machines(scenario.setting) if other != machine]
         self.links = {peer: [Lane(world, self, peer, kind) for kind in (CONTROL, BULK)] for peer in peers}
         self._host_workers = host_workers = Workers(world, self)
         self._ledger_calls = ledger_calls = LedgerCalls(world, self)

@@ -80,7 +80,13 @@ from turncoat.protocol.messages import (
     Vitals,
 )
 from turncoat.protocol.model_turns import LEAST_MACHINES, shifts_for
-from turncoat.protocol.placement import most_stripes, place_workers, working_machines
+from turncoat.protocol.placement import (
+    leavers_of,
+    linked_machines,
+    most_stripes,
+    place_workers,
+    working_machines,
+)
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Conviction, Standing
 from turncoat.protocol.statements import Signed, Statement
@@ -197,6 +203,8 @@ class RealPorts:
         services = Services(manifest, self._lab, self._arena, self.inputs, self.host_workers, self._inbox)
         # A host that has yet to hear of the run's move to other machines must not reach those that have.
         placed = f"{manifest.run} on {list(machines)}"
+        if leavers := leavers_of(setting):
+            placed += f", as {leavers} leave"
         self._mesh = Mesh(cluster, placed, self._machine, self._peers(setting))
         self.take_segments = self._mesh.take_segments
         self.unacknowledged_s = self._mesh.unacknowledged_s
@@ -316,7 +324,7 @@ class RealPorts:
         self.host_workers.on_tick(gap_s)
 
     def _peers(self, setting: Setting) -> list[int]:
-        return [machine for machine in working_machines(setting) if machine != self._machine]
+        return [machine for machine in linked_machines(setting) if machine != self._machine]
 
     def _directory(self) -> Directory:
         """Of the hosts that are heard, and worth asking for copies. Not for the loop's thread."""

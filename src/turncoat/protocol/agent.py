@@ -36,7 +36,7 @@ from turncoat.protocol.messages import (
     Vitals,
 )
 from turncoat.protocol.pinging import FEW, Pinging
-from turncoat.protocol.placement import working_machines
+from turncoat.protocol.placement import linked_machines, working_machines
 from turncoat.protocol.ports import Ports, Setting
 from turncoat.protocol.seal_relay import SealRelay
 from turncoat.protocol.succession import Succession, has_proposal
@@ -52,15 +52,15 @@ class Agent:
     def __init__(self, setting: Setting, timing: Timing, ports: Ports, machine: int, boot: int) -> None:
         self._setting, self._timing, self._ports = setting, timing, ports
         self._machine, self._boot = machine, boot
-        self._machines = working_machines(setting)
-        self._peers = set(self._machines) - {machine}
+        self._machines, linked = working_machines(setting), linked_machines(setting)
+        self._peers = set(linked) - {machine}
         self.host = Host(setting, ports, machine, boot)
         self._relay = SealRelay(setting, ports, self.host)
         self.leader: Leader | None = None
         self._succession: Succession | None = None  # between an election and its `leader`
         self.is_fetching_parents = False  # of its workers, who run elsewhere meanwhile
         self.lead: Lead | None = None  # the latest read of etcd
-        self._contacts = Contacts(machine, self._machines, timing)
+        self._contacts = Contacts(machine, linked, timing)
         self._monitor = Monitor(timing, ports, machine, self._machines)
         self._epoch = 0  # the highest seen anywhere
         self._placement: list[int] = []  # in the latest attempt, with or without this host
@@ -72,7 +72,7 @@ class Agent:
 
         now = ports.now()
         self._started_at = self._ticked_at = self._changed_at = self._read_at = self._holdoff_until = now
-        self._pinging = Pinging(machine, self._machines, timing, now)
+        self._pinging = Pinging(machine, linked, timing, now)
         self._has_link_news = False
         self.wants_read = True  # of etcd; another thread asks
         self._unwanted_at = now  # the next read begins later than this
@@ -135,7 +135,8 @@ class Agent:
         if (lead := self.lead) and lead.leader is not None and self._contacts.is_lost(lead.leader, now):
             self._take_over(lead, now)
         self.host.on_tick()
-        self._monitor.on_tick(gap_s, self.lead, self._contacts.hears, self.host.begin is not None)
+        if self._machine in self._machines:
+            self._monitor.on_tick(gap_s, self.lead, self._contacts.hears, self.host.begin is not None)
         if self._succession and self._succession.is_overdue:
             self._lead_from(self._succession.seen)
         elif self.leader:

@@ -120,7 +120,8 @@ class Membership:
     def on_tick(self, now: float) -> None:
         if self._outages.is_due(now):
             for flapping in self._outages.look(self.members, self._benched, now):
-                self.relief.on_flapping(*flapping, now)
+                if flapping.machine in working_machines(self._setting):
+                    self.relief.on_flapping(*flapping, now)
 
     def on_vitals(self, machine: int, vitals: Vitals, committed_at: float) -> None:
         now, step_s = self._ports.now(), self._step_s()
@@ -165,7 +166,7 @@ class Membership:
         """Where a replay is quick, steps do not go on without the workers of a machine that is down."""
         contacts, now = self._contacts, self._ports.now()
         placement = self.begin.placement if self.begin else self._placement or place_workers(self._setting)
-        goes_on = sum(machine not in absent for machine in placement) >= quorum(len(placement))
+        goes_on = sum(machine not in absent for machine in placement) >= quorum(self._setting.spec.drawn)
         down = {m for m in absent if not (contacts.hears(m, now) and contacts.pings[m].ready)}
         return set(absent).difference(placement) | (down if goes_on else set())
 

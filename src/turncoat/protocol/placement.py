@@ -26,6 +26,16 @@ def working_machines(setting: Setting) -> Sequence[int]:
     return (setting.machines or range(len(setting.capacities)))[: setting.stripes]
 
 
+def linked_machines(setting: Setting) -> Sequence[int]:
+    """Those, and any that are leaving. One without a stripe still hands over its parents and copies."""
+    return list(dict.fromkeys([*working_machines(setting), *leavers_of(setting)]))
+
+
+def leavers_of(setting: Setting) -> list[int]:
+    """Those whose hosts still run."""
+    return [machine for machine in setting.machines if machine in setting.leaving]
+
+
 def place_workers(
     setting: Setting, members: Sequence[int] = (), gone: Collection[int] = (), before: Sequence[int] = ()
 ) -> list[int]:

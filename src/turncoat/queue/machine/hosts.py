@@ -16,6 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
@@ -43,6 +44,13 @@ RETRY_S = 0.5
 MAX_PROBLEM_LENGTH = 1000
 
 
+class Placement(NamedTuple):
+    """What the scheduler writes in one change, and all of a job's hosts must agree on."""
+
+    machines: tuple[int, ...] = ()  # with the leavers last
+    leaving: tuple[int, ...] = ()
+
+
 class Hosts:
     def __init__(self, cluster: Cluster, table: QueueTable, machine: Machine, job_files: JobFiles) -> None:
         self._cluster = cluster
@@ -52,7 +60,7 @@ class Hosts:
         self._pool = ThreadPoolExecutor(CHORES, thread_name_prefix="hosts")
         self._chores: dict[str, Future[None]] = {}  # by run
         self._ids: dict[str, str] = {}  # run: job, of each host that was started and not yet retired
-        self._placed: dict[str, tuple[int, ...]] = {}  # by run, the machines that its host was started with
+        self._placed: dict[str, Placement] = {}  # by run, what its host was started with
         self._ended_at: dict[str, float] = {}
         self._starting = threading.Lock()
         self._failures, self._tending = JobFailures(), f"hosting it on machine {machine.index}"
@@ -61,7 +69,9 @@ class Hosts:
     def tick(self) -> None:
         self._chores = {run: chore for run, chore in self._chores.items() if not chore.done()}
         jobs = {job.run: job for job in self._table.live_jobs() if job.bundle and not job.outcome}
-        for run in [run for run, job in jobs.items() if self._machine.index not in self._machines_of(job)]:
+        for run in [
+            run for run, job in jobs.items() if self._machine.index not in self._placement(job).machines
+        ]:
             with self._failures.noted(jobs.pop(run).id, self._tending):
                 self._machine.stop_host(run, 0.0)
         self.problems = {run: problem for run, problem in self.problems.copy().items() if run in jobs}
@@ -116,11 +126,11 @@ class Hosts:
                 shutil.rmtree(folder, ignore_errors=True)
 
     def _tend(self, job: Job) -> None:
-        run, machines = job.run, self._machines_of(job)
-        moved = self._machine.host_state(run) == "running" and self._placed[run] != machines
+        run, placement = job.run, self._placement(job)
+        moved = self._machine.host_state(run) == "running" and self._placed[run] != placement
         if job.phase != "running" or moved:
             self._machine.stop_host(run)
-        elif (last := max(machines)) >= len(self._cluster.machines):
+        elif (last := max(placement.machines)) >= len(self._cluster.machines):
             self.problems[run] = f"the cluster file of machine {self._machine.index} lacks machine {last}"
         elif not self._job_files.holds(job):
             self._do(run, partial(self._get_files, job))
@@ -133,21 +143,22 @@ class Hosts:
         if self._table.jobs.get(job.id) == job:
             self._start(job)
 
-    def _machines_of(self, job: Job) -> tuple[int, ...]:
+    def _placement(self, job: Job) -> Placement:
         """Also any that this node's cluster file lacks, since all of a job's hosts must count alike."""
         machines = job.machines or job.placed(len(self._cluster.machines))
-        return (*machines, *job.leaving)
+        return Placement((*machines, *job.leaving), job.leaving)
 
     def _start(self, job: Job) -> None:
         """A host gets the cores that it could use while it computes, which is more than its job's share."""
         with self._starting:
             if self._machine.host_state(job.run) in ("absent", "stopped"):
-                machines, listed = self._machines_of(job), self._cluster.machines
+                placement, before = self._placement(job), self._placed.get(job.run, Placement())
+                machines, listed = placement.machines, self._cluster.machines
                 wanted = job.need.cores * job.step_s / SHORTEST_STEP_S
                 share = min(1.0, wanted / sum(listed[machine].cores for machine in machines))
                 cores = math.ceil(share * listed[self._machine.index].cores)
-                left = set(self._placed.get(job.run, ())).intersection(self._cluster.removed) - {*machines}
-                self._ids[job.run], self._placed[job.run] = job.id, machines
+                left = set(before.machines).intersection(self._cluster.removed) - {*machines}
+                self._ids[job.run], self._placed[job.run] = job.id, placement
                 bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._check_files, job)
                 self.problems.pop(job.run, None)
                 self._machine.start_host(
