@@ -2,10 +2,11 @@
 
 import math
 from collections import defaultdict
-from itertools import chain
+from itertools import chain, pairwise
 
 import pytest
 
+from tests.simulation.faults import Fault, Faults
 from tests.simulation.scenario import PARTIAL_SEEDS, Scenario, make_scenario
 from tests.simulation.workers import Liar, Workers
 from tests.simulation.world import simulate
@@ -95,3 +96,28 @@ def test_a_top_up_is_taken_back_if_the_first_draw_was_only_slow():
         patch.setattr(Workers, "ask", slowly)
         world = simulate(slow, listen)
     assert max(topped_up) and [len(record.drawn) for record in world.records] == [DRAWN] * STEPS
+
+
+@pytest.mark.parametrize(("workers", "drawn"), [(100, 4), (250, 5)])
+def test_a_line_of_silent_workers_holds_its_step_for_only_a_few_waits(workers, drawn):
+    spec, commits = Spec(workers=workers, steps=6, worker=WorkerSpec(participation=drawn / workers)), []
+    silent = line(spec, 5)[2 * drawn // 3 :][: workers // 4]
+    liars, setting = (
+        dict.fromkeys(silent, Liar(("silent",), 5, 1.0)),
+        Setting(spec, workers, [1] * 4, [0, 1, 2]),
+    )
+    world = simulate(
+        Scenario(0, setting, Timing(), liars, [], Timing.tick_s, 0.01, 0.002, 0.002),
+        lambda time, _, details: details[0] == "commits step" and commits.append(time),
+    )
+    assert world.records[4].left_out == sorted(silent) and len(world.records[4].entries) == 2 * drawn // 3 + 1
+    assert max(after - before for before, after in pairwise(commits)) < 10
+
+
+def test_a_leader_whose_draws_have_their_quorum_outlasts_a_cut_link(monkeypatch):
+    spec = Spec(workers=WORKERS, steps=150, worker=WorkerSpec(participation=DRAWN / WORKERS))
+    liars = dict.fromkeys(range(0, 39, 3), Liar(("false_input",), 1, 1.0))
+    monkeypatch.setattr(Faults, "_other", lambda *_: 3)
+    setting, cut = Setting(spec, WORKERS, [1] * 4, [0, 1, 2]), Fault("cut_link", 40, "commit", 0, 10, 2)
+    world = simulate(Scenario(0, setting, Timing(), liars, [cut], Timing.tick_s, 0.03, 0.002, 0.002))
+    assert len(world.versions[40].standing.convicted) > 8 and world.ledger.lead.epoch == 1

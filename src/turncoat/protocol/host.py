@@ -91,14 +91,15 @@ class Host:
         return (round_ := self._round_on(step)) is not None and round_.version.record_hash == record_hash
 
     def has_enough_workers(self, begin: Begin) -> bool:
-        """Whether the members of an attempt run enough workers for a seal."""
+        """Whether the members of an attempt run enough workers for a seal, and at least half of all."""
         machines = {member.machine for member in begin.members}
         expelled = self.version.standing.expelled(self._spec) if self.version else set()
         away = set(begin.placement) - machines
         absent = {w for w, machine in enumerate(begin.placement) if machine in away} if away else set()
         if self._spec.exchange.late == "wait":
             return absent <= expelled
-        return len(begin.placement) - len(absent | expelled) >= quorum(self._spec.workers)
+        workers = len(begin.placement)
+        return workers - len(absent | expelled) >= quorum(self._spec.drawn) and 2 * len(absent) <= workers
 
     def on_tick(self) -> None:
         self._report()

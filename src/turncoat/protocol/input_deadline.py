@@ -43,7 +43,11 @@ _counts_of = attrgetter(*_Counts._fields)
 
 
 class InputDeadline:
-    def __init__(self, spec: Spec, timing: Timing, members: int, now: float) -> None:
+    def __init__(
+        self, spec: Spec, timing: Timing, members: int, now: float, has_waited: bool = False
+    ) -> None:
+        """If the attempt before `has_waited` for the same workers, a quorum is enough."""
+        self._has_waited = has_waited
         self._spec = spec
         self._timing = timing
         self._members = members
@@ -170,13 +174,15 @@ class InputDeadline:
         if self._spec.exchange.late == "wait":
             over = self._all_are_in(barred)
         else:
-            over = now >= self._deadline or self._awaited_are_in(now)
+            is_due = now >= self._deadline or (self._has_waited and not self.previewing)
+            over = is_due or self._awaited_are_in(now)
         return over and self.count(barred) + self.held >= quorum(self._spec.drawn)
 
     def shortfall(self, barred: Collection[int], now: float, usual_s: float | None) -> int:
         """How many more workers to draw now. `usual_s` is what a quorum usually takes, if that is known.
 
         Without a quorum there is no deadline, so the silent get a multiple of what the others have needed.
+        After each such wait the top-up doubles, so that a line of silent workers takes few of them.
         """
         if not self.opened or self.with_lab or self.at_work:
             return 0
@@ -184,12 +190,14 @@ class InputDeadline:
         lacking = max(0, quorum(spec.drawn) - self.count(barred) - self.held)
         if spec.exchange.late == "wait":
             return lacking if self._all_are_in(barred) else 0
-        took_s, floor_s = max(usual_s or 0, self._heard_at - self._first_opened_at), self._floor_s
+        added = max(0, spec.workers - len(barred) - spec.drawn)
+        load = 1 + added / spec.drawn  # those who top up take cores too
+        took_s = max(load * (usual_s or 0), self._heard_at - self._first_opened_at)
+        floor_s = timing.floor_s if added else self._floor_s
         if usual_s is None:
-            floor_s = timing.cold_floor_s if self.entries else timing.first_step_s
-        load = max(1, (spec.workers - len(barred)) / spec.drawn)  # those who top up take cores too
-        if now >= self._last_opened_at + load * max(floor_s, timing.deadline_factor * took_s):
-            return lacking
+            floor_s = timing.cold_floor_s if self.entries else load * timing.first_step_s
+        if lacking and now >= self._last_opened_at + max(floor_s, timing.deadline_factor * took_s):
+            return max(lacking, added)
         return max(0, lacking - self._sums.pending - self.recovering)
 
     def _all_are_in(self, barred: Collection[int]) -> bool:

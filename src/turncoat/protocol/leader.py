@@ -46,7 +46,7 @@ from turncoat.protocol.messages import (
     ToLeader,
     Vitals,
 )
-from turncoat.protocol.participation import undrawn
+from turncoat.protocol.participation import least_top_up
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import admitted, quorum, stores_snapshot
 from turncoat.protocol.seal_relay import SealSender
@@ -95,6 +95,8 @@ class Leader:
         self._convicted_in = -1  # the last step that convicted somebody
         self._found: list[Found] = []
         self._examined = False
+        self._cut_back: int | None = None  # the step whose top-up this attempt has made smaller
+        self._has_waited = False  # for all its workers, before that
 
         now = ports.now()
         self._progress_at = self._ticket_at = self._proposed_at = self._acked_at = now
@@ -165,6 +167,7 @@ class Leader:
     def _start(self, boots: Mapping[int, int], topped_up: int | None = None) -> None:
         self._leader_seal, self._gatherings, self._examined = None, {}, False
         self._early.clear()
+        self._cut_back = None
         if self._proposals:
             self._case, self._proposals, self._end_after_proposals = self._proposals[0].case, deque(), None
         if self._case and topped_up is not None:
@@ -273,7 +276,11 @@ class Leader:
         assert self._begin
         now, key = self._ports.now(), (arrived.step, arrived.basis)
         if key not in self._gatherings:
-            self._gatherings[key] = InputDeadline(self._spec, self._timing, len(self._begin.members), now)
+            members, has_waited = (
+                len(self._begin.members),
+                self._has_waited and arrived.step == self._cut_back,
+            )
+            self._gatherings[key] = InputDeadline(self._spec, self._timing, members, now, has_waited)
         self._gatherings[key].on_arrived(machine, arrived, now)
         if arrived.recovering:
             self._membership.moves.on_recovering(now)
@@ -440,19 +447,25 @@ class Leader:
         return self._first_seal(case, input_deadline)
 
     def _redraw(self, case: Case, input_deadline: InputDeadline) -> bool:
-        """Top the draw up if it lacks its quorum, and take that back if the first draw gets one after all.
+        """Top the draw up if it lacks its quorum, and take back what then proves to be more than enough.
 
         Either is a new attempt, so that an attack previews just the inputs that are sealed.
         """
         if not self._spec.is_partial:
             return False
         usual_s = median_high(self._quorums_s) if self._quorums_s else None
-        lacking = input_deadline.shortfall(case.barred, self._ports.now(), usual_s)
+        lacking = input_deadline.shortfall(case.barred, now := self._ports.now(), usual_s)
         topped_up = case.topped_up + min(lacking, len(case.undrawn))
         if case.topped_up and not input_deadline.previewing:
-            others = case.expelled | undrawn(self._spec, case.step, case.standing.expelled(self._spec))
-            if input_deadline.count(others) >= quorum(self._spec.drawn):
+            usable = {entry.worker for entry in input_deadline.admissible(case.barred)}
+            needed = least_top_up(self._spec, case.step, case.standing.expelled(self._spec), usable)
+            may_cut = self._cut_back != case.step  # once, or inputs that trickle in could hold the step
+            if needed == 0:
                 topped_up = 0
+            elif needed and needed < case.topped_up and may_cut and input_deadline.closed(case.barred, now):
+                self._start(self._membership.able(admit=True), needed)
+                self._cut_back, self._has_waited = case.step, not input_deadline.held
+                return True
         if topped_up == case.topped_up:
             return False
         self._start(self._membership.able(admit=True), topped_up)

@@ -11,6 +11,7 @@ from functools import lru_cache
 from itertools import islice
 
 from turncoat.protocol.draw import shuffled
+from turncoat.protocol.record import quorum
 from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import derive
 
@@ -31,3 +32,11 @@ def undrawn(spec: Spec, step: int, expelled: Collection[int], topped_up: int = 0
         return set()
     waiting = (worker for worker in line(spec, step) if worker not in expelled)
     return set(islice(waiting, spec.drawn + topped_up, None))
+
+
+def least_top_up(spec: Spec, step: int, expelled: Collection[int], usable: Collection[int]) -> int | None:
+    """That which draws a quorum of the `usable`, if they are one."""
+    waiting = (worker for worker in line(spec, step) if worker not in expelled)
+    places = (place for place, worker in enumerate(waiting, start=1) if worker in usable)
+    last = next(islice(places, quorum(spec.drawn) - 1, None), None)
+    return None if last is None else max(0, last - spec.drawn)
