@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import psutil
+import pytest
 
 from tests.support import alive, eventually
 
@@ -63,6 +64,35 @@ psutil.Process(lost.pid).parent().kill()
 print(lost.wait(), start("sys.exit(7)").wait())
 """
     assert launch(program).communicate()[0] == "-9 7\n"
+
+
+def test_a_fork_gets_an_environment_that_fits_in_no_packet():
+    program = """
+large = {f"V{number}": "x" * 100 for number in range(9000)}
+print(start("sys.exit(len(os.environ['V8999']))", env=large).wait())
+"""
+    assert launch(program).communicate()[0] == "100\n"
+
+
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_a_paused_starter_is_woken_by_whoever_waits_for_it(is_forked):
+    program = """
+import psutil, signal
+from turncoat.system.processes.programs import start_program
+first = start_program([sys.executable, "-P", "-c", "import time; time.sleep(600)"])
+(starter := psutil.Process(first.pid).parent()).suspend()
+second = start_program([sys.executable, "-P", "-c", "raise SystemExit(7)"]).wait()
+starter.suspend()
+first.send_signal(signal.SIGTERM)
+first.await_exit()
+print(first.wait(), second)
+"""
+    command = (
+        sys.executable,
+        "-c",
+        PRELUDE + (f"start({program!r}, leads=True).wait()" if is_forked else program),
+    )
+    assert subprocess.check_output(command, timeout=120) == b"-15 7\n"
 
 
 def test_a_fork_whose_own_starter_is_killed_can_still_start_programs():

@@ -12,7 +12,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -28,7 +28,7 @@ T = TypeVar("T")
 
 TITLE_BYTES = 2048  # of a command, that `ps` can show
 RESTART_S = 0.2
-PAUSE_S = 2.0  # after which a starter that can be replaced is killed
+PAUSE_S = 2.0  # after which a starter is woken, or killed if it can be replaced
 UNPINNED = "TURNCOAT_UNPINNED_NUMPY"  # in the environment of a process that a starter's NumPy would not suit
 PRINTS_ANYTHING = {"PYTHONIOENCODING": "utf-8:backslashreplace"}
 
@@ -47,10 +47,28 @@ def call_command(function: Callable[..., object], *literals: object) -> list[str
     return [sys.executable, "-P", "-c", f"from {function.__module__} import {name}; {name}(*{literals!a})"]
 
 
+class _Starter(NamedTuple):
+    requests: socket.socket
+    replaceable: int  # its pid, if it may be killed
+
+    @property
+    def pid(self) -> int:
+        return self.replaceable or starters.pids.get(self.requests, 0)
+
+    def is_paused(self) -> bool:
+        return bool(self.pid) and is_paused(self.pid)
+
+    def end_pause(self) -> None:
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(self.pid, signal.SIGKILL if self.replaceable else signal.SIGCONT)
+
+
 class Process:
     """A started program. Its pid is its own until `wait` returns."""
 
-    def __init__(self, pid: int, source: "subprocess.Popen[bytes] | socket.socket", starter: int = 0) -> None:
+    def __init__(
+        self, pid: int, source: "subprocess.Popen[bytes] | socket.socket", starter: "_Starter | None" = None
+    ) -> None:
         self.pid = pid
         self._source, self._starter = source, starter
         self._code: int | None = None
@@ -63,7 +81,7 @@ class Process:
 
     def await_exit(self) -> None:
         if isinstance(self._source, socket.socket):
-            self._source.recv(1, socket.MSG_PEEK)
+            _answer(self._source, self._starter, socket.MSG_PEEK)
         else:
             os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT)
 
@@ -76,7 +94,7 @@ class Process:
 
     def is_paused(self) -> bool:
         """Or its starter is, which may answer its calls to files."""
-        return is_paused(self.pid) or bool(self._starter and is_paused(self._starter))
+        return is_paused(self.pid) or bool(self._starter and self._starter.is_paused())
 
     def let_go(self) -> None:
         """A starter then kills it, once no fork of this process holds it either."""
@@ -122,6 +140,7 @@ def _supervised_starter(modules: str, env: Mapping[str, str]) -> tuple[socket.so
                     if is_over.is_set():
                         return
                     latest[:] = [_start(requests, modules, {**env, **PRINTS_ANYTHING})]
+                    starters.pids[ours] = latest[0].pid
                 latest[0].wait()
             time.sleep(RESTART_S)
 
@@ -216,29 +235,30 @@ def ask_starter(
 ) -> Process | None:
     """None if it has gone. `files` are descriptors, by the numbers that they get.
 
-    With its `pid`, a starter that stays paused is killed.
+    With its `pid`, a starter that stays paused is killed. Any other is woken.
     """
     environment = {os.fsencode(name): os.fsencode(value) for name, value in env.items()}
     request = Request(list(map(os.fsencode, command)), environment, list(files), leads, rules is not None)
     answers, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     descriptors = [theirs.fileno(), *files.values(), *([] if rules is None else [rules])]
     try:
-        with theirs:
-            socket.send_fds(starter, [msgspec.msgpack.encode(request)], descriptors)
+        with theirs, os.fdopen(os.memfd_create("turncoat-request"), "rb") as file:
+            write_all(file.fileno(), data := memoryview(msgspec.msgpack.encode(request)))
+            socket.send_fds(starter, [b"%d" % len(data)], [file.fileno(), *descriptors])
     except ConnectionError:
         answers.close()
         return None
-    if not (forked := _answer(answers, pid)):
+    if not (forked := _answer(answers, asked := _Starter(starter, pid))):
         answers.close()
         raise OSError(errno.ECHILD, "the starter could not fork")
-    return Process(int(forked), answers, pid)
+    return Process(int(forked), answers, asked)
 
 
-def _answer(answers: socket.socket, starter: int) -> bytes:
+def _answer(answers: socket.socket, starter: _Starter | None, flags: int = 0) -> bytes:
     (waiting := select.poll()).register(answers, select.POLLIN)
     was_paused = False
     while starter and not waiting.poll(1000 * PAUSE_S / 2):
-        if (paused := is_paused(starter)) and was_paused:
-            os.kill(starter, signal.SIGKILL)
+        if (paused := starter.is_paused()) and was_paused:
+            starter.end_pause()
         was_paused = paused
-    return answers.recv(32)
+    return answers.recv(starters.NUMBER_BYTES, flags)

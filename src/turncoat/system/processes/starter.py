@@ -5,8 +5,9 @@ starter never runs a researcher's code or reads a secret, so each of its forks i
 interpreter. A fork that leads a process group first forks a starter of its own, which keeps whatever
 it starts among its descendants. Every process dies with its parent.
 
-A request is one packet with descriptors, the first of which is for the answers: the pid, and later the
-exit code. The process is not reaped until that socket closes, so its pid cannot be taken by another.
+A request is one packet with its size, and descriptors. The first is a file with the request itself, since an
+environment may fit in no packet. The second is for the answers: the pid, and later the exit code. The process
+is not reaped until that socket closes, so its pid cannot be taken by another.
 """
 
 import contextlib
@@ -25,18 +26,20 @@ from collections.abc import Sequence
 from functools import cache, partial
 from pathlib import Path
 from typing import NoReturn
+from weakref import WeakKeyDictionary
 
 import msgspec
 
 from turncoat.system.processes.children import fork
 from turncoat.system.sandbox import enter
 
-MAX_REQUEST_BYTES = 1 << 17
+NUMBER_BYTES = 32
 MAX_DESCRIPTORS = 64
 # Their first and last address, among the fields after the name in proc_pid_stat(5).
 _ARGUMENTS = slice(45, 47)
 
 own: socket.socket | None = None  # of this process's starter
+pids: "WeakKeyDictionary[socket.socket, int]" = WeakKeyDictionary()  # of those that are woken if paused
 
 
 class Request(msgspec.Struct, array_like=True):
@@ -73,10 +76,11 @@ class Starter:
             self._waiting.select()[0][0].data()
 
     def _on_request(self) -> None:
-        packet, descriptors, _, _ = socket.recv_fds(self._requests, MAX_REQUEST_BYTES, MAX_DESCRIPTORS)
+        packet, descriptors, _, _ = socket.recv_fds(self._requests, NUMBER_BYTES, MAX_DESCRIPTORS)
         if not packet:
             os._exit(0)
-        request = msgspec.msgpack.decode(packet, type=Request)
+        request = msgspec.msgpack.decode(os.pread(descriptors[0], int(packet), 0), type=Request)
+        os.close(descriptors.pop(0))
         answers = socket.socket(fileno=descriptors.pop(0))
 
         def become() -> int:
@@ -159,7 +163,7 @@ def fork_starter() -> None:
         gc.freeze()  # collecting this garbage would close numbers that a fork has given to other files
         Starter(requests).serve()
 
-    fork(become)
+    pids[ours] = fork(become)
     requests.close()
     own = ours
 
