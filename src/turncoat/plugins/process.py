@@ -23,6 +23,7 @@ import numpy as np
 
 from turncoat.plugins import server
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
+from turncoat.plugins.lending import Address, Lender
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.modules import imported_by
@@ -164,6 +165,21 @@ class PluginServer(Channel):
 
 
 class _Loader:
+    def __init__(self, name: str, address: Address) -> None:
+        self.name, self.address = name, address
+
+    def await_ready(self) -> None:
+        """One that is borrowed has loaded its file."""
+
+    def fork(self, descriptors: list[int]) -> Process:
+        files = dict(
+            zip(server.DESCRIPTORS, descriptors + ([_shown.descriptor] if _shown else []), strict=False)
+        )
+        command = call_command(server.serve, floats.usual, bool(_shown))
+        return _fork(self.address, [*command, self.name], {}, files)
+
+
+class _OwnLoader(_Loader):
     def __init__(self, path: Path, preloaded: str, is_for_workers: bool) -> None:
         self.name, self._last_words, self._is_ready = path.name, _nameless_file(), False
         self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -175,6 +191,7 @@ class _Loader:
         except Died:
             _starters.pop(preloaded, None)
             raise
+        super().__init__(path.name, (self._requests, self._process.pid))
         for close in (self._requests.close, self._last_words.close, self._process.let_go):
             weakref.finalize(self, close).atexit = False
 
@@ -187,13 +204,6 @@ class _Loader:
             if word != server.READY:
                 raise OSError(*msgspec.msgpack.decode(word))
             self._is_ready = True
-
-    def fork(self, descriptors: list[int]) -> Process:
-        files = dict(
-            zip(server.DESCRIPTORS, descriptors + ([_shown.descriptor] if _shown else []), strict=False)
-        )
-        command = call_command(server.serve, floats.usual, bool(_shown))
-        return _fork((self._requests, self._process.pid), [*command, self.name], {}, files)
 
 
 class Plugin:
@@ -210,7 +220,7 @@ class Plugin:
         self.lock = threading.Lock()
         self._loaders: dict[bool, _Loader] = {}  # by whether it is for calls anew
         self._facts: dict[object, Any] = {}
-        self._is_for_workers = False
+        self._lender: Lender | None = None  # if it is for workers
         self._preloaded = HANDLERS
         with suppress(OSError):  # which the loader tells
             self._preloaded += ",torch" * bool(MAY_NEED_TORCH.search(path.read_bytes()))
@@ -229,12 +239,17 @@ class Plugin:
         """Have what it will need imported meanwhile."""
         _starter(self._preloaded)
 
-    def load_for_workers(self, twice: bool) -> None:
+    def load_for_workers(self, twice: bool) -> Lender:
         """For this process's forks. If others repeat their calls, it need not be loaded `twice`."""
-        self._is_for_workers = True
-        for anew in {False, twice}:
-            self.run(lambda _: None, anew, keep=False)
-        self._loaders[True] = self._loaders[twice]
+
+        def living(anew: bool) -> _Loader:
+            self.run(lambda _: None, anew and twice, keep=False)
+            self._loaders[anew] = self._loaders[anew and twice]
+            return self._loaders[anew]
+
+        self._lender = Lender(lambda anew: living(anew).address)
+        living(False), living(True)
+        return self._lender
 
     def run(self, work: Callable[[PluginServer], T], anew: bool = False, keep: bool = True) -> T:
         """`work` has a server to itself, and begins again with another if that dies."""
@@ -277,12 +292,15 @@ class Plugin:
             if own:
                 own.close()
 
+    def _new_loader(self, anew: bool) -> _Loader:
+        if self._lender and (address := self._lender.borrow(anew)):
+            return _Loader(self.path.name, address)
+        return _OwnLoader(self.path, self._preloaded, self._lender is not None)
+
     def _new_server(self, anew: bool) -> PluginServer:
         """A loader that fails is not kept."""
         with self.lock:
-            loader = self._loaders.pop(anew, None) or _Loader(
-                self.path, self._preloaded, self._is_for_workers
-            )
+            loader = self._loaders.pop(anew, None) or self._new_loader(anew)
             loader.await_ready()
             own, self._loaders[anew] = PluginServer(loader), loader
         return own

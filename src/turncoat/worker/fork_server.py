@@ -13,7 +13,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -22,6 +22,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from turncoat.defenses import make_defense, plugin_files_of
+from turncoat.plugins.lending import Lender
 from turncoat.plugins.process import plugin_at, show
 from turncoat.spec import PluginError, SpecError
 from turncoat.system.floats import make_usual
@@ -75,8 +76,7 @@ def _serve(
     reached("the fork server has loaded PyTorch")
     arena = ArenaView(plan.arena)
     try:
-        for plugin, twice in plugins.items():
-            plugin.load_for_workers(twice)
+        lenders = [plugin.load_for_workers(twice) for plugin, twice in plugins.items()]
         make_usual(floats_of_workers(plan.spec, bundle))
         unlike = unlike_parts(plan.probes, bundle, make_defense(plan.spec, bundle).root_size)
         task = Task(bundle)
@@ -116,7 +116,7 @@ def _serve(
             kit.repeaters.keep_up(ended, partial(_leave, host, kit))
 
     keep_repeaters([])
-    _fork_on_request(host, kit, keep_repeaters)
+    _fork_on_request(host, kit, keep_repeaters, lenders)
 
 
 def _leave(host: socket.socket, kit: Kit) -> None:
@@ -124,20 +124,27 @@ def _leave(host: socket.socket, kit: Kit) -> None:
     os.close(kit.outboxes)
 
 
-def _fork_on_request(host: socket.socket, kit: Kit, on_reaped: OnReaped = lambda ended: None) -> None:
+def _fork_on_request(
+    host: socket.socket, kit: Kit, on_reaped: OnReaped = lambda ended: None, lenders: Sequence[Lender] = ()
+) -> None:
     with suppress(ConnectionError):  # the host has died
-        for kind, descriptor in _births(host, on_reaped):
+        for kind, descriptor in _births(host, on_reaped, lenders):
             fork(partial(_run_child, host, kit, kind, descriptor))
             os.close(descriptor)
 
 
-def _births(host: socket.socket, on_reaped: OnReaped) -> Iterator[tuple[bytes, int]]:
+def _births(
+    host: socket.socket, on_reaped: OnReaped, lenders: Sequence[Lender]
+) -> Iterator[tuple[bytes, int]]:
     """The kind and socket of each process to fork, until the host has gone. The dead are reaped meanwhile."""
-    waiting = select.poll()
-    waiting.register(host, select.POLLIN)
+    waiting, asked = select.poll(), {lender.asked.fileno(): lender for lender in lenders}
+    for descriptor in host.fileno(), *asked:
+        waiting.register(descriptor, select.POLLIN)
     while True:
         reap_at = time.monotonic() + REAP_S
-        while (left_s := reap_at - time.monotonic()) > 0 and waiting.poll(1000 * left_s):
+        while (left_s := reap_at - time.monotonic()) > 0 and (ready := waiting.poll(1000 * left_s)):
+            for descriptor in asked.keys() & dict(ready):
+                asked[descriptor].answer()
             with suppress(BlockingIOError):  # another has taken it
                 kind, descriptors, _, _ = socket.recv_fds(host, 1, 1)
                 if not descriptors:
