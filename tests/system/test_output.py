@@ -62,3 +62,19 @@ def test_what_a_hung_log_does_not_take_is_not_kept_in_memory():
     eventually(lambda: os.fstat(output.descriptor).st_blocks * 512 < 1.5 * MAX_BEHIND_BYTES)
     thawed.set()
     output.close()
+
+
+def test_a_process_frees_what_a_stopped_parent_does_not_take_but_spares_any_other_file(monkeypatch, tmp_path):
+    from turncoat.process.output import MAX_BEHIND_BYTES, Output, drop_backlog
+
+    monkeypatch.setattr(Output, "_follow", lambda _: None)
+    output, printed = Output((passed := []).append), b"x" * 4 * MAX_BEHIND_BYTES
+    with (tmp_path / "log").open("w+b") as log:
+        for descriptor in output.descriptor, log.fileno():
+            os.write(descriptor, printed)
+            drop_backlog(descriptor)
+    assert os.fstat(output.descriptor).st_blocks * 512 < 2.5 * MAX_BEHIND_BYTES
+    assert 0 not in (tmp_path / "log").read_bytes()
+    (tmp_path / "log").unlink()
+    output.close()
+    assert 0 not in eventually(lambda: passed)[0]

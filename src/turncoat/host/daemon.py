@@ -17,6 +17,7 @@ from turncoat.exchange.threads import CRASHED, Latest
 from turncoat.host.health.crash_loop import ENDED, FAILED_HERE, FORK_SERVER_DIED, TURNED_AWAY
 from turncoat.host.real_ports import Config, RealPorts
 from turncoat.kernels.parallel import set_threads
+from turncoat.process.output import drop_backlog
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
 from turncoat.system.family import is_runnable
@@ -80,6 +81,7 @@ class HostDaemon:
     def _do_chores(self) -> None:
         """Files are written on another thread, so that a busy disk cannot make this host fall silent."""
         self._loop.call_later(CHORES_S, self._do_chores)
+        drop_backlog()
         node = self._node
         entries = self._processes(node.agent.leader is not None, node.fork_server.changes)
         spent = node.agent.host.host_seal is not None and node.agent.host.host_seal.proposed is not None

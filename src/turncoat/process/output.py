@@ -9,7 +9,9 @@ import os
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
+NAME = "turncoat-output"
 PASS_EVERY_S = 0.1
 FLUSH_S = 1.0
 MAX_BEHIND_BYTES = 16 << 20
@@ -19,7 +21,7 @@ KEPT_BYTES = 2000  # of what has been passed on, for the last line
 class Output:
     def __init__(self, write: Callable[[bytes], object]) -> None:
         self._write = write
-        with os.fdopen(os.memfd_create("turncoat-output"), "rb") as made:
+        with os.fdopen(os.memfd_create(NAME), "rb") as made:
             self.descriptor = os.open(f"/proc/self/fd/{made.fileno()}", os.O_RDWR | os.O_APPEND)
         self._passed = self._freed = 0
         self._lock, self._closed = threading.Lock(), threading.Event()
@@ -68,10 +70,22 @@ class Output:
                 self._writer = threading.Thread(target=self._try, args=[data], name="output", daemon=True)
                 self._writer.start()
             if (spent := (self._passed - KEPT_BYTES) // mmap.PAGESIZE * mmap.PAGESIZE) > self._freed:
-                with mmap.mmap(self.descriptor, spent - self._freed, offset=self._freed) as pages:
-                    pages.madvise(mmap.MADV_REMOVE)
+                _free(self.descriptor, self._freed, spent)
                 self._freed = spent
 
     def _try(self, data: bytes) -> None:
         with suppress(OSError):
             self._write(data)
+
+
+def drop_backlog(descriptor: int = 1) -> None:
+    """For a process that goes on while whoever started it is stopped. That one would skip these bytes."""
+    with suppress(OSError, ValueError):
+        excess = (os.fstat(descriptor).st_size - 2 * MAX_BEHIND_BYTES) // mmap.PAGESIZE * mmap.PAGESIZE
+        if excess > 0 and Path(f"/proc/self/fd/{descriptor}").readlink() == Path(f"/memfd:{NAME} (deleted)"):
+            _free(descriptor, 0, excess)
+
+
+def _free(descriptor: int, start: int, end: int) -> None:
+    with mmap.mmap(descriptor, end - start, offset=start) as pages:
+        pages.madvise(mmap.MADV_REMOVE)
