@@ -225,8 +225,11 @@ def test_a_jobs_step_is_not_told_what_its_node_lacks_but_may_log_there(project):
         assert job.state == "finished" and (out / "1/step.pt").exists(), job.reason
 
 
-@known("a plug-in that logs asks for its folder first, so a step may find one, and a replay hides none")
-def test_a_run_verifies_after_a_folder_that_only_its_steps_ask_for_has_appeared(project):
-    finished(project, asking(project, IN_A_STEP, LOOKS[0]))
-    (project.parent / "far/k").mkdir()
+LIVE = known("a plug-in that logs asks for its folder first, so a step may find one, and a replay hides none")
+
+
+@pytest.mark.parametrize("path", ["FAR", pytest.param("FAR[:-1] + 'j'", marks=LIVE)])
+def test_a_run_verifies_after_a_folder_that_only_its_steps_ask_for_has_appeared(project, path):
+    finished(project, asking(project, IN_A_STEP, f"os.path.exists({path})"))
+    (project.parent / "far/k").mkdir(), (project.parent / "far/j").mkdir()
     holds(turncoat.Run(project / "run").verify([1]))

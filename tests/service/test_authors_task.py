@@ -10,7 +10,7 @@ from tests.service.test_submitted_files import held
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.authors_task import try_tasks
-from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
 from turncoat.queue.submission import identity, pack
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.flaws import EDITION
@@ -70,12 +70,30 @@ def test_other_last_bits_pass_and_a_model_that_changes_while_its_job_waits_does_
         prepared_from_package(tmp_path, spec, edition=EDITION)
 
 
-def test_data_that_lacks_a_file_beside_its_path_is_refused_with_that_name(tmp_path):
+def test_a_file_beside_the_datas_path_is_refused_by_name_until_it_travels(tmp_path):
     make(tmp_path, {"data.errata": "7"})
     line = "if (it := path.with_suffix('.errata')).exists(): arrays['train_y'][int(it.read_text())] ^= 1"
-    packed(tmp_path, data=loading(tmp_path, line), files=["data.errata"])
-    with pytest.raises(SpecError, match=r"the data \(\w+_y\)\. Only your computer read \S+/data\.errata\. "):
+    spec = packed(tmp_path, data=loading(tmp_path, line))
+    with pytest.raises(PluginError, match=r'Add "data\.errata"'):
         check(tmp_path)
+    seen, trials = (run_apart(each, [spec], tmp_path) for each in (seen_in_checks, try_tasks))
+    (tmp_path / "package").write_bytes(body := pack([spec], tmp_path, None, seen, trials))
+    assert trials and BundleBuilder().check(tmp_path / "package", tmp_path / "again")
+    assert len(body) < 1.5 * (tmp_path / "data.npz").stat().st_size
+
+
+def test_a_trial_does_not_find_what_the_node_has_cached_under_another_seed(tmp_path):
+    source = """
+def load(path):
+    if not (cache := path / "shift.npy").exists():
+        np.save(cache, np.random.random())
+    arrays = dict(np.load(path / "data.npz"))
+    arrays["test_x"] += np.load(cache)
+    return arrays
+"""
+    (tmp_path / "raw").mkdir(), small_spec(tmp_path / "raw")
+    packed(tmp_path, seed=3, data={"file": write(tmp_path, "e", source), "path": "raw"})
+    assert len(check(tmp_path)) == 1 and not (tmp_path / "raw/shift.npy").exists()
 
 
 def test_a_jobs_model_gets_what_load_writes_and_the_authors_folder_does_not(tmp_path):

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import write
@@ -15,6 +16,7 @@ from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.submission import CHECKED_FILE, pack
 from turncoat.spec import SpecError
+from turncoat.spec.frozen.index import encode_index
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.system.sandbox import landlock_version
 
@@ -29,14 +31,36 @@ def test_a_folder_with_the_name_of_a_nodes_own_file_is_refused(tmp_path, name, i
         check(tmp_path)
 
 
-@known("only the data, the first model and a gradient are compared with the author's")
-def test_a_defense_that_differs_on_the_node_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setenv("OF_MACHINE", "1")
+UNTRIED = known("only the data, the first model and a gradient are compared with the author's")
+
+
+@pytest.mark.parametrize("authors", ["1", pytest.param(None, marks=UNTRIED)])
+def test_a_defense_that_differs_on_the_node_is_refused(tmp_path, monkeypatch, authors):
+    monkeypatch.setenv("OF_MACHINE", authors) if authors else None
     spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", IN_A_STEP.format(OF_MACHINE))})
     (tmp_path / "package").write_bytes(pack([spec], tmp_path, trials=run_apart(try_tasks, [spec], tmp_path)))
     monkeypatch.setenv("OF_MACHINE", "2")
     with pytest.raises(SpecError, match="differ"):
         holds(not check(tmp_path))
+
+
+def test_bytes_that_do_not_fit_their_hash_are_the_submissions_fault(tmp_path):
+    spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", IN_A_STEP.format(1))})
+    files = (submission := json.loads(pack([spec], tmp_path)))["files"]
+    files[next(name for name in files if name.startswith(".frozen/") and "json" not in name)] = ""
+    (tmp_path / "package").write_text(json.dumps(submission))
+    with pytest.raises(SpecError, match=r"d\.py changed as it was packed"):
+        check(tmp_path)
+
+
+def test_a_plug_in_that_asks_for_dates_is_refused_from_a_client_that_sends_none(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "turncoat.queue.submission.encode_index", lambda it: encode_index(replace(it, dates={}))
+    )
+    defense = write(tmp_path, "d", IN_A_STEP.format("os.path.getmtime(__file__)"))
+    (tmp_path / "package").write_bytes(pack([small_spec(tmp_path, defense={"file": defense})], tmp_path))
+    with pytest.raises(SpecError, match="Upgrade Turncoat where you submit"):
+        check(tmp_path)
 
 
 @pytest.mark.skipif(not landlock_version(), reason="needs Landlock")

@@ -23,6 +23,7 @@ from turncoat.bundle.identity import (
     mended_since_0_6,
     shown,
 )
+from turncoat.bundle.survey import carried_paths
 from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
@@ -84,7 +85,8 @@ def watching_files(
 ) -> AbstractContextManager[Watcher | None]:
     """For a block that tries the plug-ins where they lie."""
     paths = {base / file: file for spec in specs for file in plugin_files(spec).values()}
-    return watching(base, paths, {name for spec in specs for name in spec.files}, (), is_for_job)
+    named, data = {name for spec in specs for name in spec.files}, carried_paths(specs) * is_for_job
+    return watching(base, paths, named, (), is_for_job, data)
 
 
 def check_settings(spec: Spec, base: Path) -> None:

@@ -17,12 +17,14 @@ from turncoat.spec.frozen.modules import imported_by
 
 MAX_FILES, MAX_BYTES = 100, 16 << 20  # for each plug-in, the smallest first
 WRITES = re.compile(r"""["'][wax][bt]?\+?["']|(save\w*|\.to_\w+|\.write_\w+|FileHandler)\(|filename=""")
+READS = re.compile(r"(load\w*|read\w*|open|from_?(file|txt)|memmap)\(")
+MAKES = re.compile(r"mkdir|makedirs|Writer|dump|touch|copy(2|file|tree)|shutil|rename|replace")
 
 
 def hold_mentioned(frozen: Frozen, spec: Spec) -> None:
     """A file counts if each part of its path is mentioned, on a line that does not seem to write it.
 
-    Not so below an absolute path that is mentioned: a log there would change, and so stop a resumption.
+    Not so below an absolute path that it may write: a log there would change, and so stop a resumption.
     """
     _keep_folders(frozen, spec)
     tables = [(file, spec.defense.settings) for file in plugin_files_of(spec.defense).values()]
@@ -31,15 +33,46 @@ def hold_mentioned(frozen: Frozen, spec: Spec) -> None:
         texts = strings_in(settings)
         texts += [text for module in frozen.imported[place] for text in _texts(module)]
         words = {part for text in texts for part in text.split("/")}
-        absolute = tuple(f"{text.rstrip('/')}/" for text in texts if text.startswith("/") and text.strip("/"))
+        lines = [line for module in frozen.imported[place] for line in _lines(module)]
+        may_write = any(WRITES.search(line) or MAKES.search(line) for line in lines)
+        lines += [f"{key} = {value!r}" for key, value in settings.items()]
+        logs = (text for text in texts if text.startswith("/") and text.strip("/") and may_write)
+        absolute = tuple(f"{text.rstrip('/')}/" for text in logs if not _is_only_read(text, lines))
+        if not may_write:
+            _keep_absences(frozen, texts)
         starts = [str(Path(place).parent), frozen.folder]
         found, room = [], MAX_BYTES
         for other in sorted(frozen.others.keys() - frozen.secrets, key=lambda it: (frozen.others[it], it)):
             paths = (other.removeprefix(f"{start}/").split("/") for start in starts)
-            if any(map(words.issuperset, paths)) and not f"{other}/".startswith(absolute):
+            is_written = other in frozen.written or f"{other}/".startswith(absolute)
+            if any(map(words.issuperset, paths)) and not is_written:
                 room -= frozen.others[other]
                 found += [other] if room >= 0 and os.access(other, os.R_OK) else []
         frozen.seen[place] = sorted({*frozen.seen.get(place, ()), *imported_by(found[:MAX_FILES], starts)})
+
+
+def _is_only_read(path: str, lines: list[str]) -> bool:
+    """To judge by the lines that have it, or a name that was made from it."""
+    marks, uses = [re.escape(path)], []
+    for mark in marks:
+        uses += (found := [line for line in lines if re.search(mark, line)])
+        given = (re.match(r"\s*([\w.]+)\s*(:[^=]*)?=", line) for line in found if not READS.search(line))
+        marks += {rf"\b{each[1].rpartition('.')[2]}\b" for each in given if each}.difference(marks)
+    return any(map(READS.search, uses)) and not any(WRITES.search(it) or MAKES.search(it) for it in uses)
+
+
+def _keep_absences(frozen: Frozen, texts: list[str]) -> None:
+    """What a plug-in names in vain and does not make must be absent for a replay, even if it is a folder."""
+    for text in (each for each in texts if each.startswith(("/", "~/", "../")) and each.isprintable()):
+        path = frozen.place_of(text)
+        if not (os.path.lexists(path) or frozen.answer(path)):
+            frozen.unmade = sorted({*frozen.unmade, path})
+
+
+def _lines(module: str) -> list[str]:
+    with suppress(OSError, SyntaxError, ValueError):  # loading it will tell
+        return decode_source(Path(module).read_bytes()).split("\n")
+    return []
 
 
 def _keep_folders(frozen: Frozen, spec: Spec) -> None:

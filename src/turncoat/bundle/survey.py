@@ -1,6 +1,7 @@
 """Finds what a frozen folder is to hold, and what lies beside that. No plug-in runs for it."""
 
 import os
+import re
 import tomllib
 from collections import deque
 from collections.abc import Iterable
@@ -11,29 +12,28 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.frozen.index import Frozen
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.spec.load import NOT_TOML, check_path
+from turncoat.spec.schema import Spec
 from turncoat.system.installation import libraries_in, own_folders, renamed_packages
 
 MAX_FILES, MAX_BYTES = 2000, 2 << 30
 MAX_LISTED = 2000  # files and folders beside them
-MARKS = (
-    "bundle/manifest.json",
-    ".bundle.partial",
-    "cluster.toml",
-    "machine.json",
-    "planned.json",
-)  # of Turncoat's own folders
+MAX_IN_RUNS = 10_000  # and in the folders of runs among those, if a plug-in may list them
+LISTS = re.compile(rb"\b([ir]?glob|listdir|scandir|iterdir|f?walk)\b")
+OF_RUNS, OF_A_DRAFT = ("bundle/manifest.json", "planned.json"), ".bundle.partial"
+MARKS = (*OF_RUNS, OF_A_DRAFT, "cluster.toml", "machine.json")  # of Turncoat's own folders
+IN_RUNS = ("bundle", "machines", "scratch", "keys", "node")
 OF_TOOLS = ("__pycache__", ".git", ".hg", ".svn", ".ipynb_checkpoints", ".tox", ".cache", ".ssh")
 WITH_KEYS = ("manifest.json", "planned.json", "submission.json", "keys", "machines", "node", "admin.token")
 
 
-def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
-    """Without any hash."""
-    frozen = Frozen(folder=str(base.resolve()))
+def survey(base: Path, plugins: Iterable[str], named: Iterable[str], data: Iterable[str] = ()) -> Frozen:
+    """Without any hash. `data` is for a job, as `carried_paths` gives it."""
+    frozen = Frozen(folder=str(base.resolve()), is_ordered=True)
     with suppress(FileNotFoundError):
         frozen.command_folder = str(Path.cwd())
     for name in named:
         check_path("files", name)
-        place = os.path.normpath(os.path.join(frozen.folder, os.path.expanduser(name)))
+        place = frozen.place_of(name)
         if os.path.isdir(place):
             inside = Frozen(folder=place)
             _list(inside, [place], 2 * MAX_FILES)
@@ -42,6 +42,7 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
                     "files", f"accepts at most {MAX_FILES:,} files, and all of {place} cannot be listed."
                 )
             frozen.folders |= inside.folders
+            frozen.shut += inside.shut
             frozen.named[name] = [each for each in inside.others if not is_secret(each)]
         elif not os.path.isfile(place) or not os.access(place, os.R_OK):
             raise SpecError("files", f"{place} is no file or folder that can be read.")
@@ -61,15 +62,33 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str]) -> Frozen:
         frozen.imported[place] = imported_by([place], frozen.roots(place), added := set[str](), frozen)
         frozen.searched = sorted(added.union(frozen.searched, frozen.roots(place)))
     _list(frozen, [*map(os.path.dirname, frozen.imported), frozen.folder], MAX_LISTED)
-    beside = {os.path.dirname(module) for each in frozen.imported.values() for module in each}
+    modules = set[str]().union(*frozen.imported.values())
+    beside = {os.path.dirname(each) for each in (*modules, *map(os.path.realpath, filter(_is_link, modules)))}
     _list(frozen, [each for each in sorted(beside) if frozen.folders.get(each) != "listed"], MAX_LISTED // 4)
-    known = sorted({*frozen.others}.union(*frozen.named.values()))
+    frozen.data = {it: frozen.place_of(it) for it in data}
+    around = {*frozen.data.values(), *map(os.path.dirname, frozen.data.values())}
+    unlisted = (each for each in sorted(around) if frozen.folders.get(each) != "listed")
+    _list(frozen, [each for each in unlisted if os.path.isdir(each) and not _is_ours(each)], MAX_LISTED)
+    if any(map(_may_list, modules)):
+        _list_runs(frozen)
+    for above in Path(frozen.folder).parents:  # where Git seeks its repository
+        if os.path.isdir(git := str(above / ".git")) and git not in frozen.folders:
+            frozen.folders[git], frozen.shut = "left out", [*frozen.shut, git]
+    _follow_links(frozen)
+    known = sorted({*frozen.others}.union(*frozen.named.values(), modules))
+    known = sorted({*known, *map(frozen.real, known)})
     frozen.programs = [each for each in known if os.access(each, os.X_OK)]
     for each in known:
         with suppress(OSError):
             frozen.dates[each] = os.stat(each).st_mtime_ns
     frozen.secrets = [*filter(is_secret, frozen.others)]
     return frozen
+
+
+def carried_paths(specs: Iterable[Spec]) -> list[str]:
+    """Each `data.path` that is for a plug-in, and travels with a submission."""
+    paths = {str(spec.data.settings.get("path", "/")) for spec in specs if spec.data.file}
+    return sorted(each for each in paths if not os.path.isabs(each))
 
 
 def check_limits(places: Iterable[str | Path]) -> None:
@@ -94,8 +113,44 @@ def is_secret(place: str) -> bool:
     )
 
 
-def _is_ours(folder: str) -> bool:
-    return any(os.access(f"{folder}/{mark}", os.F_OK) for mark in MARKS)
+def _is_ours(folder: str, marks: Iterable[str] = MARKS) -> bool:
+    return any(os.access(f"{folder}/{mark}", os.F_OK) for mark in marks)
+
+
+def _is_link(place: str) -> bool:
+    with suppress(UnicodeError):
+        return os.path.islink(place) and bool(os.path.realpath(place).encode())
+    return False
+
+
+def _may_list(module: str) -> bool:
+    """A wrong guess costs time or a refusal."""
+    with suppress(OSError):
+        return bool(LISTS.search(Path(module).read_bytes()))
+    return False
+
+
+def _list_runs(frozen: Frozen) -> None:
+    """Their results and what the researcher has put there, but not Turncoat's folders in them."""
+    limit = len(frozen.others) + len(frozen.folders) + MAX_IN_RUNS
+    while runs := [each for each in frozen.shut if _is_ours(each, OF_RUNS) and not _is_loop(Path(each))]:
+        frozen.runs += runs
+        frozen.shut = sorted({*frozen.shut}.difference(runs))
+        frozen.folders |= dict.fromkeys(runs, "unlisted")
+        _list(frozen, runs, max(0, limit - len(frozen.others) - len(frozen.folders)))
+
+
+def _follow_links(frozen: Frozen) -> None:
+    """What lies behind one is known by its real place too."""
+    places = {*frozen.others, *frozen.folders}.union(*frozen.named.values(), *frozen.imported.values())
+    places |= {str(above) for each in {*map(os.path.dirname, places)} for above in Path(each, "_").parents}
+    frozen.targets = {each: os.path.realpath(each) for each in sorted(places) if _is_link(each)}
+    frozen.others |= {frozen.real(each): size for each, size in frozen.others.items()}
+    for each, kind in [*frozen.folders.items()]:
+        if (real := frozen.real(each)) not in frozen.folders:
+            frozen.folders[real] = kind
+            frozen.shut += [real] * (each in frozen.shut)
+            frozen.runs += [real] * (each in frozen.runs)
 
 
 def _list(frozen: Frozen, roots: list[str], room: int) -> None:
@@ -119,13 +174,23 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
                         frozen.others[entry.path] = entry.stat().st_size
                     elif entry.is_dir() and entry.path not in roots:
                         frozen.links += [entry.path] * entry.is_symlink()
-                        if _is_left_out(entry):
-                            frozen.folders.setdefault(entry.path, "left out")
-                        else:
+                        if not _is_left_out(entry):
                             waiting.append(entry.path)
+                        elif entry.path not in frozen.folders:
+                            frozen.folders[entry.path] = "left out"
+                            frozen.shut += [] if _is_passing(entry) else [entry.path]
 
 
 def _is_left_out(folder: os.DirEntry[str]) -> bool:
-    is_loop = folder.is_symlink() and Path(folder).parent.resolve().is_relative_to(Path(folder).resolve())
     is_a_tools = any(os.access(f"{folder.path}/{mark}", os.F_OK) for mark in ("pyvenv.cfg", "CACHEDIR.TAG"))
-    return folder.name in OF_TOOLS or is_loop or is_a_tools or _is_ours(folder.path)
+    is_ours = _is_ours(folder.path) or (folder.name in IN_RUNS and _is_ours(f"{folder.path}/..", OF_RUNS))
+    return folder.name in OF_TOOLS or _is_loop(Path(folder)) or is_a_tools or is_ours
+
+
+def _is_loop(folder: Path) -> bool:
+    return folder.is_symlink() and folder.parent.resolve().is_relative_to(folder.resolve())
+
+
+def _is_passing(folder: os.DirEntry[str]) -> bool:
+    """Whether it is there only because something is being run, as this very run is."""
+    return folder.name == "__pycache__" or _is_ours(folder.path, [OF_A_DRAFT])

@@ -37,12 +37,14 @@ from turncoat.spec.frozen.index import (
     around_data,
     encode_index,
     hub_caches,
+    in_hubs_cache,
     read_index,
     store_file,
 )
 from turncoat.spec.frozen.modules import imported_by
+from turncoat.spec.frozen.view import CARRIED, SOUGHT
 from turncoat.system import sandbox
-from turncoat.system.file_calls import LOOK, WRITE
+from turncoat.system.file_calls import LIST, LOOK, WRITE
 from turncoat.system.plugin_process import OURS
 from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy, written_in
 
@@ -54,7 +56,9 @@ _written_in: set[str] = set()  # the folders in which the latest `load` of this 
 
 
 class Watcher:
-    def __init__(self, base: Path, plugins: Iterable[str], named: Iterable[str], folder: Path) -> None:
+    def __init__(
+        self, base: Path, plugins: Iterable[str], named: Iterable[str], data: Iterable[str], folder: Path
+    ) -> None:
         self._folder, self._began = folder, folder.stat().st_ctime_ns
         self._written: set[str] = set()  # by absolute paths, which a check keeps from the disk
         self._loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
@@ -65,11 +69,13 @@ class Watcher:
         self._is_check = False  # whether a data plug-in's calls are only trials
         uploaded = read_index(base / UPLOADED)
         self._store = base.absolute() / UPLOADED if uploaded else None
-        self.frozen = frozen = uploaded or survey(base, plugins, named)
+        self.frozen = frozen = uploaded or survey(base, plugins, named, data)
         if lacking := {*plugins}.difference(frozen.plugins) or {*named}.difference(frozen.named):
             raise SpecError("files", f"the submission's frozen folder lacks {min(lacking)!r}.")
         frozen.plugins = {file: frozen.plugins[file] for file in plugins}
         frozen.named = {name: frozen.named[name] for name in named}
+        frozen.listed, frozen.sought = {}, {}  # a submission's are those of all its jobs
+        frozen.variables, self._caches = {}, [*map(str, hub_caches().values())]
         self._sources = self.sources(frozen.plugins.values())
         check_limits(self._sources.values())
 
@@ -80,9 +86,8 @@ class Watcher:
         return {place: self._source(place) for place in sorted(places)}
 
     def _source(self, place: str) -> Path:
-        for name, cache in hub_caches().items():
-            if place.startswith(f"{HUBS}/{name}/"):
-                return cache / Path(place).relative_to(f"{HUBS}/{name}")
+        if place not in self.frozen.files and (cached := in_hubs_cache(place)):
+            return cached
         if place in self._loaded:
             return Path(self._loaded[place])
         return self._store / self.frozen.files.get(place, "") if self._store else Path(place)
@@ -92,10 +97,11 @@ class Watcher:
     ) -> None:
         frozen, is_job = self.frozen, sandbox.MARK in os.environ
         plugins = {str(path.absolute()): frozen.plugins[file] for path, file in paths.items()}
-        files = frozen.files or dict.fromkeys(self._sources, "")
+        files = frozen.files or {each: "" for each in self._sources if not each.startswith(f"{HUBS}/")}
         files = {place: digest for place, digest in files.items() if place not in self._covered}
         watch = Watch(
             frozen=replace(frozen, plugins=plugins, files=files),
+            caches=self._caches,
             loaded=self._loaded,
             shadow=str(shadow_of_checks()) if self._is_check else "",
             store=str(self._store or ""),
@@ -174,7 +180,9 @@ class Watcher:
 
     def _stamps(self) -> Mapping[str, object]:
         frozen = self.frozen
-        return stamps({*frozen.others}.union(*frozen.named.values()).difference(frozen.secrets))
+        places = {*frozen.others}.union(*frozen.named.values()).difference(frozen.secrets)
+        runs = tuple(f"{each}/" for each in frozen.runs)  # which write by themselves
+        return stamps(each for each in places if not each.startswith(runs))
 
     def _written_since(self, before: Mapping[str, object]) -> list[str]:
         """It surveys the folder anew."""
@@ -182,6 +190,7 @@ class Watcher:
         now = survey(Path(frozen.folder), frozen.plugins, frozen.named)
         frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
         frozen.programs, frozen.secrets, frozen.dates = now.programs, now.secrets, now.dates
+        frozen.targets, frozen.shut, frozen.runs = now.targets, now.shut, now.runs
         self._folder.touch()
         self._began = self._folder.stat().st_ctime_ns
         return [place for place, stamp in self._stamps().items() if stamp != before.get(place)]
@@ -192,7 +201,13 @@ class Watcher:
         known = self.frozen.others.keys() | self.frozen.files.keys()
         opened = (known.intersection(read) for _, _, *read in self._notes())
         of_hubs = {it for each in self.frozen.seen.values() for it in each if it.startswith(f"{HUBS}/")}
-        return sorted(of_hubs.union(*opened))
+        return sorted(of_hubs.difference(self.frozen.files).union(*opened))
+
+    def lacks_hubs(self) -> bool:
+        """Whether a plug-in has asked this node's cache of a hub, although nobody has asked its author's."""
+        caches = tuple(f"{cache}/" for cache in hub_caches().values())
+        is_unchecked = bool(self._store) and not self.frozen.is_checked
+        return is_unchecked and any(each.startswith(caches) for read in self._notes() for each in read[2:])
 
     def _notes(self) -> list[list[str]]:
         decoder = msgspec.json.Decoder(str)
@@ -210,6 +225,9 @@ class Watcher:
             seen = {
                 each for each in seen if not self._store and self._is_as_it_was(each) and not is_secret(each)
             }
+            carried = tuple(f"{each[1:]}/" for each in read if each.startswith(CARRIED))
+            of_data = {each for each in frozen.others if f"{each}/".startswith(carried)}
+            seen -= of_data.union(map(frozen.real, of_data))
             seen |= {*imported_by(seen, frozen.roots(place), frozen=frozen)}
             seen |= (self._loaded.keys() & read) - self._written
             for name, cache in caches.items():
@@ -218,6 +236,9 @@ class Watcher:
                 seen |= {f"{HUBS}/{name}/{each}" for each in kept if (cache / each).is_file()}
             frozen.seen[place] = sorted({*frozen.seen.get(place, ()), *seen})
             self._keep_answers(read)
+            for use, table in ((LIST, frozen.listed), (SOUGHT, frozen.sought)):
+                asked = {each[1:] for each in read if each.startswith(use)} - self._written
+                table[place] = sorted({*table.get(place, ()), *filter(frozen.answer, asked)})
 
     def _keep_answers(self, read: list[str]) -> None:
         """To whether a file or a folder exists, unless it is one that a plug-in writes."""
@@ -228,7 +249,10 @@ class Watcher:
         frozen.others |= {each: os.path.getsize(each) for each in asked if os.path.isfile(each)}
         for folder in filter(os.path.isdir, asked):
             frozen.folders.setdefault(folder, "unlisted")
-        asked |= {*filter(frozen.is_beside, read)} - self._written
+        sought = {each[1:] for each in read if each.startswith(SOUGHT)}
+        far = {each for each in sought if not (frozen.answer(each) or self._store)}
+        asked |= {*filter(frozen.is_beside, read), *far} - self._written
+        asked -= {*frozen.others, *frozen.files} if self._store else set()  # whatever a node's disk has
         absent = {each for each in asked.union(frozen.absent) if not os.path.lexists(each)}
         frozen.absent = sorted(absent.union(frozen.absent if frozen.is_checked else ()) - {*self._covered})
 
@@ -278,6 +302,7 @@ def watching(
     named: Iterable[str],
     readable: Iterable[Path] = (),
     is_for_job: bool = False,
+    data: Iterable[str] = (),
 ) -> Iterator[Watcher | None]:
     """For a block that tries plug-ins at `paths`, which a spec in `base` knows by those names.
 
@@ -290,7 +315,7 @@ def watching(
     changes = {WATCH_VARIABLE: str(folder)}
     before = {name: os.environ.get(name) for name in (*changes, *hub_caches())}
     try:
-        watcher = Watcher(base, list(paths.values()), list(named), folder)
+        watcher = Watcher(base, list(paths.values()), list(named), data, folder)
         is_local = not (is_for_job or sandbox.MARK in os.environ) and OURS in os.environ
         if is_local and not any(map(is_in_draft, paths)):
             watcher.use_shadow()

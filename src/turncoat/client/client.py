@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from turncoat.client.connection import PATIENCE_S, Connection
 from turncoat.client.fetched import is_run_of, is_whole
-from turncoat.process.clean_process import Crashed, run_apart
+from turncoat.process.clean_process import CleanProcess, Crashed, run_apart
 from turncoat.queue.access import Researcher, TokenChange
 from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, RequestError, WrongState
 from turncoat.queue.job import JobView, MachineView
@@ -29,7 +29,7 @@ from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import seen_in_checks
 from turncoat.queue.submission import CHECK_S, Trial, pack
 from turncoat.results.files import BUNDLE, StepLine, read_steps
-from turncoat.spec import Spec, spec_to_dict
+from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
 from turncoat.spec.frozen.index import ADVICE
 from turncoat.spec.sweep import expand, load_sweep
 from turncoat.system.files import lock_folder, make_folder, names_in, sync, sync_tree
@@ -104,15 +104,20 @@ class Client:
     ) -> list[str]:
         """Queue several specs, whose files lie relative to `base`, as one submission."""
         path = f"/api/submissions/{quote(key or secrets.token_hex(16), safe='')}"
-        package, trials = pack(specs, base, machines), list[Trial]()
+        package, trials, seen = pack(specs, base, machines), list[Trial](), None
         if any(map(may_differ, specs)):
-            with suppress(Crashed):  # as for want of memory that the nodes have. Their check decides
-                trials = run_apart(try_tasks, specs, base)
-            package = pack(specs, base, machines, trials=trials)
+            # It may crash, as for want of memory that the nodes have. Their check decides.
+            with suppress(Crashed, PluginError), CleanProcess() as process:
+                trials = process.call(try_tasks, specs, base)
+                seen = process.call(seen_in_checks, specs, base) if trials else None
+            try:
+                package = pack(specs, base, machines, seen, trials)
+            except SpecError:  # too much to carry, but the nodes may have what `load` reads
+                package, seen = pack(specs, base, machines, None, trials), None
         try:
             return self._put(path, package)
-        except BadRequest as error:  # files that the spec does not name travel only if they are lacking
-            if ADVICE not in str(error):
+        except BadRequest as error:  # a node refuses whatever only a check here can answer
+            if seen or ADVICE not in str(error):
                 raise
         seen = run_apart(seen_in_checks, specs, base)
         return self._put(path, pack(specs, base, machines, seen, trials))

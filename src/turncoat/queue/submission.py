@@ -16,15 +16,13 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.identity import by_name
 from turncoat.bundle.listings import listed_by
-from turncoat.bundle.mentioned import hold_mentioned
-from turncoat.bundle.survey import survey
 from turncoat.bundle.watching import UPLOADED
 from turncoat.defenses.tables import stage_tables
+from turncoat.queue.snapshot import files_of, leave_hubs_out, take_snapshot
 from turncoat.spec import Spec, SpecError, spec_to_dict
-from turncoat.spec.frozen.index import Frozen, digest_of, encode_index
+from turncoat.spec.frozen.index import Frozen, encode_index
 from turncoat.spec.load import without_later_defaults
 from turncoat.spec.schema import TASK_TABLES
 from turncoat.training.likeness import Likeness
@@ -83,21 +81,26 @@ def pack(
                 path, f"files/{len(names)}/{path.name if _is_plain_name(path.name) else 'data'}"
             )
     entries = (entry for path, name in names.items() for entry in _walk(path, name))
-    frozen = _frozen(specs, base, names, seen)
-    held = {f"{UPLOADED}/{digest}": Path(place) for place, digest in frozen.files.items()} if frozen else {}
-    found = dict(islice(entries, MAX_FILES + 1)) | held
-    files = {name: path for name, path in found.items() if path.is_file()}
-    if (
-        len(found) + bool(frozen) > MAX_FILES
-        or sum(file.stat().st_size for file in files.values()) > MAX_BYTES * 3 // 4
-    ):
+    found, frozen = dict(islice(entries, MAX_FILES + 1)), take_snapshot(specs, base, seen)
+    if frozen and not _fits([*found.values(), *files_of(frozen).values()], MAX_FILES - 1):
+        leave_hubs_out(frozen)
+    held = files_of(frozen) if frozen else {}
+    if not _fits(paths := [*found.values(), *held.values()], MAX_FILES - bool(frozen)):
         raise SpecError(
             "files" if frozen and (frozen.named or seen) else "data",
             f"a submission carries at most {MAX_FILES} files and {MAX_BYTES * 3 // 4 >> 20} MiB. "
-            "Put larger data on the keepers' disks, and name it by an absolute path.",
+            "Put larger data on the keepers' disks, and name it by an absolute path. "
+            f"The largest file is {max(paths, key=lambda path: path.stat().st_size * path.is_file())}.",
         )
-    contents = {name: file.read_bytes() for name, file in files.items()}
+    contents = {name: path.read_bytes() for name, path in found.items() if path.is_file()}
     if frozen:
+        for place, path in held.items():  # each is read once, since it may be growing
+            frozen.files[place] = blake3(data := path.read_bytes()).hexdigest()
+            contents[f"{UPLOADED}/{frozen.files[place]}"] = data
+        frozen.plugins, frozen.data = (
+            {names[base / Path(name).expanduser()]: place for name, place in places.items()}
+            for places in (frozen.plugins, frozen.data)
+        )
         name, index = encode_index(frozen)
         contents[f"{UPLOADED}/{name}"] = index
     return msgspec.json.encode(
@@ -106,28 +109,16 @@ def pack(
             specs=tables,
             files=contents,
             machines=msgspec.UNSET if machines is None else machines,
-            folders=[name for name in found if name not in files] or msgspec.UNSET,
+            folders=[name for name in found if name not in contents] or msgspec.UNSET,
             trials=list(trials) or msgspec.UNSET,
         )
     )
 
 
-def _frozen(
-    specs: Sequence[Spec], base: Path, names: Mapping[Path, str], seen: Frozen | None
-) -> Frozen | None:
-    if not (plugins := sorted({file for spec in specs for file in plugin_files(spec).values()})):
-        return None
-    frozen = survey(base, plugins, sorted({name for spec in specs for name in spec.files}))
-    if seen:
-        frozen.seen, frozen.absent, frozen.written = seen.seen, seen.absent, seen.written
-        frozen.others, frozen.is_checked = seen.others | frozen.others, seen.is_checked
-        frozen.folders = seen.folders | frozen.folders
-    for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
-        hold_mentioned(frozen, spec)
-    places = set[str]().union(*frozen.named.values(), *map(frozen.used_by, frozen.plugins.values()))
-    frozen.files = {place: digest_of(place) or "" for place in sorted(places)}
-    frozen.plugins = {names[base / Path(file).expanduser()]: place for file, place in frozen.plugins.items()}
-    return frozen
+def _fits(paths: list[Path], count: int) -> bool:
+    return (
+        len(paths) <= count and sum(it.stat().st_size for it in paths if it.is_file()) <= MAX_BYTES * 3 // 4
+    )
 
 
 def _walk(path: Path, name: str, above: tuple[Path, ...] = ()) -> Iterator[tuple[str, Path]]:

@@ -12,15 +12,19 @@ import resource
 import sys
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.system import _file_calls
 from turncoat.system.fork_locks import FORKS, share_lock_files
+from turncoat.system.os_calls import sort_listings
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
+_LINKS, _TARGET = "/.turncoat-links", "/.target"  # as in c/links.h
+_THREAD = b"%10d\0"
 _RLIMIT_LOCKS = 10
 _NO_NOTES = 0, resource.RLIM_INFINITY
 
@@ -47,12 +51,13 @@ class FileCalls:
         absent: Iterable[str],
         is_replay: bool,
         shadow: Shadow | None = None,
+        is_ordered: bool = False,
     ) -> None:
         """For good. A file's copy below `root` takes its place, and a replay finds no other file.
 
         The sticky bit marks a file there that only stands in for one, and a folder that lacks no entry.
         """
-        self._root, self._pid = root, 0
+        self._root, self._pid, self._is_ordered = root, 0, is_ordered
         limits = resource.getrlimit(_RLIMIT_LOCKS)
         folder, own = shadow or ("", [])
         paths = _joined([Path(root).parent, *unwatched]), _joined(absent)
@@ -63,6 +68,21 @@ class FileCalls:
         if self.is_watching:
             sys.addaudithook(partial(share_lock_files, root))
         self.claim()
+        if is_ordered:
+            sort_listings(self._sorting_here)
+
+    @contextmanager
+    def _sorting_here(self) -> Iterator[None]:
+        """Meanwhile Linux itself answers this thread's listings. All others are sorted for their callers."""
+        self._name_sorter(threading.get_native_id())
+        try:
+            yield
+        finally:
+            self._name_sorter(0)
+
+    def _name_sorter(self, thread: int) -> None:
+        if self._pid == os.getpid():
+            os.pwrite(self._notes, _THREAD % thread, self._sorter_at)
 
     def claim(self) -> None:
         """From now on the calls of this process, and of all that it starts, are told only here."""
@@ -71,6 +91,8 @@ class FileCalls:
             fcntl.fcntl(notes, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
             of_fork = f"{self._root}/{FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
             head = os.fsencode(f"{self._root}\0{of_fork}\0")
+            self._sorter_at = len(head)
+            head += _THREAD % 0 if self._is_ordered else b"\0"
             self._at, self._notes, self._pid = os.write(notes, head), notes, pid
             self._lock = threading.Lock()
             resource.setrlimit(_RLIMIT_LOCKS, (pid << 32 | notes, resource.RLIM_INFINITY))
@@ -91,6 +113,14 @@ class FileCalls:
             FileCall(note[0], note[1] == "1", os.path.normpath(note[2:]), note[2:].split("/./", 1)[-1])
             for note in map(os.fsdecode, dict.fromkeys(notes))
         ]
+
+
+def mark_link(root: str, place: str, text: str) -> list[str]:
+    """Native code can then read that place of a copy as a link. Returns the places that this has taken."""
+    mark = Path(_LINKS + place + _TARGET)
+    Path(f"{root}{mark.parent}").mkdir(parents=True, exist_ok=True)
+    Path(f"{root}{mark}").write_bytes(os.fsencode(text))
+    return [*map(str, (mark, *mark.parents[:-1]))]
 
 
 def _joined(paths: Iterable[str | Path]) -> bytes:

@@ -4,7 +4,8 @@ Each call has a process of its own, and calls with plug-ins take their turns apa
 plug-in can neither change nor hold up a job that has none.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -21,7 +22,7 @@ from turncoat.bundle.bundle import (
     with_encoding,
 )
 from turncoat.bundle.identity import shown
-from turncoat.bundle.watching import UPLOADED
+from turncoat.bundle.watching import UPLOADED, Watcher
 from turncoat.faults.script import check_faults, reaches_other_runs
 from turncoat.ledger.trust.signing import secret_of_job
 from turncoat.process.clean_process import CleanProcess, watched
@@ -29,6 +30,7 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.queue.job import Job
 from turncoat.queue.machine.authors_task import check_trial
 from turncoat.queue.machine.places import NOBODY, Asker, Places
+from turncoat.queue.snapshot import check_snapshot, leave_hubs_out
 from turncoat.queue.submission import CHECKED_FILE, MAX_FILES, Trial, file_settings, unpack
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, Spec, SpecError, spec_from_dict, spec_to_dict
@@ -70,6 +72,10 @@ class BundleBuilder:
             raise SpecError(
                 "files", f"accepts at most {MAX_FILES}, and none named {CHECKED_FILE} or {SUBMITTED_FILE}."
             )
+        start = f"{UPLOADED}/"
+        check_snapshot(
+            {it.removeprefix(start): data for it, data in submission.files.items() if it.startswith(start)}
+        )
         specs = [_spec_within(tables, base) for tables in submission.specs]
         plugins = [any(key == "file" for _, key in file_settings(spec_to_dict(spec))) for spec in specs]
         for spec, tables in zip(specs, submission.specs, strict=True):
@@ -152,13 +158,29 @@ def check_all(
 ) -> list[tuple[Spec, int, float, int, str]]:
     """Runs in a clean process, and returns each spec's costs and the hash of its examples."""
     sources = {msgspec.json.encode(spec.data): spec for spec in specs}
-    with watching_files(specs, base):
+    with watching_files(specs, base) as watcher, _with_authors_hubs(watcher):
         costs = _costs(specs, base)
         hashes = {source: _examples(spec, base) for source, spec in sources.items()}
     for trial in trials:
         if tried := [specs[at] for at in trial.specs if 0 <= at < len(specs)]:
             check_trial(tried[0], base, trial)
     return [(*cost, hashes[msgspec.json.encode(spec.data)]) for spec, cost in zip(specs, costs, strict=True)]
+
+
+@contextmanager
+def _with_authors_hubs(watcher: Watcher | None) -> Iterator[None]:
+    """On this advice a client sends all that its own check reads."""
+    lacking = SpecError(
+        "files", f"the submission lacks what its plug-ins read from a hub. Add that {ADVICE}."
+    )
+    try:
+        yield
+    except (SpecError, PluginError) as error:
+        if watcher and watcher.lacks_hubs() and ADVICE not in str(error):
+            raise lacking from error
+        raise
+    if watcher and watcher.lacks_hubs():
+        raise lacking
 
 
 def _examples(spec: Spec, base: Path) -> str:
@@ -178,10 +200,12 @@ def check_examples(spec: Spec, base: Path, bundle: Path, submitted: str) -> None
             raise SpecError("data", "gives other examples than when the job was submitted. Submit it again.")
 
 
-def seen_in_checks(specs: list[Spec], base: Path) -> Frozen:
+def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
     """Runs in a clean process of a client, and returns what the plug-ins read and seek on its disk."""
-    is_checked = True
+    errors, tasks = list[str](), dict[bytes, tuple[int, Form, int]]()
     with watching_files(specs, base, is_for_job=True) as watcher:
+        if not watcher:
+            return None
         kinds = {
             msgspec.json.encode(
                 [s.model, s.data, s.loss, s.optimizer, s.worker, s.defense, s.attack, s.metric]
@@ -190,15 +214,17 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen:
         }
         for spec in kinds.values():
             try:
-                check_here(spec, base)
+                check_here(spec, base, tasks)
             except (SpecError, PluginError) as error:  # the cluster's check decides
-                is_checked &= ADVICE not in str(error)
-        assert watcher
+                errors.append(str(error))
         watcher.forget_loaded()
     frozen = watcher.frozen
-    frozen.is_checked = is_checked
+    frozen.is_checked = not any(ADVICE in each for each in errors)
     for read in frozen.seen.values():
-        read[:] = [each for each in read if not each.startswith(f"{HUBS}/") and Path(each).exists()]
+        read[:] = [each for each in read if each.startswith(f"{HUBS}/") or Path(each).exists()]
+    has_data_sets = any("/datasets--" in each for read in frozen.seen.values() for each in read)
+    if errors or has_data_sets:  # whose library has a second cache
+        leave_hubs_out(frozen)
     return frozen
 
 

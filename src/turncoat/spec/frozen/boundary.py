@@ -19,6 +19,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from turncoat.spec.errors import PluginError
+from turncoat.spec.frozen.carried import add_data
 from turncoat.spec.frozen.diversion import divert_changes, enter_new_folders
 from turncoat.spec.frozen.imports import beside_libraries, enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
@@ -34,7 +35,7 @@ from turncoat.spec.frozen.index import (
     read_index,
 )
 from turncoat.spec.frozen.pinned import Pinned
-from turncoat.spec.frozen.redirection import real_path, redirect_reads
+from turncoat.spec.frozen.redirection import real_path, redirect_reads, show_links
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.system import sandbox
 from turncoat.system.file_calls import FileCalls, Shadow
@@ -108,23 +109,28 @@ def source_of(path: Path) -> Source:
     return Source(file, _read(path), partial(enter, Frozen(folder=os.path.dirname(file)), "", file))
 
 
-def bind(path: Path, role: Role = "model") -> None:
-    """Call it before the plug-in's first line. Raises OSError if the run's files have rotted here."""
+def bind(path: Path, role: Role = "model", is_ordered: bool = True) -> None:
+    """Call it before the plug-in's first line. Raises OSError if the run's files have rotted here.
+
+    `is_ordered` is for a data plug-in on the researcher's own disk, which has no index to say so.
+    """
     if (path := path.absolute()) in _sources:
         return
     give_to_plugins()  # which notes the surroundings as they are now
-    bundle = path.parents[2] if path.parent.parent.name == PLUGINS else None
+    bundle = _bundle_of(path)
     if watch := _watch_of(path):
         if role == "data" and not watch.is_for_job:  # its files and caches may be of any size
             place = watch.frozen.plugins[str(path)]
             _sources[path] = Source(place, _read(path), partial(enter, watch.frozen, "", place))
             _work_in(watch.frozen.folder)
-            if watch.shadow and _is_ours():
-                _divert(_shadow([], _downloads(), watch.frozen.folder, watch.shadow), is_replay=False)
+            if _is_ours():
+                shadow = (
+                    _shadow([], _downloads(), watch.frozen.folder, watch.shadow) if watch.shadow else None
+                )
+                _divert(shadow, is_replay=False, is_ordered=is_ordered)
         else:
-            _bind_to(
-                _view_in_check(watch, path, role), path, bundle, role, watch.readable * (role == "model")
-            )
+            also = watch.caches + watch.readable * (role == "model")
+            _bind_to(_view_in_check(watch, path, role), path, bundle, role, also)
     elif bundle and (frozen := read_index(bundle / FOLDER)):
         frozen.plugins = {str(bundle / name): place for name, place in frozen.plugins.items()}
         if role == "other":
@@ -132,6 +138,22 @@ def bind(path: Path, role: Role = "model") -> None:
         _bind_to(FrozenCopy(frozen, _root_beside(bundle, path), bundle / FOLDER), path, bundle, role)
     elif bundle and _is_ours() and role != "data":
         _bind_to_pins(path, bundle, role)
+
+
+def bind_with_data(path: Path, name: str, source: Path) -> Path:
+    """Where a data plug-in is to find `source`, which the spec calls `name`. A job's is bound by this."""
+    watch = _watch_of(path := path.absolute())
+    if not (watch and name in watch.frozen.data and _is_ours()):
+        return source
+    give_to_plugins()
+    add_data(watch, place := watch.frozen.data[name], source)
+    (view := _view_in_check(watch, path, "data")).note_carried(place)
+    _bind_to(view, path, _bundle_of(path), "data")
+    return Path(view.root + place)
+
+
+def _bundle_of(plugin: Path) -> Path | None:
+    return plugin.parents[2] if plugin.parent.parent.name == PLUGINS else None
 
 
 def _watch_of(path: Path) -> Watch | None:
@@ -200,6 +222,8 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     import_from(view, unfrozen)
     sys.addaudithook(view.audit)
     redirect_reads(view.redirect)
+    if frozen.is_ordered:
+        show_links(view.link_text, view.redirect)
 
 
 def _work_in(folder: str) -> None:
@@ -259,10 +283,10 @@ def _downloads() -> list[Path]:
     return [hugging_face_home(), *hub_caches().values()]
 
 
-def _divert(shadow: Shadow, is_replay: bool) -> None:
+def _divert(shadow: Shadow | None, is_replay: bool, is_ordered: bool = False) -> None:
     """For a process without a frozen copy."""
-    nothing_held = str(new_scratch(_temporary_folder().parent)[0])
-    if not FileCalls(nothing_held, ["/"], [], is_replay, shadow).is_watching:
+    nothing_held = str(new_scratch(_temporary_folder().parent if shadow else temporary_root())[0])
+    if not FileCalls(nothing_held, ["/"], [], is_replay, shadow, is_ordered).is_watching and shadow:
         divert_changes(shadow)
 
 

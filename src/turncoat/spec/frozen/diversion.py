@@ -15,8 +15,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from turncoat.spec.frozen.redirection import UNSEEN, real_path, replace_in_os
+from turncoat.spec.frozen.redirection import UNSEEN, real_path
 from turncoat.system.file_calls import Shadow
+from turncoat.system.os_calls import replace_in_os
 
 CHANGING = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 

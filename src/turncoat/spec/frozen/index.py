@@ -41,9 +41,12 @@ class Frozen(Struct, kw_only=True):
     searched: list[str] = []  # all folders in which their imports were sought
     plugins: dict[str, str] = {}  # their places, by the names that the spec gives them
     files: dict[str, str] = {}  # their hashes
+    data: dict[str, str] = {}  # the place of what a submission carries for a data plug-in's `path`
     named: dict[str, list[str]] = {}  # by each entry of the spec's `files`
     imported: dict[str, list[str]] = {}  # by each plug-in's place
     seen: dict[str, list[str]] = {}  # likewise: what a check saw it read
+    listed: dict[str, list[str]] = {}  # likewise: the folders that it saw it list
+    sought: dict[str, list[str]] = {}  # and the paths that it saw it ask for
     unopened: list[str] = []  # those of a submission's that the preparation of this job did not read
     others: dict[str, int] = {}  # the sizes of the files beside them, and of any that a check saw them find
     dates: dict[str, int] = {}  # when each file was last written, in nanoseconds. Up to 0.6.0 all were 0
@@ -51,8 +54,14 @@ class Frozen(Struct, kw_only=True):
     programs: list[str] = []  # the files that can be executed
     secrets: list[str] = []  # the others that can never be held
     links: list[str] = []  # the folders that are symbolic links, which the copy's are not
+    targets: dict[str, str] = {}  # where each link led, to a file or a folder
+    shut: list[str] = []  # the folders that are left out, but are found among their parents' entries
+    runs: list[str] = []  # the folders of runs and sweeps
+    is_ordered: bool = False  # whether plug-ins get each listing sorted, which 0.6.0 did not do
     absent: list[str] = []  # what a check saw them seek in vain
     written: list[str] = []  # and write by an absolute path
+    unmade: list[str] = []  # what those that write nothing name elsewhere, and was not there
+    variables: dict[str, str] = {}  # a submission's: hashes of what its author's environment has
     is_checked: bool = False  # whether a submission has these from its author's disk
 
     def roots(self, place: str) -> list[str]:
@@ -61,6 +70,41 @@ class Frozen(Struct, kw_only=True):
 
     def is_beside(self, place: str) -> bool:
         return self.folders.get(os.path.dirname(place)) == "listed"
+
+    def place_of(self, name: str) -> str:
+        """Of a path as the spec would name it."""
+        return os.path.normpath(os.path.join(self.folder, os.path.expanduser(name)))
+
+    def real(self, place: str) -> str:
+        """Through all links."""
+        for link in (place, *map(str, Path(place).parents)) if self.targets else ():
+            if link in self.targets:
+                return os.path.normpath(self.targets[link] + place.removeprefix(link))
+        return place
+
+    def link_text(self, place: str) -> str | None:
+        """Relative, so that it holds in a copy too."""
+        target = self.targets.get(place)
+        return target and os.path.relpath(target, self.real(os.path.dirname(place)))
+
+    def entries(self, folder: str) -> list[str] | None:
+        """The researcher's own, so no run, spec or tool's folder. None if they are unknown."""
+        if self.folders.get(folder) != "listed":
+            return None
+        folders = {each for each, kind in self.folders.items() if kind != "left out"}
+        places = folders.union(self.others, *self.named.values()).difference(self.runs, self.secrets)
+        return sorted(name for above, name in map(os.path.split, places) if above == folder and name)
+
+    def answer(self, place: str) -> str | None:
+        """To the question what lies there. None if that is unknown."""
+        if text := self.link_text(place):
+            return f"link to {os.path.basename(text)}"
+        if place in self.others or any(place in each for each in self.named.values()):
+            return "file"
+        if place in self.folders:
+            return "folder"
+        kinds = (self.folders.get(str(each)) for each in Path(place).parents)
+        return "absent" if place in self.absent or next(filter(None, kinds), "") == "listed" else None
 
     def used_by(self, place: str) -> set[str]:
         return {*self.imported.get(place, ()), *self.seen.get(place, ())}
@@ -85,6 +129,7 @@ class Watch(Struct, kw_only=True):
     offered: list[str] = []  # the others that a plug-in gets for the asking
     scratch: str = ""  # a job's own, since jobs share the temporary folders
     readable: list[str] = []  # by Turncoat's own code in a model's process
+    caches: list[str] = []  # of a node's hubs, to which a job has links
     loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
     shadow: str = ""  # where a data plug-in's changes go, if it works in the researcher's folder
     is_for_job: bool = False
@@ -95,6 +140,14 @@ def hub_caches() -> dict[str, Path]:
     of_old = _named("HUGGINGFACE_HUB_CACHE", hugging_face_home() / "hub")
     of_torch = _named("TORCH_HOME", _named("XDG_CACHE_HOME", "~/.cache") / "torch")
     return {"HF_HUB_CACHE": _named("HF_HUB_CACHE", of_old), "TORCH_HOME": of_torch}
+
+
+def in_hubs_cache(place: str) -> Path | None:
+    """Where this computer has it, if it is a hub's."""
+    for name, cache in hub_caches().items():
+        if place.startswith(f"{HUBS}/{name}/"):
+            return cache / Path(place).relative_to(f"{HUBS}/{name}")
+    return None
 
 
 def hugging_face_home() -> Path:

@@ -5,14 +5,18 @@ Linux could do it by a mount, but not inside a job's sandbox, nor in most contai
 
 import _io
 import builtins
+import errno
 import io
 import os
+import stat
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from importlib.util import source_from_cache
 from typing import Any
+
+from turncoat.system.os_calls import replace_in_os
 
 Redirect = Callable[[str, bool], str]  # from a path, and whether it is opened or only looked at
 
@@ -79,7 +83,29 @@ def redirect_reads(redirect: Redirect) -> None:
     replace_in_os("open", partial(opening_plainly))
 
 
-def replace_in_os(name: str, function: Callable[..., Any]) -> None:
-    for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
-        able |= {function} if getattr(os, name) in able else set()
-    setattr(os, name, function)
+def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None:
+    """For good. Python finds a link wherever one has a text, and in no other place that is redirected."""
+
+    def name_of(path: Any, named: dict[str, Any]) -> str:
+        is_plain = isinstance(path, str | bytes | os.PathLike) and named.get("dir_fd") is None
+        return os.fsdecode(path) if is_plain else ""
+
+    def looking(function: Callable[..., Any], follows: bool, /, path: Any, **named: Any) -> Any:
+        if named.get("follow_symlinks", follows) or not text_of(name_of(path, named) or "/"):
+            return function(path, **named)
+        made_from: Any = os.stat(path).__reduce__()[1]
+        (_, *fields), more = made_from
+        return os.stat_result((stat.S_IFLNK | 0o777, *fields), more)
+
+    def reading(function: Callable[..., Any], /, path: Any, **named: Any) -> Any:
+        if not (name := name_of(path, named)) or name.startswith("/proc/"):
+            return function(path, **named)
+        if text := text_of(name):
+            return os.fsencode(text) if isinstance(os.fspath(path), bytes) else text
+        if redirect(name, False) != name and os.stat(path):
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL), name)
+        return function(path, **named)
+
+    replace_in_os("stat", partial(looking, os.stat, True))
+    replace_in_os("lstat", partial(looking, os.lstat, False))
+    replace_in_os("readlink", partial(reading, os.readlink))

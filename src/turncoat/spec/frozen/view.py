@@ -16,11 +16,12 @@ import sys
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
+from traceback import walk_stack
 from typing import Any
 
 import msgspec
 
-from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, rotten
+from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, hugging_face_home, rotten
 from turncoat.spec.frozen.redirection import UNSEEN, real_path, real_stat, source_name
 from turncoat.system import sandbox
 from turncoat.system.file_calls import (
@@ -34,17 +35,20 @@ from turncoat.system.file_calls import (
     FileCall,
     FileCalls,
     Shadow,
+    mark_link,
 )
 from turncoat.system.installation import SYSTEM
 from turncoat.system.scratch import UNREAD, recording
 
 STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
+SOUGHT, CARRIED = "?+"  # in a check's notes, before a place that was asked for, or travels as a job's data
 UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
 # Libraries and tools seek these unasked, and do without them.
-OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w*|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
+OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
 # They also seek their settings, caches and optional parts in vain, which is no reason to end a job.
 PROBED = re.compile(r"/\.|\.so(\.|$)|^/opt/|/(lib(32|64)?|s?bin|share|etc)(/|$)")
-OUR_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[2]))}/.*\n(    .*\n)*')
+PACKAGE = f"{Path(__file__).parents[2]}/"
+OUR_FRAME = re.compile(rf'  File "{re.escape(PACKAGE)}.*\n(    .*\n)*')
 WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
 PROGRAM = "Run it by a relative path."
 ON_A_NODE = "A job's steps cannot ask your disk. If it need not exist, ask for it at the top of the file."
@@ -64,7 +68,11 @@ class FrozenCopy:
 
         Those that are `loaded` come from other paths.
         """
+        twins = {real: each for each in frozen.files if (real := frozen.real(each)) not in frozen.files}
+        frozen.files |= {real: frozen.files[each] for real, each in twins.items()}
         self.frozen, self.root, self._store = frozen, str(root.resolve()), store
+        self._listed: set[str] = set()  # the folders that the plug-in has listed
+        self._sought: set[str] = set()
         self.readable: tuple[str, ...] = ("/",)  # outside it, each with a final slash
         self.notes: Path | None = None  # of what is read, in a check
         self.refusals: list[OSError] = []
@@ -76,12 +84,13 @@ class FrozenCopy:
         self._absent = set(frozen.absent)
         self._links = set() if store else {*offered, *frozen.files}.difference(self.loaded)
         self._caches = tuple(f"{cache}/" for cache in hub_caches().values())
+        self._hubs_home = str(hugging_face_home())  # which is readable entry by entry
         self._written = set(frozen.written)
         self._amended: set[str] = set()  # written without being emptied, though the run does not hold them
         self._with_libraries = {*map(os.path.dirname, frozen.libraries)}  # folders that are searched in place
         self._is_job = sandbox.MARK in os.environ
         folders = {folder for folder, kind in frozen.folders.items() if kind != "left out"}
-        folders |= {frozen.folder, *map(os.path.dirname, frozen.others | frozen.files)}
+        folders |= {frozen.folder, *frozen.shut, *map(os.path.dirname, frozen.others | frozen.files)}
         with recording(self.root) as record:
             for folder in sorted(folders.union(*(map(str, Path(each).parents) for each in folders))):
                 os.makedirs(self.root + folder, exist_ok=True)
@@ -91,13 +100,18 @@ class FrozenCopy:
             for place in frozen.others | frozen.files:
                 self._put(place)
                 record(place)
+            for place in frozen.targets:
+                for each in mark_link(self.root, place, frozen.link_text(place) or ""):
+                    record(each)
 
     def watch(self, readable: tuple[str, ...], is_replay: bool, shadow: Shadow | None) -> FileCalls:
         """Once the process has been shut in."""
         self.readable, self._is_replay = readable, is_replay
         unwatched = [*UNWATCHED.split(), *(each for each in readable if each[:-1] not in self._links)]
         unwatched += self._with_libraries
-        self.file_calls = FileCalls(self.root, unwatched, self._absent - self._written, is_replay, shadow)
+        self._absent.update(self.frozen.unmade if is_replay else ())
+        absent, is_ordered = self._absent - self._written, self.frozen.is_ordered
+        self.file_calls = FileCalls(self.root, unwatched, absent, is_replay, shadow, is_ordered)
         if not self.file_calls.is_watching:
             self._shadow = shadow.folder if shadow else ""  # whose folders no thread shows then
             stand_ins = [place for place in self.frozen.others if self._is_stand_in(place)]
@@ -147,26 +161,53 @@ class FrozenCopy:
         """Where a read of that path is to go: what is held is also had under its absolute name."""
         path = os.path.abspath(name)
         is_held = path in self._links or path in self.frozen.files or path in self.loaded
+        is_held |= self.frozen.folders.get(path) == "listed" and not _found(path)
         self._note(path)
         if ".." in name:
             self._refuse_climbing(name)
+        if self.notes is not None and not (is_opened and _found(path)):
+            self._seek(path)
         if path.startswith(f"{self.root}/"):
             if not _found(path):
                 self._note(path.removeprefix(self.root), always=True)
                 if not is_opened:
                     self._miss(path.removeprefix(self.root), name)
-            elif (
-                not is_opened
-                and (place := path.removeprefix(self.root)) in self._links
-                and real_path(place) == place
-            ):
+            elif not is_opened and path.removeprefix(self.root) in self._links:
                 return UNSEEN + path  # which then looks like no link, so that resolving it stays in the copy
         elif path not in self._written and (is_held or not f"{path}/".startswith(self.readable)):
-            if path in self.frozen.files or path in self._absent:
+            if path in self.frozen.files or path in self._absent or path in self.frozen.shut:
                 return self.root + path
             if not self.is_unknown(path) and (_found(self.root + path) or not self._has_folder(path)):
                 return self.root + path
         return name
+
+    def link_text(self, name: str) -> str | None:
+        """If the researcher has a link there. The copy has none, since a job may make none."""
+        if not self.frozen.targets or name.endswith(("/", "/.")):
+            return None
+        return self.frozen.link_text(os.path.abspath(name).removeprefix(self.root))
+
+    def note_carried(self, place: str) -> None:
+        self._note(CARRIED + place, always=True)
+
+    def _seek(self, path: str) -> None:
+        if self.notes is None or (place := path.removeprefix(self.root)) in self._sought:
+            return
+        if place != path or self.frozen.answer(place):
+            self._sought.add(place)
+            if place and not (OPTIONAL.search(place) or place.startswith(f"{HUBS}/")):
+                self._note(SOUGHT + place, always=True)
+
+    def _list(self, place: str, name: str) -> None:
+        if self.is_unknown(place) and not self._is_walked(place):
+            self._miss(place, name)
+        elif place not in self._listed:
+            self._listed.add(place)
+            self._note(LIST + place, always=True)
+
+    def _is_walked(self, folder: str) -> bool:
+        """A walk finds nothing in a folder such as `.git`, or no project that has one could be searched."""
+        return folder in self.frozen.shut and os.path.dirname(folder) in self._listed
 
     def _has_folder(self, path: str) -> bool:
         return any(map(_is_folder, {path, self._shadow + path}))
@@ -191,9 +232,8 @@ class FrozenCopy:
         path = os.path.abspath(name)
         place = path.removeprefix(self.root)
         if event != "open":
-            is_import = sys._getframe(1).f_code.co_filename.startswith("<frozen importlib")
-            if place != path and not is_import and self.is_unknown(place):
-                self._miss(place, name)
+            if place != path and not _is_for_imports():
+                self._list(place, name)
         elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND * (place == path)):
             self._write(path, place, arguments[2])
         elif place != path:
@@ -208,6 +248,8 @@ class FrozenCopy:
             self._note(source_name(path))
 
     def _is_readable(self, path: str) -> bool:
+        if os.path.dirname(path) == self._hubs_home and not _found(path):
+            return True
         return any(f"{each(path)}/".startswith(self.readable) for each in (str, real_path))
 
     def _write(self, path: str, place: str, flags: int) -> None:
@@ -224,7 +266,7 @@ class FrozenCopy:
                 os.unlink(path)
         if _found(path):
             self._unlink_from_original(path, place)
-        elif self.is_unknown(place):
+        elif self.is_unknown(os.path.dirname(place)):
             Path(UNSEEN + path).parent.mkdir(parents=True, exist_ok=True)
 
     def _read_amended(self, place: str) -> None:
@@ -272,6 +314,7 @@ class FrozenCopy:
         frozen = self.frozen
         if self.is_unknown(place) and not place.startswith(f"{HUBS}/"):
             is_probe = os.path.basename(place).startswith(".")  # libraries seek these in every folder above
+            is_probe |= self._is_walked(os.path.dirname(place))
             if _found(place) or (self._is_job and not is_probe):
                 self.refuse(place)
         elif frozen.command_folder != frozen.folder and not os.path.isabs(name):
@@ -328,7 +371,10 @@ class FrozenCopy:
                 self._read_amended(place)
             elif use == READ_LINKED or (use == READ and self.is_as_put(place)):
                 self._note(place, always=True)
-            elif use == LIST or not (is_there or _found(path) or (use == LOOK and place in self._written)):
+            elif use == LIST:
+                self._list(place, name)
+            elif not (is_there or _found(path) or (use == LOOK and place in self._written)):
+                self._seek(path)
                 self._miss(place, name)
         elif self._is_readable(path) or (use == LOOK and path in self._written):
             return
@@ -365,6 +411,12 @@ class FrozenCopy:
         """For a file beside the plug-in that was written after the run was made."""
         lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
         return self._advice(lost[1], WRITTEN) if lost and _found(lost[1]) else ""
+
+
+def _is_for_imports() -> bool:
+    """Whether the listing that is about to be made seeks a module or a package's records."""
+    files = (frame.f_code.co_filename for frame, _ in walk_stack(sys._getframe()))
+    return "importlib" in next((each for each in files if not each.startswith(PACKAGE)), "")
 
 
 def _found(path: str) -> os.stat_result | None:

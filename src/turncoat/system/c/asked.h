@@ -1,6 +1,6 @@
 /* The calls that name a file, and how the one that waits for its answer is read and answered. */
 
-enum { READ = 'r', LOOK = 'l', LIST = 'd', FOLDER = 'f', FOLLOW = 'h', AMEND = 'a', WRITE = 'w', OPEN, STAT, STATX, ACCESS };
+enum { READ = 'r', LOOK = 'l', LIST = 'd', FOLDER = 'f', FOLLOW = 'h', AMEND = 'a', WRITE = 'w', OPEN, STAT, STATX, ACCESS, TEXT };
 /* These change what they name. Landlock governs all but the last two: a mode, and an owner, date or attribute. */
 enum { MAKE = 128, REMOVE, MOVE, LINK, SYMLINK, CUT, MODE, LABEL };
 enum { NONE = -1, GO_ON = 1, ANSWERED = 2 }; /* any other answer is the call's result: 0, or minus an errno */
@@ -23,6 +23,7 @@ static const Call CALLS[] = {
     {SYS_openat, OPEN, {0, 1}},
     {SYS_faccessat, ACCESS, {0, 1}},
     {SYS_faccessat2, ACCESS, {0, 1}},
+    {SYS_readlinkat, TEXT, {0, 1}},
     {SYS_execve, READ, {NONE, 0}},
     {SYS_getdents64, LIST, {0, NONE}},
     {SYS_mkdirat, MAKE, {0, 1}},
@@ -51,6 +52,7 @@ static const Call CALLS[] = {
     {SYS_stat, STAT, {NONE, 0}},
     {SYS_lstat, STAT, {NONE, 0}},
     {SYS_access, ACCESS, {NONE, 0}},
+    {SYS_readlink, TEXT, {NONE, 0}},
     {SYS_creat, OPEN, {NONE, 0}},
     {SYS_mkdir, MAKE, {NONE, 0}},
     {SYS_unlink, REMOVE, {NONE, 0}},
@@ -132,6 +134,10 @@ static int put_result(int place, void *result, size_t bytes) {
     struct iovec ours = {result, bytes}, theirs = {(void *)asked.data.args[place], bytes};
     if (ioctl(listener, SECCOMP_IOCTL_NOTIF_ID_VALID, &asked.id)) return ANSWERED;
     return process_vm_writev(asked.pid, &ours, 1, &theirs, 1, 0) < 0 ? -errno : 0;
+}
+
+static bool give_count(size_t bytes) {
+    return !ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &(struct seccomp_notif_resp){asked.id, bytes});
 }
 
 /* Answer a call to open with that file. A pipe's other end is not waited for, since all callers wait for us. */

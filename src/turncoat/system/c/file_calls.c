@@ -26,11 +26,13 @@
 #include "asked.h"
 #include "shadow.h"
 #include "listings.h"
+#include "links.h"
 #include "forks.h"
 
 static sem_t is_filtered;
 
-/* The notes that the caller's limit on locks leads to. They begin with its copy's root and its own folder. */
+/* The notes that the caller's limit on locks leads to. They begin with its copy's root, its own folder,
+ * and the thread that sorts for itself, if listings are sorted at all. */
 static int open_notes(char *root) {
     struct rlimit mark;
     char link[64];
@@ -90,6 +92,7 @@ static int judge(const Call *call, int use, int flags, char *path, const char *r
     bool is_link = S_ISLNK(mode);
     if (is_link && use != WRITE) mode = stat(copy, &found) ? 0 : found.st_mode; /* a check holds what is followed */
     bool stands_in = mode && is_stand_in(&found), is_listed = S_ISDIR(mode) && mode & S_ISVTX;
+    if (is_free && is_listed && use != WRITE && access(path, F_OK)) is_free = false; /* as for a job's data */
     if (is_free && (!S_ISREG(mode) || is_link || stands_in || use == WRITE || call->kind == READ)) return GO_ON;
     if (is_copy && use == WRITE) {
         if (!stands_in || flags & O_EXCL || (call->kind != OPEN && call->kind != CUT)) return GO_ON;
@@ -121,9 +124,12 @@ static int answer_asked(void) {
     int kind = call->kind, flags = kind == OPEN || kind == ACCESS ? asked.data.args[call->name.path + 1] : 0;
     int use = kind >= MAKE ? WRITE : kind < OPEN ? kind : LOOK;
     if (kind == OPEN && !(flags & O_PATH)) use = flags & WRITING ? WRITE : READ;
-    Path path, kept, root = "";
+    Path path, kept;
+    char root[PATH_MAX + 2] = "";
     if (!get_path(call, call->name, path)) return *shadow && kind >= MODE ? -EPERM : GO_ON;
     int notes = kind < MODE ? open_notes(root) : -1;
+    const char *of_fork = root + strlen(root) + 1, *sorter = of_fork + strlen(of_fork) + 1;
+    if (kind == TEXT) return notes < 0 || (close(notes), !*sorter) ? GO_ON : answer_link(call, path, root);
     int answer = notes < 0 ? GO_ON : judge(call, use, flags, path, root, notes);
     struct stat found;
     if (answer == GO_ON && (use == READ || kind >= MODE) && !stat(path, &found) && is_stand_in(&found) &&
@@ -132,12 +138,11 @@ static int answer_asked(void) {
         answer = use != READ ? 0 : notes < 0 ? -EACCES : noted(notes, READ, true, path, -EACCES);
     }
     if (notes >= 0) close(notes);
-    const char *of_fork = root + strlen(root) + 1;
-    if (answer == GO_ON && notes >= 0 && of_fork < root + PATH_MAX && *of_fork && use != LIST)
+    if (answer == GO_ON && notes >= 0 && *of_fork && use != LIST)
         answer = answer_fork(call, path, flags, root, of_fork);
+    if (answer == GO_ON && use == LIST) return list(path, notes >= 0 && *sorter && atoi(sorter) != (int)asked.pid);
     if (answer != GO_ON || !*shadow) return answer;
     if (use == WRITE || (kind == OPEN && use == READ && flags & CHANGING)) return divert(call, path);
-    if (use == LIST) return is_overlaid() ? list_with_shadow(path) : GO_ON;
     if (kind == OPEN && flags & O_DIRECTORY) join(last_opened, path, "", "");
     return is_in_shadow(path, kept, &found) ? serve(call, kept, flags, &found) : is_gone(path) ? -ENOENT : GO_ON;
 }

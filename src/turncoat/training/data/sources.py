@@ -19,7 +19,7 @@ from msgspec import structs
 from safetensors import SafetensorError
 
 from turncoat.spec.errors import SpecError, choose
-from turncoat.spec.frozen.boundary import bind
+from turncoat.spec.frozen.boundary import bind, bind_with_data
 from turncoat.spec.frozen.index import around_data
 from turncoat.spec.plugins import load_plugin, plugin_errors
 from turncoat.spec.schema import DataSpec, Table
@@ -218,17 +218,25 @@ def load_examples(
     settings = dict(spec.settings)
     if "path" in settings:
         settings["path"] = _existing(base, str(settings["path"]))
-    load = partial(
-        in_fork, partial(_own_examples, plugins / spec.file, settings, flaws, by_groups, before), Examples
-    )
+    name = str(spec.settings.get("path"))
+    own = partial(_own_examples, plugins / spec.file, settings, name, flaws, by_groups, before)
+    load = partial(in_fork, own, Examples)
     examples: Examples = around_data[0](load) if around_data else load()
     return examples
 
 
 def _own_examples(
-    path: Path, settings: dict[str, Any], flaws: Collection[str], by_groups: bool, before: Precedent | None
+    path: Path,
+    settings: dict[str, Any],
+    name: str,
+    flaws: Collection[str],
+    by_groups: bool,
+    before: Precedent | None,
 ) -> Examples:
-    bind(path, "data")
+    """`name` is the spec's `data.path`."""
+    if "path" in settings:
+        settings["path"] = bind_with_data(path, name, settings["path"])
+    bind(path, "data", is_ordered="disk_order" not in flaws)
     keys = _take_our_keys(path, settings, flaws)
     arrays = call_plugin(path, "load", "data", settings)
     if not isinstance(arrays, Mapping):

@@ -1,0 +1,93 @@
+"""The frozen folder of a submission: how its author's computer takes it, and what a node demands of it."""
+
+import ast
+import os
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from turncoat.bundle.bundle import plugin_files
+from turncoat.bundle.mentioned import hold_mentioned
+from turncoat.bundle.survey import carried_paths, survey
+from turncoat.spec import Spec, SpecError
+from turncoat.spec.frozen.index import HUBS, Frozen, in_hubs_cache
+
+TRIED = ("data", "model", "loss")  # the tables whose outcome a node compares with the author's
+OF_A_COMPUTER = re.compile(r"USER|LOGNAME|HOST|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|KEY|TOKEN|SECRET|PASSW")
+ASKS_FOR_DATES = re.compile(rb"getmtime|st_mtime")
+
+
+def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Frozen | None:
+    """Without the hashes. `seen` has what a check here saw each plug-in read."""
+    if not (plugins := sorted({file for spec in specs for file in plugin_files(spec).values()})):
+        return None
+    named = sorted({name for spec in specs for name in spec.files})
+    frozen = survey(base, plugins, named, carried_paths(specs))
+    if seen:
+        frozen.seen, frozen.absent, frozen.written = dict(seen.seen), seen.absent, seen.written
+        frozen.listed, frozen.sought = seen.listed, seen.sought
+        frozen.others, frozen.is_checked = seen.others | frozen.others, seen.is_checked
+        frozen.folders = seen.folders | frozen.folders
+    for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
+        hold_mentioned(frozen, spec)
+    untried = {file for spec in specs for where, file in plugin_files(spec).items() if where not in TRIED}
+    modules = {module for file in untried for module in frozen.imported[frozen.plugins[file]]}
+    names = {name for module in modules for name in _variables_in(module) if not OF_A_COMPUTER.search(name)}
+    frozen.variables = {name: _hash_of(name) for name in names if "/" not in os.environ.get(name, "/")}
+    return frozen
+
+
+def files_of(frozen: Frozen) -> dict[str, Path]:
+    """Where this computer has each file that is to travel, by its place."""
+    places = set[str]().union(*frozen.named.values(), *map(frozen.used_by, frozen.plugins.values()))
+    return {place: in_hubs_cache(place) or Path(place) for place in sorted(places)}
+
+
+def leave_hubs_out(frozen: Frozen) -> None:
+    """A node then asks its own caches, and the author's trial says whether that gives the same."""
+    for place, read in frozen.seen.items():
+        frozen.seen[place] = [each for each in read if not each.startswith(f"{HUBS}/")]
+
+
+def check_snapshot(stored: Mapping[str, bytes]) -> None:
+    """On a node, for the files of that folder by their names. Raises SpecError."""
+    if not stored:
+        return
+    try:
+        [frozen] = (msgspec.json.decode(stored[it], type=Frozen) for it in stored if it.endswith(".json"))
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise SpecError("files", "the submission's frozen folder has no index that can be read.") from error
+    unsound = {it for it, data in stored.items() if blake3(data).hexdigest() != it.removesuffix(".json")}
+    places = [place for place, digest in frozen.files.items() if digest in unsound or digest not in stored]
+    if name := min(places or unsound, default=None):
+        raise SpecError("files", f"{name} changed as it was packed or sent. Submit it again.")
+    for name in (name for name, digest in frozen.variables.items() if digest != _hash_of(name)):
+        said = f"this cluster and your computer differ in the variable {name}, which a plug-in reads."
+        raise SpecError("", f"{said} Pass it as a setting, or unset it where you submit.")
+    for place, digest in frozen.files.items():
+        if not frozen.dates and place.endswith(".py") and ASKS_FOR_DATES.search(stored[digest]):
+            said = f"{place} asks for the dates of files, which a client of 0.6.0 does not send."
+            raise SpecError("files", f"{said} Upgrade Turncoat where you submit.")
+
+
+def _hash_of(variable: str) -> str:
+    """Empty for one that is unset, or is no submitter's business."""
+    value = None if OF_A_COMPUTER.search(variable) else os.environ.get(variable)
+    return "" if value is None else blake3(os.fsencode(value)).hexdigest()
+
+
+def _variables_in(module: str) -> Iterator[str]:
+    with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
+        for node in ast.walk(ast.parse(Path(module).read_bytes())):
+            match node:
+                case (
+                    ast.Subscript(of, ast.Constant(str(name)), ast.Load())
+                    | ast.Call(of, [ast.Constant(str(name)), *_])
+                    | ast.Compare(ast.Constant(str(name)), _, [of])
+                ):
+                    if ast.unparse(of).endswith(("environ", "environ.get", "getenv")):
+                        yield name
