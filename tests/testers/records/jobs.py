@@ -242,7 +242,7 @@ def with_faults(rng, s):
             "phase": rng.choice(phases),
         },
     ]
-    if rng.random() < 0.4:
+    if rng.random() < 0.4 and s["workers"] >= 9:
         s.setdefault("worker", {})["participation"] = rng.choice([0.5, 0.75])
     if rng.random() < 0.5:
         s["audit"]["expel"] = False
@@ -275,6 +275,49 @@ def packed(rng, s):
         for a in s["attack"]
     ):
         s["exchange"]["path"] = "sums"
+    return s
+
+
+def edges(rng, s):
+    """Features that seldom meet, sizes from the least, and values near the ends of their ranges."""
+    n = s["workers"] = rng.choice([5, 7, 9, 13, 22])
+    s["exchange"].pop("path", None)
+    if n < 9:
+        s.get("worker", {}).pop("participation", None)
+        s["attack"] = [a | {"count": 1} for a in s["attack"][:1] if "strikers" not in a]
+        if s.get("defense", {}).get("name") == "bulyan":
+            del s["defense"]
+    if s["data"].get("split") == "groups":
+        del s["data"]["split"]
+    if rng.random() < 0.4:
+        s.setdefault("worker", {}).update(file="top_k.py", slots=1, share=rng.choice([0.01, 0.2]))
+    if s["attack"] and rng.random() < 0.6:
+        size = rng.choice([0, 1e-30, 1e-8, 1e6, 1e18, 1e30])
+        first = rng.choice(
+            [
+                {"name": "ipm", "factor": size},
+                {"name": "alie", "z": size},
+                {"name": "gaussian", "sigma": size},
+                {"name": "random_direction", "factor": size},
+                {"name": "sign_flip", "factor": size},
+                *({"name": k, "sees": "coalition"} for k in ("alie", "ipm", "mimic", "min_max", "fang_trim")),
+                {"name": "rop", "sees": "coalition", "jitter": 1e-7},
+                {"file": "sparse_attack.py", "sees": "coalition"},
+            ]
+        )
+        when = rng.choice([{}, {"chance": 0.5}, {"period": 5, "burst": 2}, {"to_step": s["steps"] // 2}])
+        s["attack"][0] = first | when | {"count": s["attack"][0]["count"]}
+        s["audit"]["expel"] = rng.random() < 0.2
+    if s["attack"] and rng.random() < 0.4:
+        s["attack"].append(rng.choice(PROTOCOL) | {"same_as": 0, "chance": 0.5})
+    if rng.random() < 0.15:
+        s["compute"] = {"dtype": "bfloat16"}
+    s["storage"] = {
+        "aggregates_mb": 0,
+        "inputs_every": rng.choice([1, 7, s["steps"], 100, 4000]),
+        "snapshot_every": rng.choice([1, 7, 50, 170]),
+        "keep_every": rng.choice([13, 1000]),
+    }
     return s
 
 

@@ -55,6 +55,7 @@ P.add_argument(
     "--packed", action="store_true", help="8-bit sums at each precision, and some jobs of 128 workers"
 )
 P.add_argument("--join", action="store_true", help="the last machine joins under load")
+P.add_argument("--edges", action="store_true", help="features that seldom meet, and extreme values")
 A = P.parse_args()
 
 
@@ -136,6 +137,8 @@ def make_spec(rng, name):
     s = kinds.make_spec(rng, name, OUT, [int(x) for x in A.steps.split(",")], A.wait, A.skip.split(","))
     if A.packed:
         s = kinds.packed(rng, s)
+    if A.edges:
+        s = kinds.edges(rng, s)
     return kinds.with_faults(rng, s) if A.scripted else s
 
 
