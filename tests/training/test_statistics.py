@@ -154,13 +154,14 @@ def test_a_minority_keeps_each_statistic_within_the_honest_range_and_an_empty_re
     assert [section] == list(next_statistics(layout, state, inputs[8::-1], None).values())
 
 
-def combined(module, passes, forged=()):
+def combined(module, passes, forged=(), poisoned=0):
     """The module's statistics after a step in which each worker makes one of these passes, and PyTorch's."""
     statistics, ends = Statistics(module), []
     for run in passes:
         run(local := copy.deepcopy(module))
         ends.append(Statistics(local).values())
-    layout = Layout(4, 10, statistics=statistics.size, norms=statistics.norms)
+    attackers = len(forged) + poisoned + 1  # the last reports nothing
+    layout = Layout(4, 10, statistics=statistics.size, norms=statistics.norms, attackers=attackers)
     changes = [*(ends - statistics.values()), *(np.full(statistics.size, each) for each in forged)]
     state = np.zeros((2, layout.padded), np.float32)
     inputs = np.zeros((len(changes) + 1, layout.input_bytes), np.uint8)
@@ -190,7 +191,60 @@ def test_a_layer_moves_by_the_mean_of_the_few_who_pass_it_but_not_without_bound(
     got, ends = combined(layers, passes)
     np.testing.assert_allclose(got, [*ends[:6, :7].mean(0), *ends[6:, 7:].mean(0)], rtol=1e-5)
     batches[6:] *= 1e15
-    assert abs(combined(layers, passes)[0]).max() <= 1 + VARIANCE_REACH
+    assert abs(combined(layers, passes, poisoned=2)[0]).max() <= 1 + VARIANCE_REACH
+
+
+def followed(steps, poisoned):
+    """The running means and variances after each step, which has one batch for each worker."""
+    layer, found = nn.BatchNorm1d(steps.shape[-1]), []
+    for batches in steps:
+        found.append(combined(layer, [methodcaller("forward", x) for x in batches], (), poisoned)[0])
+        Statistics(layer).load(found[-1])
+    return np.split(np.array(found)[:, :-1], 2, axis=1)
+
+
+def test_without_attackers_every_report_counts_however_far_it_lies():
+    batches = torch.randn(16, 8, 3, generator=torch.Generator().manual_seed(0))
+    batches[5, 0, 0], batches[6] = 1e5, 300 * batches[6] + 5000
+    got, ends = combined(nn.BatchNorm1d(3), [methodcaller("forward", x) for x in batches])
+    np.testing.assert_allclose(got, ends.mean(0), rtol=1e-5)
+
+
+@pytest.mark.parametrize("value", [2, 4, 10, 100, 1e6])
+@pytest.mark.parametrize(("poisoned", "examples"), [(1, 4), (5, 1), (5, 4), (5, 8)])
+def test_poisoned_batches_of_any_size_leave_each_channel_near_its_honest_values(poisoned, examples, value):
+    steps, scales = torch.randn(120, 16, 8, 3, generator=torch.Generator().manual_seed(0)), [0.1, 1, 1000]
+    steps[:, :poisoned, :examples] = value
+    means, variances = followed(steps * torch.tensor(scales), poisoned)
+    assert abs(means[-1] / scales).max() < 0.7
+    assert (abs(np.log(np.sqrt(variances[-1]) / scales)) < np.log(1.5)).all()
+
+
+def test_rare_features_keep_their_variance_beside_poisoned_batches():
+    random = np.random.default_rng(0)
+    categories = np.eye(40)[random.integers(40, size=(60, 16, 8))]
+    steps = torch.tensor(
+        np.concatenate([random.normal(size=(60, 16, 8, 4)), categories * 40**0.5], -1)
+    ).float()
+    steps[:, :5, :4, :4] = 100
+    variances = followed(steps, 5)[1][-1]
+    assert 0.6 < variances.min() <= variances.max() < 1.5
+
+
+@pytest.mark.parametrize("value", [20, 1e15])
+@pytest.mark.parametrize(
+    "held",
+    [
+        5,
+        9,
+        pytest.param(10, marks=pytest.mark.xfail(strict=True, reason="no report is left to compare with")),
+    ],
+)
+def test_a_draw_that_is_mostly_poisoned_does_not_set_the_statistics(held, value):
+    steps = torch.randn(30, 10, 8, 3, generator=torch.Generator().manual_seed(0))
+    steps[::2, :held, :4] = value
+    means, variances = followed(steps, 333)
+    assert abs(means).max() < 0.3 and 0.6 < variances.min() <= variances.max() < 1.5
 
 
 @pytest.mark.parametrize("encoding", ["float32", "int8"])

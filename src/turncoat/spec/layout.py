@@ -49,6 +49,7 @@ class Layout:
     group: int = 1  # workers, by id, whose sum is rounded as one. 0 in a run of arithmetic version 1
     slots: int = 0  # vectors that a worker's own step keeps
     norms: tuple[Norm, ...] = field(default=(), compare=False)  # none under the flaw `median_statistics`
+    attackers: int = field(default=0, compare=False)  # so many reports of those may come from poisoned data
 
     @cached_property
     def width(self) -> int:
@@ -128,4 +129,7 @@ def layout_of(
     """Of 8 bits, while the encoding is not chosen."""
     encoding = "int8" if spec.exchange.encoding == "auto" else spec.exchange.encoding
     group = group_for(spec.workers, spec.flaws)
-    return Layout(spec.workers, size, encoding, most_stripes, statistics, group, spec.worker.slots, norms)
+    named = {worker for table in spec.attack for worker in table.ids or ()}
+    others = sum(table.count or int((table.share or 0) * spec.workers + 0.5) for table in spec.attack)
+    slots, attackers = spec.worker.slots, len(named) + others
+    return Layout(spec.workers, size, encoding, most_stripes, statistics, group, slots, norms, attackers)

@@ -1,8 +1,8 @@
 """Combines the running statistics of a step's inputs, whatever the defense.
 
-A layer moves by the mean of the changes of the workers who passed it, as it would in PyTorch. Honest reports
-can lie far apart, as for a rare feature, so only those beyond a wide reach of the median are left out. An
-input that was made without a pass reports nothing. journal/running-statistics.md has the other designs.
+A layer moves by the mean of the changes of the workers who passed it, as it would in PyTorch. No figure
+tells an odd client from a poisoned one, so reports are doubted only as far as the spec has attackers: how
+many, never who. An input that was made without a pass reports nothing, and accounts for one of them.
 """
 
 from collections.abc import Iterable, Sequence
@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from turncoat.host.aggregation.far_reports import RARE_REACH, Changes, credible
 from turncoat.spec.layout import Bytes, Floats, Layout, Norm
 from turncoat.spec.memory import Memory
 from turncoat.training.state import MODEL_ROW, STATISTICS
@@ -18,29 +19,33 @@ from turncoat.training.state import MODEL_ROW, STATISTICS
 if TYPE_CHECKING:
     from turncoat.exchange.group import Group
 
-MEAN_REACH = 200.0  # in spreads of a layer's reports, each taken to be at least 1
-VARIANCE_REACH = MEAN_REACH**2
+VARIANCE_REACH = RARE_REACH  # in spreads of a layer's reports, each taken to be at least 1
+MEAN_REACH = VARIANCE_REACH**0.5
 
 
 def next_statistics(layout: Layout, state: Floats, inputs: Iterable[Bytes], group: "Group | None") -> Memory:
     """Their section of the next state. In a `group`, each host gives the admitted inputs that it has."""
     if not layout.statistics:
         return {}
-    reports = [report[1:] for report in map(layout.report, inputs) if report[0] == 1]
-    changes = np.array(reports, np.float32).reshape(-1, layout.statistics)
+    reports = np.array([*map(layout.report, inputs)], np.float32).reshape(-1, 1 + layout.statistics)
+    changes, is_report = reports[:, 1:], reports[:, 0] == 1
+    running = state[MODEL_ROW, -layout.statistics :]
     hosts, rank = (group.size, group.rank) if group else (1, 0)
     if norms := layout.norms:
         shares = [norms[k * len(norms) // hosts : (k + 1) * len(norms) // hosts] for k in range(hosts)]
-        parts = _cut(changes, [sum(map(_size, share)) for share in shares])
-        combine = partial(_by_layers, shares[rank])
+        sizes = [sum(map(_size, share)) for share in shares]
+        changes[~is_report] = np.nan
+        parts = _cut(changes, sizes)
+        combine = partial(_by_layers, shares[rank], layout.attackers, _cut(running, sizes)[rank])
     else:
+        changes = changes[is_report]
         parts, combine = np.array_split(changes, hosts, axis=1), partial(_median)
     if group is None:
         change = combine(changes)
     else:
         change = np.concatenate(group.all_gather(combine(np.concatenate(group.all_to_all(parts)))))
     with np.errstate(over="ignore"):
-        return {STATISTICS: (state[MODEL_ROW, -layout.statistics :] + change).tobytes()}
+        return {STATISTICS: (running + change).tobytes()}
 
 
 def _size(norm: Norm) -> int:
@@ -48,34 +53,50 @@ def _size(norm: Norm) -> int:
 
 
 def _cut(rows: Floats, sizes: Sequence[int]) -> list[Floats]:
-    return np.split(rows, np.cumsum(sizes, dtype=int), axis=1)[:-1]
+    return np.split(rows, np.cumsum(sizes, dtype=int), axis=-1)[:-1]
 
 
-def _by_layers(norms: Sequence[Norm], rows: Floats) -> Floats:
-    layers = map(_of_layer, norms, _cut(rows, [_size(norm) for norm in norms]))
+def _by_layers(norms: Sequence[Norm], attackers: int, running: Floats, rows: Floats) -> Floats:
+    sizes = [_size(norm) for norm in norms]
+    layers = map(partial(_of_layer, attackers), norms, _cut(running, sizes), _cut(rows, sizes))
     return np.concatenate([np.empty(0, np.float32), *layers])
 
 
-def _of_layer(norm: Norm, rows: Floats) -> Floats:
-    """Its bits do not depend on the rows' order.
-
-    All reports set the reach, since attackers may be most of the few who passed the layer.
-    """
-    rows = rows[np.isfinite(rows).all(1)]
-    if not (passed := rows.any(1)).any():
+def _of_layer(attackers: int, norm: Norm, running: Floats, given: Floats) -> Floats:
+    """Its bits do not depend on the rows' order."""
+    rows = given[np.isfinite(given).all(1)]
+    if not len(kept := rows[rows.any(1)].astype(np.float64)):
         return np.zeros(rows.shape[1], np.float32)
     names, sizes = zip(*norm, strict=True)
-    kinds, centre = np.repeat(names, sizes), _median(rows).astype(np.float64)
+    kinds, suspects = np.repeat(names, sizes), attackers - (len(given) - len(rows))
+    if 0 < 2 * suspects < len(rows):
+        tame = _tame(rows, norm)
+        kept, suspects = tame, suspects - (len(kept) - len(tame))
+    means, variances = kinds == "running_mean", kinds == "running_var"
+    if suspects > 0 and means.sum() == variances.sum() > 0:
+        before = running[variances].astype(np.float64)
+        kept[:, means], kept[:, variances] = credible(kept[:, means], kept[:, variances], before, suspects)
+    kept.sort(axis=0)
+    mean = np.nancumsum(kept, 0)[-1] / (~np.isnan(kept)).sum(0)
+    change = np.where(kinds == "num_batches_tracked", kept[len(kept) // 2], mean)  # a count stays whole
+    return np.asarray(change + 0.0, np.float32)  # and a zero has one sign
+
+
+def _tame(rows: Floats, norm: Norm) -> Changes:
+    """The reports of those who passed the layer, within a wide reach.
+
+    All reports set that, since attackers may be all of the few who passed it.
+    """
+    names, sizes = zip(*norm, strict=True)
+    kinds, centre, passed = np.repeat(names, sizes), _median(rows).astype(np.float64), rows.any(1)
     offsets = abs(rows - centre)
     spreads, reach = np.median(offsets, axis=0), np.where(kinds == "running_var", VARIANCE_REACH, MEAN_REACH)
     for name in names:
         reach[kinds == name] *= spreads[kinds == name].max(initial=1)
     near = passed & (offsets <= reach).all(1)
     # A layer whose values all lie beyond the reach must still get there.
-    kept = np.sort(rows[near] if near.any() else rows[passed].clip(centre - reach, centre + reach), axis=0)
-    mean = kept.cumsum(0, np.float64)[-1] / len(kept)
-    change = np.where(kinds == "num_batches_tracked", kept[len(kept) // 2], mean)  # a count stays whole
-    return np.asarray(change + 0.0, np.float32)  # and a zero has one sign
+    tame: Changes = rows[near if near.any() else passed].clip(centre - reach, centre + reach)
+    return tame
 
 
 def _median(rows: Floats) -> Floats:
