@@ -46,6 +46,10 @@ class Crashes(Attack):
     def own(self, turn, result):
         os._exit(1)
 
+class Raises(Attack):
+    def own(self, turn, result):
+        raise ValueError("too late")
+
 LATEST = [0]
 
 class MindsOrder(Attack):
@@ -74,6 +78,22 @@ def hook(self, first, *rest, sound=Attacker.{hook}):
     return sound(self, first, *rest)
 
 Attacker.{hook} = hook
+"""
+PAUSED_OWNER = """
+import os, signal, time
+from turncoat.{0} import {1}
+
+def paused(self, first, *rest, sound={1}.{2}):
+    if isinstance(first, int) or (first.claim.step, first.claim.signer) == (8, 2):
+        if not os.fork():
+            while len(open({steps!r}).readlines()) < 12:
+                time.sleep(0.01)
+            os.kill(os.getppid(), signal.SIGCONT)
+            os._exit(0)
+        os.kill(os.getpid(), signal.SIGSTOP)
+    return sound(self, first, *rest)
+
+{1}.{2} = paused
 """
 
 
@@ -146,6 +166,18 @@ def test_one_whose_worker_crashes_on_its_slices_fails_the_run_at_its_first_step(
     experiment.run("--machines=1", code=1)
     summary = experiment.read("summary")
     assert summary["steps"] == 7 and "worker 2 crashes" in summary["reason"]
+
+
+@pytest.mark.parametrize("is_in_hook", [True, False])
+def test_a_paused_owner_fails_the_run_by_its_hooks_error_and_never_by_reused_buffers(experiment, is_in_hook):
+    place = ("lab.conduct", "Attacker", "own") if is_in_hook else ("worker.worker", "Worker", "_slices")
+    experiment.plant(PAUSED_OWNER.format(*place, steps=str(experiment.out / "steps.jsonl")))
+    add_hooks(experiment, "Raises", "ids = [2]\nfrom_step = 8\nto_step = 8")
+    steps = 100_000 if is_in_hook else 300
+    experiment.run("--machines=1", f"--set=steps={steps}", code=int(is_in_hook))
+    assert ("too late" in str(experiment.read("summary")["reason"])) == is_in_hook
+    left_out = [2 in line["left_out"] for line in experiment.lines("metrics")]
+    assert left_out[9] and (is_in_hook or not all(left_out[9:]))
 
 
 def test_every_kind_of_slow_hook_strikes_and_what_is_scripted_to_be_late_is_late(experiment):

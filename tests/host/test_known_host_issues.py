@@ -2,7 +2,6 @@
 
 import os
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
@@ -10,12 +9,10 @@ from tests.cli.test_thinning import FLAGS, REPEATS
 from tests.host.test_backlog import logged
 from tests.support import PATIENCE_S
 from tests.test_known_issues import Shown, holds, known
-from turncoat.host.requests.roll_call import RollCall
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.quorum.wal import SEGMENT_BYTES
 from turncoat.protocol.record import decode_record
 from turncoat.worker.adoptions import last_adopted
-from turncoat.worker.frames import SliceRequest
 
 MARK = 100
 SLOW_REPLAY = f"""
@@ -40,13 +37,6 @@ def past_a_mark(experiment, steps, *flags):
     records = [decode_record(history.record(step)) for step in range(1, MARK + 1)]
     parents = {entry.worker: entry.digest for record in records for entry in record.entries}
     return set(parents.values()), stored
-
-
-@known("a withdrawn slice's buffers may have been reused, so a sound hook could raise too")
-def test_an_own_hook_that_raises_after_its_step_has_gone_on_ends_the_run():
-    roll_call = RollCall(3)
-    roll_call.keep(Mock(SliceRequest, number=7, claim=Mock(signer=3, step=5)), object())
-    holds("too late" in roll_call.on_late(Mock(number=7, error="ValueError: too late")))
 
 
 @known("a sync for each worker and step would compete with etcd's")

@@ -1,7 +1,8 @@
 """A page of shared memory on which a worker shows its host where it is late, or silent, by its script.
 
 Any other time that an attacker takes is the lab's, and the step waits for it. A frame could not say this
-reliably, since a host drops the frames of a worker that floods it. Only timing depends on a slate.
+reliably, since a host drops the frames of a worker that floods it. Only timing depends on what it shows.
+The host in turn notes which slices it has withdrawn, before it reuses their buffers.
 """
 
 import mmap
@@ -14,12 +15,14 @@ import numpy as np
 SLATE_BYTES = mmap.PAGESIZE
 LEAST_GRACE_S = 0.02
 _COMPUTED, _SPEAKING, _GRACE_UNTIL, _COUNT, _NUMBERS = range(5)  # places on the page. The last begins a ring
+WITHDRAWN = 64  # places at the page's end, for the host's ring
 
 
 class Slate:
     def __init__(self, memory: memoryview) -> None:
         self._figures = memory.cast("d")
-        self._numbers = np.frombuffer(memory, np.float64)[_NUMBERS:]
+        self._numbers = np.frombuffer(memory, np.float64)[_NUMBERS:-WITHDRAWN]
+        self._withdrawn = np.frombuffer(memory, np.float64)[-WITHDRAWN:]
 
     def wipe(self) -> None:
         np.asarray(self._figures)[:] = 0
@@ -43,6 +46,13 @@ class Slate:
     def is_withheld(self, number: int) -> bool:
         """Whether this request will never be answered."""
         return bool(self._figures[_COUNT]) and -number in self._numbers
+
+    def on_withdrawn(self, number: int) -> None:
+        self._withdrawn[self._withdrawn.argmin()] = number
+
+    def is_withdrawn(self, number: int) -> bool:
+        """If not, all that the worker has read for this slice so far was sound."""
+        return number in self._withdrawn
 
     @contextmanager
     def speaking(self, number: int, grace_s: float) -> Iterator[None]:

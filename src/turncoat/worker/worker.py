@@ -242,9 +242,18 @@ class Worker:
         return result, not (self._is_referee and self._scratch_overflows())
 
     def _own(self, request: SliceRequest, part: Part) -> bytes | None:
-        if request.results:
-            return self._count_right(request, self._kit.arena.array(request.results)).to_bytes(len(NOTHING))
-        true = self._slices(request, request.claim.subject, 1)
+        """Reused buffers raise nothing and reach no hook, so a late error is as true as any."""
+        try:
+            if request.results:
+                results = self._kit.arena.array(request.results)
+                return self._count_right(request, results).to_bytes(len(NOTHING))
+            true = self._slices(request, request.claim.subject, 1)
+        except Exception:
+            if self._slate.is_withdrawn(request.number):
+                return None
+            raise
+        if "slice" in part.decides and self._slate.is_withdrawn(request.number):
+            return None
         result = self._conduct.own(request.claim.step, true) if "slice" in part.decides else true
         return None if result is None else hash_of(result)
 

@@ -30,14 +30,16 @@ FIRST_ASKED = 4  # for each core, which keeps it busy while the other requests a
 
 class Outboxes:
     def __init__(self, layout: Layout) -> None:
-        self._layout = layout
         self.descriptor = shared_file("turncoat-outboxes", slate_offset(layout, layout.slices))
-        self._memory = map_shared(self.descriptor, writable=False)
-        outboxes = np.frombuffer(self._memory, np.uint8, slate_offset(layout, 0))
+        first = slate_offset(layout, 0)
+        self._slates = map_shared(
+            self.descriptor, writable=True, size=layout.slices * SLATE_BYTES, offset=first
+        )
+        outboxes = np.frombuffer(map_shared(self.descriptor, writable=False), np.uint8, first)
         self.rows = list(outboxes.reshape(layout.slices, -1)[:, : layout.input_bytes])
 
     def slate(self, worker: int) -> Slate:
-        return Slate(self._memory[slate_offset(self._layout, worker) :][:SLATE_BYTES])
+        return Slate(self._slates[worker * SLATE_BYTES :][:SLATE_BYTES])
 
 
 class Intake:

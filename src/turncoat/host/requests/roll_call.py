@@ -5,7 +5,6 @@ that it has been sent stays whole after it is withdrawn, until the worker answer
 does once it is through with all that came before. It is sent nothing else meanwhile.
 """
 
-from turncoat.plugins.process import never_answered
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import hang_limit_s
 from turncoat.worker.frames import Answer, Request, SliceRequest
@@ -35,7 +34,7 @@ class RollCall:
         self._waited_s = self._looked_s = 0.0
 
     def keep(self, request: Request, holds: object) -> None:
-        """A slice's blocks are a whole step's pieces, which are too large to keep."""
+        """A slice's blocks are a whole step's pieces, which are too large to keep. The slate says so."""
         self._overdue[request.number] = request, None if isinstance(request, SliceRequest) else holds
 
     def on_input(self) -> None:
@@ -48,7 +47,7 @@ class RollCall:
     def on_late(self, answer: Answer) -> str:
         """This and the next two return why the run must end, if it must."""
         request, _ = self._overdue.get(answer.number, (None, None))
-        if request is None or (isinstance(request, SliceRequest) and not never_answered(answer.error)):
+        if request is None:
             return ""
         return answer.error and script_error(request, answer)
 

@@ -26,7 +26,7 @@ from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import Kind, Signed
 from turncoat.system.family import processor_ns
 from turncoat.worker.adoptions import Bulletin
-from turncoat.worker.frames import Answer, FirstFrame, InputRequest, Request, encode
+from turncoat.worker.frames import Answer, FirstFrame, InputRequest, Request, SliceRequest, encode
 from turncoat.worker.slate import Slate
 
 TELL_STEPS = 512  # after which a worker is woken to log them, even if it has had no request
@@ -176,6 +176,8 @@ class Workers:
         if member := self._members.get(worker):
             member.live.pop(number, None)
             if is_in_hand and member.roll_call:
+                if isinstance(live.request, SliceRequest):
+                    self._slate_of(worker).on_withdrawn(number)
                 member.roll_call.keep(live.request, live.holds)
                 self._call(worker)
 
