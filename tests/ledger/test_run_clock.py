@@ -17,6 +17,8 @@ KEEPERS, TRUE_DATE = [0, 1, 2], 1.8e9
 class Clocks:
     """Time stands still unless it is moved."""
 
+    life = 0  # of the keepers' processes, if they have steady clocks
+
     def __init__(self, monkeypatch, offsets_s):
         self.passed_s, self.own_s, self.offsets_s = 0.0, 0.0, dict(enumerate(offsets_s))
         monkeypatch.setattr(run_clock, "_steady", lambda: self.passed_s - self.own_s)
@@ -33,7 +35,8 @@ class Clocks:
     def _ask(self, keeper):
         if keeper not in self.offsets_s:
             raise Unavailable("down")
-        return TRUE_DATE + self.passed_s + self.offsets_s[keeper]
+        steady = {~(keeper + self.life): self.passed_s + 99 * self.life} if self.life else {}
+        return {keeper: TRUE_DATE + self.passed_s + self.offsets_s[keeper]} | steady
 
 
 @pytest.mark.parametrize("down", [[], [0], [1], [2], [0, 1]])
@@ -55,6 +58,23 @@ def test_a_date_that_is_set_while_a_run_goes_on_changes_nothing(monkeypatch):
     assert clock.now() == TRUE_DATE + 20
     eventually(lambda: clock.leads_s() == dict.fromkeys(KEEPERS, -50))
     assert clocks.lead(50, clock.leads_s()).now() == TRUE_DATE + 20
+
+
+@pytest.mark.parametrize(
+    ("life", "set_s"),
+    [
+        (10, 600),
+        (10, -20),
+        (20, 0),
+        pytest.param(20, 600, marks=pytest.mark.xfail(strict=True, reason="no clock ran on")),
+    ],
+)
+def test_nor_do_dates_that_are_set_between_two_leaders(monkeypatch, life, set_s):
+    clocks = Clocks(monkeypatch, [0, 0, 0])
+    clocks.life = 10
+    leads_s = clocks.lead(0, {}).leads_s()
+    clocks.offsets_s, clocks.passed_s, clocks.life = dict.fromkeys(KEEPERS, set_s), 25, life
+    assert clocks.lead(set_s, leads_s, TRUE_DATE).now() == TRUE_DATE + 25
 
 
 def test_time_does_not_run_back_behind_a_commit_of_an_earlier_release(monkeypatch):

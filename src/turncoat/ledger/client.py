@@ -177,7 +177,7 @@ class Ledger:
             return False
         self._stored_leads_s = unpack(found[keys.clock], dict[int, float]) if keys.clock in found else {}
         not_before = unpack(found[last_commit], Commit).time if last_commit in found else 0.0
-        self._clock = RunClock(self._cluster.keepers, self._date_of, self._stored_leads_s, not_before)
+        self._clock = RunClock(self._cluster.keepers, self._clocks_of, self._stored_leads_s, not_before)
         return True
 
     def beat(self, epoch: int, status: Status) -> bool:
@@ -332,8 +332,9 @@ class Ledger:
     def _txn(self, when: list[Condition], then: list[Operation], or_else: Any = ()) -> TransactionResult:
         return self._leader_etcd.txn(when, then, or_else, repeatable=True)
 
-    def _date_of(self, keeper: int) -> float:
-        return self._keepers.call(keeper, GetDate(), patience_s=PATIENT_S)[0].date
+    def _clocks_of(self, keeper: int) -> dict[int, float]:
+        reply = self._keepers.call(keeper, GetDate(), patience_s=PATIENT_S)[0]
+        return {keeper: reply.date} | reply.steady_s
 
     def _lacking(self, keeper: int, request: GetLacking) -> list[bytes]:
         patience_s = FETCH_PATIENCE_S if request.wait else PUT_PATIENCE_S

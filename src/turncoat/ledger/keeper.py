@@ -43,6 +43,7 @@ from turncoat.ledger.quorum.old_values import add_checksums
 from turncoat.ledger.quorum.rejoin import EtcdMembership
 from turncoat.ledger.replication.identity import DiskOwner
 from turncoat.ledger.replication.replicas import TROUBLES, Replicas
+from turncoat.ledger.run_clock import steady_clock
 from turncoat.ledger.stops import come_back
 from turncoat.spec import SpecError
 from turncoat.system.files import FolderBusy, lock_folder, make_folder
@@ -73,6 +74,7 @@ class Keeper:
         self._membership = EtcdMembership(cluster, index, folder, self._replicas.has_any, self._owner)
         self._incarnation = 0
         self._is_incarnate = threading.Event()
+        self._steady_clock = steady_clock()
         self._stopping = threading.Event()  # no more writes are taken
         self._left = threading.Event()  # it no longer tends its etcd member
         self._is_finishing = False
@@ -211,7 +213,7 @@ class Keeper:
                 scrubbed = self._replicas.scrub_now(after, for_s, self._stopping)
                 return KeeperReply(report=self._report(), scrubbed=scrubbed), b""
             case messages.GetDate():
-                return KeeperReply(date=time.time()), b""
+                return KeeperReply(date=time.time(), steady_s=self._steady_clock()), b""
             case messages.GetReport():
                 return KeeperReply(report=self._report()), b""
         return KeeperReply(found=data is not None), data or b""

@@ -2,12 +2,14 @@
 
 Machines' dates may differ, and may be set while a run goes on. So a leader counts on its own steady clock,
 and keeps in etcd how far the run's time is ahead of each keeper's date. The next leader asks the keepers for
-their dates, and goes on from there. The first takes the keepers' median.
+their dates, and goes on from there. The first takes the keepers' median. A date may be set just then, so
+each keeper's process also has a steady clock, which shows that for as long as the process lives.
 
 A reading is exact only to within its round trip. Where that allows clocks to agree, they are taken to.
 """
 
 import contextlib
+import secrets
 import statistics
 import threading
 import time
@@ -17,6 +19,7 @@ from turncoat.ledger.errors import Unavailable
 
 MEASURE_EVERY_S = 10.0
 AWAIT_ALL_S = 0.1  # after which one keeper's answer will do
+EXACT_S = 0.1  # a steady clock is read to within this, and overrules dates that differ by more
 
 Span = tuple[float, float]
 
@@ -29,23 +32,32 @@ def _nearest(wanted: float, low: float, high: float) -> float:
     return min(max(wanted, low), high)
 
 
+def steady_clock() -> Callable[[], dict[int, float]]:
+    """A keeper's, which gives its reading under a negative number of its own."""
+    number = ~secrets.randbits(62)
+    return lambda: {number: _steady()}
+
+
 class RunClock:
-    """For one epoch. `ask` gives a keeper's date. `leads_s` and `not_before` are from the epoch before."""
+    """For one epoch. `leads_s` and `not_before` are from the epoch before.
+
+    `ask` gives a keeper's date under the keeper's number, and the reading of its steady clock.
+    """
 
     def __init__(
         self,
         keepers: Sequence[int],
-        ask: Callable[[int], float],
+        ask: Callable[[int], Mapping[int, float]],
         leads_s: Mapping[int, float],
         not_before: float,
     ) -> None:
         self._keepers, self._ask = keepers, ask
-        self._known_s = dict(leads_s)
-        self._inherited_s = self._known_s or dict.fromkeys(keepers, 0.0)
+        self._known_s = {keeper: lead_s for keeper, lead_s in leads_s.items() if keeper >= 0}
+        self._inherited_s = dict(leads_s) or dict.fromkeys(keepers, 0.0)
         self._began_at, self._not_before = _steady(), not_before
         self._origin: float | None = None  # the run's time when the steady clock was at zero
         self._changed = threading.Condition()  # guards these:
-        self._origins: dict[int, Span] = {}  # the same by each keeper's date
+        self._origins: dict[int, Span] = {}  # the same by each of the keepers' clocks
         self._asking = 0
         self._measure()
 
@@ -60,7 +72,11 @@ class RunClock:
         """For the next epoch."""
         origin = self._settled_origin()
         with self._changed:
-            measured = {k: _nearest(0.0, origin - b, origin - a) for k, (a, b) in self._origins.items()}
+            measured = {
+                k: origin - (a + b) / 2 if k < 0 else _nearest(0.0, origin - b, origin - a)
+                for k, (a, b) in self._origins.items()
+                if k >= 0 or b - a <= EXACT_S
+            }
         return self._known_s | measured
 
     def _settled_origin(self) -> float:
@@ -69,13 +85,17 @@ class RunClock:
                 self._changed.wait_for(lambda: not self._asking, self._began_at + AWAIT_ALL_S - _steady())
                 self._changed.wait_for(lambda: not self._asking or self._origins.keys() & self._inherited_s)
                 own = time.time() - _steady()
-                spans = ((span, self._inherited_s.get(k)) for k, span in self._origins.items())
-                found = [
-                    _nearest(own, a + lead_s, b + lead_s) for (a, b), lead_s in spans if lead_s is not None
-                ]
+                known = self._origins.keys() & self._inherited_s
+                by_clock = {
+                    k: _nearest(own, *(end + self._inherited_s[k] for end in self._origins[k])) for k in known
+                }
+                found = [each for k, each in by_clock.items() if k >= 0]
                 # Of two that differ, the one nearer to this machine's date is likelier to be right.
                 middle = statistics.median_low(found or [own]), statistics.median_high(found or [own])
                 origin = min(middle, key=lambda each: abs(each - own))
+                steady = [each for k, each in by_clock.items() if k < 0]
+                if steady and all(abs(each - origin) > EXACT_S for each in steady):
+                    origin = statistics.median(steady)
                 self._origin = max(origin, self._not_before - self._began_at)
             return self._origin
 
@@ -90,8 +110,7 @@ class RunClock:
         found, asked_at = {}, _steady()
         try:
             with contextlib.suppress(Unavailable):
-                date = self._ask(keeper)
-                found[keeper] = date - _steady(), date - asked_at
+                found = {k: (read - _steady(), read - asked_at) for k, read in self._ask(keeper).items()}
         finally:
             with self._changed:
                 self._origins |= found

@@ -179,3 +179,4 @@ class KeeperReply(Struct, frozen=True, kw_only=True, omit_defaults=True):
         None  # the last step that is sound, and how many come after it
     )
     date: float = 0.0  # in Unix seconds
+    steady_s: dict[int, float] = {}  # see run_clock.py
