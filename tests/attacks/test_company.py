@@ -5,12 +5,14 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.attacks.scene import Scene, make_spec
 from tests.attacks.test_aim import TUNED, uneven_inputs
 from tests.defenses.made import all_of
 from tests.plugins.test_machines import attack_file, crafting
 from turncoat.bundle.needs import estimate
+from turncoat.defenses import combine
 from turncoat.kernels.codec import encode_input
 from turncoat.lab import adversary
 from turncoat.lab.adversary import make_lab
@@ -18,6 +20,7 @@ from turncoat.spec.layout import Layout
 from turncoat.worker.hooks import InputJob, crafted_seed
 
 OTHERS = [12, 13, 14, 15]
+IN_TURNS = pytest.mark.xfail(strict=True, reason="aiming in turns finds only a local peak")
 
 
 def crafted(*tables, defense, step, far=None):
@@ -66,6 +69,23 @@ def test_two_tuned_tables_aim_as_one(name):
     [together], _ = crafted(TUNED | {"ids": OTHERS + TUNED["ids"]}, defense=defense, step=1)
     [first, _], _ = crafted(TUNED, TUNED | {"ids": OTHERS}, defense=defense, step=1)
     np.testing.assert_allclose(first, together, rtol=0.02, atol=0.02)
+
+
+@pytest.mark.parametrize("name", ["trimmed_mean", "median", pytest.param("krum", marks=IN_TURNS)])
+def test_a_tuned_shift_before_another_search_is_as_strong_as_the_best_fixed_one(name):
+    def damage(z, flaws=()):
+        tables = TUNED | {"z": z}, {"name": "ipm", "factor": "tuned", "ids": OTHERS}
+        lab = make_lab(replace(make_spec(*tables, defense={"name": name, "f": 8}), flaws=[*flaws]), Path())
+        for step in range(1, 6):
+            layout, inputs = uneven_inputs(604, 3, step)
+            mean = all_of(layout, inputs[:12]).mean()
+            for index, vector in enumerate(lab.craft(step, all_of(layout, inputs), 0 * mean)):
+                for worker in tables[index]["ids"]:
+                    encode_input(layout, vector.ravel(), inputs[worker], crafted_seed(step, index))
+            yield np.linalg.norm(combine(lab.defense, all_of(layout, inputs), 0 * mean).aggregate - mean)
+
+    best = max(sum(damage(z)) for z in (1.0, 2.0, 3.0, 8.0))
+    assert sum(damage("tuned")) > 0.99 * best > sum(damage("tuned", ["single_aim"]))
 
 
 def seen_beside(other, monkeypatch, encoding="int8", folder=Path()):

@@ -20,6 +20,7 @@ from msgspec import Struct
 from turncoat.defenses import Combined, Pieces, from_honest_mean, make_defense
 from turncoat.defenses.weights import weights_to_average
 from turncoat.lab.attacks.base import CraftedAttack
+from turncoat.lab.attacks.fang import FangKrum
 from turncoat.lab.attacks.view import SealedView, View, may_ask, may_read_pieces
 from turncoat.lab.company import Made, with_company
 from turncoat.lab.conduct import TOLD_TRUTH, Attacker
@@ -27,7 +28,7 @@ from turncoat.lab.crafting import crafted, learnt, remember
 from turncoat.lab.innocence import is_innocent, suspects
 from turncoat.lab.notes import FORMAT, Note, Observed, Sight, pack
 from turncoat.lab.plugin.hooks import Traits
-from turncoat.lab.roster import Coalition, Roster
+from turncoat.lab.roster import Coalition, Crafting, Roster
 from turncoat.protocol.draw import make_draw, without_secrets
 from turncoat.protocol.participation import line, undrawn
 from turncoat.protocol.record import Admitted, Conviction, Entry
@@ -134,32 +135,45 @@ class Adversary(Lab):
         return {worker: each.vectors.start for each in copying for worker in each.senders}
 
     def craft(self, step: int, pieces: Pieces, start: Floats, before: Before = AT_FIRST) -> list[Floats]:
-        """Attacks that try the defense come last, and know the vectors crafted before theirs."""
+        """Attacks that try the defense come last, and know the vectors crafted before theirs.
+
+        If their searches differ, the built-in tuned ones then aim once more, knowing all the other vectors.
+        """
         made: list[Made] = []
         craftings = sorted(self.roster.plan(step).craftings, key=lambda each: each.reads_company)
         absent, number = self._absent(step, before), next(self._crafts)
-        for turn, crafting in enumerate(craftings, 1):
+
+        def aim(crafting: Crafting, others: Sequence[Made], followers: Sequence[Crafting] = ()) -> Made:
             coalition, attack = crafting.coalition, crafting.attack
             visible = _positions(pieces, self.roster.honest if attack.sees == "all" else coalition.members)
             senders = crafting.senders - absent
             aiming = senders or self._next_in_line(step, crafting.senders - self._expelled(before))
             if not len(visible) or not aiming:
-                made.append(Made(crafting, senders, [np.zeros_like(start)] * attack.vectors))
-                continue
-            alike = senders.union(*(later.senders for later in craftings[turn:] if later.follows(crafting)))
-            alike = alike - absent | aiming
+                return Made(crafting, senders, [np.zeros_like(start)] * attack.vectors)
+            alike = senders.union(*(each.senders for each in followers)) - absent | aiming
             view = self.view(coalition, step, pieces.select(visible), start, before, alike)
             view = replace(view, vector_index=crafting.vectors.start)
             if crafting.reads_company:
-                view = self._with_company(view, pieces, before, made)
+                view = self._with_company(view, pieces, before, others)
             if attack.sees == "coalition" and (momentum := self._spec.optimizer.worker_momentum):
                 # Drafts are bare gradients, and momentum leaves this much of their spread.
                 view = view.narrowed(math.sqrt((1 - momentum) / (1 + momentum)))
-            made.append(Made(crafting, senders, list(crafted(attack, coalition.guard, view))))
+            vectors = list(crafted(attack, coalition.guard, view))
             with self._keeping:  # the thread of a dropped guess may end after its successor
                 if attack.sees == "all" and view.measured_mean is not None and number >= self._latest_craft:
                     self._means[step % 2] = _identity(step, view.pieces), view.measured_mean
                     self._latest_craft = number
+            return Made(crafting, senders, vectors)
+
+        for turn, crafting in enumerate(craftings, 1):
+            made.append(aim(crafting, made, [later for later in craftings[turn:] if later.follows(crafting)]))
+        differ = any(
+            one.reads_company and not later.follows(one) for one, later in itertools.pairwise(craftings)
+        )
+        for turn, crafting in enumerate(craftings if differ and "single_aim" not in self._spec.flaws else ()):
+            is_tuned = crafting.reads_company and not isinstance(crafting.attack, FangKrum)
+            if is_tuned and not crafting.coalition.guard:
+                made[turn] = aim(crafting, made[:turn] + made[turn + 1 :])
         made.sort(key=lambda each: each.crafting.vectors.start)
         return [vector for each in made for vector in each.vectors]
 

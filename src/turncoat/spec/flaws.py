@@ -141,6 +141,18 @@ def _may_lack_z(spec: Spec, table: AttackSpec) -> bool:
     return str(z).lower() == "auto" and (spec.is_partial or is_few)
 
 
+def _has_several_searches(spec: Spec) -> bool:
+    built_in = [table for table in spec.attack if not table.file]
+    names = {t.name for t in built_in if t.name == "fang_krum" or "tuned" in str(t.settings).lower()}
+    return len(names) + spec.has_own_attack > 1
+
+
+def _may_be_centred(spec: Spec) -> bool:
+    """MNIST's reader takes a file of arrays too."""
+    is_file = str(spec.data.settings.get("path")).lower().endswith((".npz", ".safetensors"))
+    return bool(spec.data.file) or spec.data.name == "arrays" or is_file
+
+
 def _may_have_statistics(spec: Spec) -> bool:
     model = spec.model
     return bool(model.file) or (model.name == "resnet" and model.settings.get("norm") != "group")
@@ -360,10 +372,7 @@ FLAWS = (
     Flaw(
         "zero_as_black",
         "data",
-        lambda spec: (
-            "crop" in str(spec.data.settings.get("augment"))
-            and bool(spec.data.file or spec.data.name == "arrays")
-        ),
+        lambda spec: "crop" in str(spec.data.settings.get("augment")) and _may_be_centred(spec),
         "crop pads with a stored 0, which is grey in images that were saved centred",
     ),
     Flaw(
@@ -410,6 +419,12 @@ FLAWS = (
     ),
     Flaw("stray_tensors", "model", lambda spec: spec.has_own_gradient, ""),
     Flaw("constant_targets", "data", lambda spec: any(table.name == "r2" for table in spec.metric), ""),
+    Flaw(
+        "single_aim",
+        "attack",
+        _has_several_searches,
+        "an attack that tries the defense does not know what a later table with another search sends",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36
