@@ -126,3 +126,17 @@ def test_an_ignored_word_leaves_integers_their_values(tmp_path, ending, keys):
         tmp_path, "x,label\n" + 5 * rows, "csv", normalize=False, ignore_label="Unknown", **keys
     )
     assert examples.train_y.tolist() == examples.train_x.ravel().tolist()
+
+
+@pytest.mark.parametrize(("first", "classes", "lowest"), [(1, 5, 0), (-2, 5, 0), (1, 6, 1)])
+def test_numbers_as_text_keep_their_values_only_if_those_fit(tmp_path, first, classes, lowest):
+    x = np.arange(100) % 5
+    examples = load_arrays(tmp_path, {"x": x, "y": (x + first).astype(str)}, classes=classes, normalize=False)
+    assert np.array_equal(examples.train_y, examples.train_x.ravel() + lowest)
+
+
+def test_a_small_vocabulary_whose_signs_are_never_labels_has_no_tags(tmp_path):
+    x = 3 + WORDS % 10
+    y, x[:, :3] = np.sort(x), np.arange(3)
+    examples = load_arrays(tmp_path, {"train_x": x, "train_y": y, "test_x": x, "test_y": y})
+    assert examples.form.classes == 13 and np.array_equal(examples.train_y, y)

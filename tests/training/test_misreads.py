@@ -125,6 +125,30 @@ def test_arrays_that_only_describe_the_data_are_no_reason_to_refuse_it(tmp_path,
     assert seen(load_arrays(tmp_path, arrays | more)) == seen(load_arrays(tmp_path, arrays))
 
 
+def test_nor_is_another_form_of_the_test_set_unless_it_may_be_a_further_part(tmp_path):
+    arrays = parts("train", "test")
+    x, y = arrays["X_test"], arrays["y_test"]
+    examples = load_arrays(tmp_path, arrays | {"X_test_raw": 9 * x})
+    assert np.array_equal(examples.test_x, load_arrays(tmp_path, arrays).test_x)
+    assert "X_test_raw" in examples.remarks["data.unused"]
+    for more in ({"X_test2": x}, {"X_test_b": x, "y_test_b": y}):
+        with pytest.raises(SpecError, match="would not be used"):
+            load_arrays(tmp_path, arrays | more)
+
+
+def test_a_cell_may_hold_whole_rows_if_its_line_breaks_are_unlike_theirs(tmp_path):
+    rows = ["a,label,remark", *["1,cat,none", "2,dog,none"] * 5, '3,cat,"as in\n1,cat,none\n2,dog,none"', ""]
+    examples = load_text(tmp_path, text := "\r\n".join(rows), "csv", ignore=["remark"])
+    assert len(examples.train_y) + len(examples.test_y) == 11
+    for alike in (
+        text.replace("\r", ""),
+        text.replace("\r", "").replace("\n", "\r\n"),
+        text.replace("\r", "", 3),
+    ):
+        with pytest.raises(SpecError, match="takes in the rows"):
+            load_text(tmp_path, alike, "csv", ignore=["remark"])
+
+
 def test_one_hot_rows_are_the_same_as_labels_that_count_from_one(tmp_path):
     arrays = parts("train", "test")
     arrays |= {name: arrays[name] + 1 for name in ("y_train", "y_test")}

@@ -6,9 +6,10 @@ import tarfile
 import numpy as np
 import pytest
 
-from tests.training.bundles import make_task
+from tests.training.bundles import make_spec, make_task
 from tests.training.test_data import load, load_arrays, pictures
 from turncoat.spec import SpecError
+from turncoat.spec.flaws import as_of
 from turncoat.spec.schema import DataSpec
 from turncoat.training.data.examples import Labelled, from_arrays
 from turncoat.training.data.images import CIFAR_10, CIFAR_100
@@ -48,13 +49,21 @@ def test_a_crops_border_is_black_however_the_pictures_were_centred(tmp_path, nor
     assert np.allclose(examples.handling.black, examples.train_x[0, :, 0, 0])
 
 
-@pytest.mark.parametrize(("channels", "factor"), [(3, 1), (3, 1.0), (1, 1), (1, 1 / 255)])
+@pytest.mark.parametrize(
+    ("channels", "factor"), [(3, 1), (3, 1.0), (1, 1), (1, 1 / 255), (1, 1.0), (1, 16.0)]
+)
 def test_pictures_with_dark_bars_are_standardised_by_colour(tmp_path, channels, factor):
     x, y = pictures(20, channels, 24, 32)
     x[:, :, :6] %= 3
     examples = load_arrays(tmp_path, both_sets(x.transpose(0, 2, 3, 1) * factor, y))
     expected = (x - x.mean((0, 2, 3), keepdims=True)) / x.std((0, 2, 3), keepdims=True)
     np.testing.assert_allclose(examples.scaling.apply(examples.test_x), expected, atol=1e-5)
+
+
+@pytest.mark.parametrize(("path", "has_flaw"), [("mnist.npz", True), ("idx", False)])
+def test_an_earlier_run_on_a_file_of_mnist_may_have_had_a_grey_border(tmp_path, path, has_flaw):
+    spec = make_spec(tmp_path, data={"name": "mnist", "path": path, "augment": ["crop"]})
+    assert ("zero_as_black" in as_of(0, spec).flaws) == has_flaw
 
 
 def test_an_earlier_run_keeps_its_channels_and_its_border():
@@ -80,6 +89,23 @@ def test_either_load_augments_or_turncoat_does(tmp_path, parameters, flaws, is_g
 def test_a_note_says_that_targets_are_not_moved(tmp_path):
     examples = load_arrays(tmp_path, both_sets(*pictures(10, 8, 8)), task="regression", augment=["flip"])
     assert "not their targets" in examples.remarks["data.augment"]
+
+
+@pytest.mark.parametrize("shape", [(8, 8), (3, 40, 64)])
+def test_targets_that_are_seen_to_be_places_are_refused_a_flip_and_others_are_not(tmp_path, shape):
+    random = np.random.default_rng(0)
+    place, brightness = random.integers(shape[-1], size=600), random.uniform(1, 2, 600)
+    x = random.uniform(0, 0.1, (600, *shape))
+    x[np.arange(600), ..., place] = brightness.reshape(-1, *[1] * (len(shape) - 1))
+    keys, left = {"task": "regression", "augment": ["flip"]}, place < shape[-1] // 2
+    with pytest.raises(SpecError, match="target 2 changes"):
+        load_arrays(tmp_path, both_sets(x, np.c_[brightness, place]), **keys)
+    for arrays in (
+        both_sets(x, brightness),
+        both_sets(x, abs(2 * place + 1 - shape[-1])),
+        both_sets(x[left], place[left]),
+    ):
+        assert load_arrays(tmp_path, arrays, **keys).handling.augment
 
 
 def test_cifars_archive_is_found_below_the_folder(tmp_path):

@@ -66,6 +66,17 @@ def test_a_header_that_is_unknown_or_untrue_is_refused(tmp_path, start):
         read(tmp_path / "t.bin", start + zipf(50_257, "u2").tobytes())
 
 
+@pytest.mark.parametrize(
+    ("start", "size"), [(b"TOKENS01", 5000), (b'{"version": 1}  ', 65), (header(7, 1), 50_257)]
+)
+def test_so_is_one_that_does_not_count_the_ids_but_not_a_mark_for_the_beginning(tmp_path, start, size):
+    ids = zipf(size, "u2")
+    with pytest.raises(SpecError, match="header of"):
+        read(tmp_path / "t.bin", start + ids.tobytes())
+    ids[0] = size + 3
+    assert read(tmp_path / "t.bin", ids.tobytes()) == (ids[:-1].tolist(), size + 4)
+
+
 def test_windows_of_padding_are_in_no_batch_and_no_test_set(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     records = np.full((40, 64), 50, "u2")

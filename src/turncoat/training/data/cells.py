@@ -27,7 +27,7 @@ def headed_rows(text: str, label: str, separator: str | None) -> tuple[list[str]
         for header in map(_stripped, reader):
             if sum(map(bool, header)) > 1 and folded(label) in map(folded, header):
                 column = list(map(folded, header)).index(folded(label))
-                rows = _rows(lines, reader.line_num, reader.dialect, column)
+                rows = _rows(lines, reader.line_num, reader.dialect, column, _ends_of_rows(text))
                 return header, [(line, cells) for line, cells in rows if any(cells) and cells != header]
             if reader.line_num == 1:
                 first_names = max(first_names, header, key=len)
@@ -43,7 +43,7 @@ def bare_rows(text: str, separator: str | None, label: int) -> tuple[list[str], 
     The `label` is that column's index.
     """
     if separator is None:
-        last = text.strip().rpartition("\n")[2]
+        last = text.strip().rpartition("\n")[2].rpartition("\r")[2]
         found = [each for each in SEPARATORS[:-1] if each in last] or [" "]
         if len(found) > 1:
             raise ValueError(
@@ -52,7 +52,9 @@ def bare_rows(text: str, separator: str | None, label: int) -> tuple[list[str], 
         (separator,) = found
     lines = _lines(text, separator)
     dialect = csv.reader([], delimiter=separator, skipinitialspace=True).dialect
-    rows = [(line, cells) for line, cells in _rows(lines, 0, dialect, label) if any(cells)]
+    rows = [
+        (line, cells) for line, cells in _rows(lines, 0, dialect, label, _ends_of_rows(text)) if any(cells)
+    ]
     width = len(rows[0][1]) if rows else 0
     while width and not any(any(cells[width - 1 : width]) for _, cells in rows):
         width -= 1  # every line ends in a separator
@@ -66,13 +68,20 @@ def folded(word: str) -> str:
 def _lines(text: str, separator: str) -> list[str]:
     if not text.strip():
         raise ValueError("it is empty")
-    lines = io.StringIO(EXCEL_HINT.sub("", text))
+    lines = io.StringIO(EXCEL_HINT.sub("", io.StringIO(text, newline=None).read()))
     return [line.expandtabs().strip() + "\n" for line in lines] if separator == " " else list(lines)
 
 
-def _rows(lines: list[str], skipped: int, dialect: Any, label: int) -> list[Row]:
+def _ends_of_rows(text: str) -> list[int]:
+    """The lines that end in CR LF, and the last. Excel ends rows so, and breaks a cell's text with LF."""
+    lines = list(io.StringIO(text, newline=""))
+    return [number for number, line in enumerate(lines, 1) if line.endswith("\r\n") or number == len(lines)]
+
+
+def _rows(lines: list[str], skipped: int, dialect: Any, label: int, ends: list[int]) -> list[Row]:
     """A stray quote would swallow the rows after it, so a row that spans lines must be quoted exactly,
-    and its lines must not be rows by themselves, as they are between two stray quotes.
+    and its lines must not be rows by themselves, as they are between two stray quotes. No quote is stray
+    if the rows have exactly these `ends`.
     """
     reader, start = csv.reader(lines[skipped:], dialect), skipped
     rows: list[Row] = []
@@ -89,6 +98,8 @@ def _rows(lines: list[str], skipped: int, dialect: Any, label: int) -> list[Row]
         raise ValueError(
             f"line {start + 1} has a cell that does not end ({error}). {QUOTE_ADVICE}"
         ) from error
+    if len(rows) > 1 and [first - 1 for first, _ in rows[1:]] == [end for end in ends[:-1] if end > skipped]:
+        return rows
     known = {_label(cells, label) for _, cells in rows} if spanning else set()
     for start, end, cells in spanning:
         alike = (_as_row(line, cells, dialect.delimiter) for line in lines[start:end])

@@ -18,13 +18,14 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Table
 from turncoat.spec.seeds import generator
-from turncoat.training.data.augment import black_of
+from turncoat.training.data.augment import TRIED_IMAGES, black_of, refuse_places
 from turncoat.training.data.clients import last_examples, remaining, take_clients
 from turncoat.training.data.labels import (
     MAX_CLASSES,
     are_tokens,
     checked_labels,
     checked_targets,
+    fit_only_as_names,
     given_classes,
     has_label,
     ignored_class,
@@ -188,7 +189,7 @@ def from_arrays(
     if is_regression:
         classes, labels, remarks = y.shape[1], None, dict[str, str]()
     else:
-        keeps_ids = bool(keys.classes) or is_language
+        keeps_ids = bool(keys.classes and not fit_only_as_names(y, keys.classes, ignore_label)) or is_language
         y, classes, labels, remarks = numbered(
             y, where, keeps_ids, None if counts_all else ignore_label, is_loose, theirs
         )
@@ -272,6 +273,9 @@ def from_arrays(
     handling = structs.replace(handling, ignored_class=ignored_class(ignore_label, classes, flaws, labels))
     if keys.augment:
         handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
+        if is_regression and not is_loose:
+            some = generator(0, "places").permutation(count)[:TRIED_IMAGES]
+            refuse_places(scaling.apply(x[some]), y[some], handling)
         if is_regression:
             remarks["data.augment"] = "augment moves images and not their targets, which must not be places"
     sets, groups = (x[:count], y[:count], x[count:], y[count:]), None if clients is None else clients[trained]

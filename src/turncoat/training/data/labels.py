@@ -15,6 +15,7 @@ MAX_CLASSES = 1 << 18
 MAX_NAMED_CLASSES = 30
 INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")
 MOST_TOKENS = 0.9  # of the different ones. No tagging task has tags with the ids of so many
+SPECIAL_TOKENS = 6  # such as padding and signs. Of a small vocabulary, that is more than a tenth
 
 
 class Numbered(NamedTuple):
@@ -78,7 +79,11 @@ def are_tokens(x: Array, y: Array, ignore_label: int | str) -> bool:
     if y.dtype.kind in "US":
         return False
     counts = y != (ignore_label if isinstance(ignore_label, int) else IGNORED)
-    if not counts.any() or np.isin(np.unique(x), np.unique(y)).mean() >= MOST_TOKENS:
+    shared = np.isin(np.unique(x), labels := np.unique(y))
+    if not counts.any() or shared.mean() >= MOST_TOKENS:
+        return True
+    is_among = shared.sum() == (labels >= 0).sum()
+    if is_among and shared.sum() > SPECIAL_TOKENS >= (~shared).sum():
         return True
     if x.shape != y.shape:
         return False
@@ -94,6 +99,14 @@ def are_tokens(x: Array, y: Array, ignore_label: int | str) -> bool:
 def _commonest(values: Array) -> int:
     kinds, counts = np.unique(values, return_counts=True)
     return int(kinds[counts.argmax()])
+
+
+def fit_only_as_names(y: Array, classes: int, ignore_label: int | str) -> bool:
+    """Whether these are texts such as "1" to "5", for fewer classes than their values would need."""
+    names = set(np.unique(y).tolist()) - {str(ignore_label)} if y.dtype.kind == "U" else set()
+    return len(names) <= classes and any(
+        INTEGER.fullmatch(each) and int(each) not in range(classes) for each in names
+    )
 
 
 def numbered(

@@ -72,6 +72,8 @@ def find_arrays(named: Mapping[str, Any], where: str) -> FoundArrays:
     passed_over = {name for part in TEST_PARTS for role in WORDS for name in _names_of(left, part, role)} | {
         name for name in shapes if _is_mask(left[name], train[0])
     }
+    if test_part and test:
+        passed_over |= _other_forms(shapes, _names_of(named, test_part, "x")[0], test[0])
     if more := _more_examples({name: shapes[name] for name in shapes if name not in passed_over}, train):
         raise SpecError(
             where,
@@ -134,6 +136,21 @@ def _are_alike(one: Array, other: Array) -> bool:
 
 def _is_mask(value: Any, examples: Array) -> bool:
     return tuple(value.shape) == examples.shape and as_array(value).dtype == bool != examples.dtype
+
+
+def _other_forms(shapes: dict[str, tuple[int, ...]], name: str, examples: Array) -> set[str]:
+    """Such as test_x_raw beside test_x. With a number or with labels of its own, it may be a further part."""
+    endings = {other: _spelled(other).removeprefix(_spelled(name)) for other in shapes}
+    return {
+        other
+        for other, ending in endings.items()
+        if shapes[other] == examples.shape
+        and ending.isalpha()
+        and ending != _spelled(other)
+        and not any(
+            _spelled(each).endswith(ending) and shapes[each][1:] != examples.shape[1:] for each in shapes
+        )
+    }
 
 
 def _more_examples(shapes: dict[str, tuple[int, ...]], like: Pair) -> list[str]:

@@ -55,7 +55,7 @@ def read_table(
 
     A branch takes each column as its origin did `before`.
     """
-    header, rows, label = _cut(path.read_text(encoding="utf-8-sig"), form)
+    header, rows, label = _cut(path.read_bytes().decode("utf-8-sig"), form)
     ignored = {_column(name, header, "ignore") for name in form.ignore}
     as_words = {_column(name, header, "categories") for name in form.categories}
     remarks, is_loose = {}, "loose_clients" in flaws

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from turncoat.training.data.names import Array
+from turncoat.training.data.names import Array, blocks_of
 
 USUAL_DTYPE = "uint16"
 LLM_C_MARKS = (20240520, 20240801)  # the first of its header's int32. The third counts the ids
@@ -12,6 +12,8 @@ LLM_C_HEADER_BYTES = 1024
 HEADER_SIZES = (4, 8, 12, 16, 20, 24, 32, 64, 128, 256, 512, 1024, 2048, 4096)
 LEADING_BYTES = 32  # in which a header's count is looked for
 OTHER_FORMATS = {b"PK\x03\x04": "a zip or torch.save", b"\x1f\x8b\x08": "gzip", b"LITPKDS": "LitGPT"}
+PADDING = bytes(128)
+FAR_HIGHER, SPECIAL_IDS = 1.1, 256  # a mark for a text's beginning lies just above the other ids
 JUDGED_IDS = 1 << 18
 UPPER_HALVES = range(-1, 16)  # of 32-bit ids below a million, and of negative padding
 ALIKE_SHARE = 0.05  # of two samples of bytes, that may differ in one distribution
@@ -46,6 +48,11 @@ def map_ids(file: Path, dtype: str | None, context: int, is_raw: bool) -> Array:
         raise ValueError(
             f"{file.name} has a header of {size} bytes that counts its ids. Save the ids as a .npy file"
         )
+    if not is_raw and _starts_unlike(ids):
+        raise ValueError(
+            f"{file.name} seems to have the header of an unknown format, as it starts unlike the rest. "
+            "Save the ids as a .npy file"
+        )
     return ids
 
 
@@ -68,6 +75,17 @@ def _counting_header(ids: Array, first: Array, words: list[int]) -> int:
         if is_named and (ids.itemsize < 4 or count > 2 * int(first[skipped:].max())):
             return size
     return 0
+
+
+def _starts_unlike(ids: Array) -> bool:
+    """Whether its start alone would set the vocabulary far higher, or is the only place padded with zeros."""
+    start, rest = np.split(ids, [max(HEADER_SIZES) // ids.itemsize])
+    if len(rest) < 4 * len(start):
+        return False
+    if PADDING in start.tobytes() and PADDING[::4] not in rest[:JUDGED_IDS].tobytes():
+        return True
+    leading = int(start[: LEADING_BYTES * 8 // ids.itemsize].max())
+    return all(leading > FAR_HIGHER * int(block.max()) + SPECIAL_IDS for block in blocks_of(rest))
 
 
 def _are_halves(ids: Array) -> bool:
