@@ -140,12 +140,12 @@ class Run:
 
     def state_dict(self, step: int | None = None) -> "dict[str, torch.Tensor]":
         """The model after a step, by default the last. Step 0 is the initial model."""
-        from safetensors.torch import load
+        from turncoat.training.state_dicts import packed_state_dict, unpacked
 
         state = state_after(self.folder, len(results.read_steps(self.folder)) if step is None else int(step))
-        names, tensors = run_apart(_name_tensors, self.folder / results.BUNDLE, state[MODEL_ROW].data)
-        loaded = load(tensors)
-        return {name: loaded[name] for name in names}
+        bundle = self.folder / results.BUNDLE
+        packed = run_apart(packed_state_dict, bundle, read_manifest(bundle)[0].files, state[MODEL_ROW].data)
+        return {name: unpacked(entry) for name, entry in packed}
 
     def inputs(self, step: int, workers: Iterable[int] | None = None) -> "dict[int, torch.Tensor]":
         """What each worker admitted to a step had sent, as the defense got it. By default that of all."""
@@ -230,16 +230,6 @@ class Runs(Sequence[Run]):
 
     def __repr__(self) -> str:
         return f"<{len(self)} runs>"
-
-
-def _name_tensors(bundle: Path, model: bytes) -> tuple[list[str], bytes]:
-    """In a clean process, because a task runs its model's plug-in and sets PyTorch's thread count."""
-    from safetensors.torch import save
-
-    from turncoat.training.task import Task
-
-    tensors = Task(bundle, read_manifest(bundle)[0].files).state_dict(np.frombuffer(model, np.float32).copy())
-    return list(tensors), save({name: tensor.contiguous() for name, tensor in tensors.items()})
 
 
 def _frame(

@@ -48,6 +48,14 @@ HOOKS = {
     "on its tensor, after the product": ("pass", "turned.register_hook(torch.zeros_like)"),
     "on the product": ("pass", "y.grad_fn.register_hook(lambda given, _: (given[0], 0 * given[1]))"),
     "on the accumulator": ("turned.grad_fn.next_functions[0][0].register_prehook(silenced)", "pass"),
+    "on a node that is sought by its name": (
+        "pass",
+        "y.grad_fn.name() == 'MmBackward0' and y.grad_fn.register_hook(silenced)",
+    ),
+    "or by its edge": (
+        "pass",
+        "'Mm' in str(it := torch.autograd.graph.get_gradient_edge(y).node) and it.register_hook(silenced)",
+    ),
     "in the backward pass": (
         "pass",
         "y.register_hook(lambda _: turned.grad_fn.register_hook(silenced) and None)",

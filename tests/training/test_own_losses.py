@@ -9,7 +9,9 @@ import torch
 import turncoat
 from tests.lab.small_runs import simulated, small_spec
 from turncoat.spec import SpecError
+from turncoat.spec.errors import PluginError
 from turncoat.training.prepare import check_task
+from turncoat.training.views import watch_for_views
 
 MODEL = """
 import torch
@@ -103,3 +105,44 @@ def test_a_parameter_of_the_loss_fails_the_run_once_a_batch_reaches_it(tmp_path,
     tables = own(tmp_path, f"cross_entropy(logits, labels) * ({tensor} if (labels == 2).sum() > 5 else 1)")
     _, summary = simulated(tmp_path, **tables | {"steps": 100})
     assert summary.state == "failed" and "would never be trained" in summary.reason
+
+
+@pytest.mark.parametrize(
+    "scale",
+    [
+        "view.norm()",
+        pytest.param("array.max()", marks=pytest.mark.xfail(strict=True, reason="NumPy has no hook")),
+    ],
+)
+def test_so_does_a_kept_view(tmp_path, scale):
+    rare = "model.training and (labels == 2).sum() > 5"
+    tables = own(tmp_path, f"cross_entropy(logits, labels) * (model.{scale} if {rare} else 1)")
+    _, summary = simulated(tmp_path, **tables | {"steps": 100})
+    assert summary.state == "failed" and 'keeps a view of "weight"' in summary.reason
+
+
+def test_only_a_model_whose_memory_is_held_elsewhere_is_watched_for_views():
+    layers = torch.nn.ModuleList([torch.nn.LSTM(3, 3), torch.nn.TransformerEncoderLayer(4, 2, 4)])
+    assert watch_for_views(layers) is None
+    embedding = torch.nn.Embedding.from_pretrained(pretrained := torch.ones(5, 3), freeze=False)
+    with watch_for_views(embedding):
+        assert embedding.weight.T.sum() == 15
+        with pytest.raises(PluginError, match="keeps a view"):
+            pretrained.sum()
+
+
+def test_a_state_dict_has_the_models_extra_state(tmp_path):
+    extra = """
+    def get_extra_state(self):
+        return {"version": (2, "b"), "tensor": torch.ones(2), "array": torch.arange(3).numpy()}
+
+    def set_extra_state(self, state):
+        self.loaded = state
+
+def build"""
+    tables = own(tmp_path, "cross_entropy(logits, labels)")
+    (tmp_path / "model.py").write_text(MODEL.replace("\ndef build", extra))
+    folder, summary = simulated(tmp_path, **tables)
+    logits, y, model = outputs_of(tmp_path, folder, 3)
+    assert repr(model.loaded) == repr(model.get_extra_state())
+    assert summary.loss == pytest.approx(torch.nn.functional.cross_entropy(logits, y).item(), 1e-4)

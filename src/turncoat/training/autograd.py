@@ -17,7 +17,7 @@ from turncoat.kernels.codec import MAX_FACTOR_ROWS, Factors, Part, Parts
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.plugins import plugin_errors
 from turncoat.training.network import Network
-from turncoat.training.node_hooks import handles_made, have_hooked_accumulators
+from turncoat.training.node_hooks import count_looks, handles_made, have_hooked_accumulators, looks_taken
 from turncoat.training.products import MIN_NATIVE_WEIGHTS, EveryProduct, Notes, serve_linear_layers
 from turncoat.training.recognition import Harmless, has_hooks
 from turncoat.training.stored import Shortcuts
@@ -43,6 +43,9 @@ class Autograd:
         if not (every_product or is_plain):
             serve_linear_layers(network.module, self._notes)
         self._is_watched = shortcuts in ("watched", "copied")
+        self._minds_looks, self._looks = shortcuts == "copied", 0
+        if self._minds_looks:
+            count_looks()
         self._goes_plain = False  # in the next pass
         self._unhooked_at = -1  # the count of handles at which no hook was in the way
         self._encode: Encode | None = None
@@ -61,6 +64,7 @@ class Autograd:
         network.bind(model)
         notes.is_off, self._goes_plain = self._goes_plain, False
         notes.products = [] if self._is_watched and not notes.is_off else None
+        self._looks = looks_taken()
         try:
             batch = torch.from_numpy(x), torch.from_numpy(y)
             with plugin_errors(), torch.enable_grad(), self._mode or nullcontext():
@@ -82,6 +86,9 @@ class Autograd:
 
     def _give_way_to_hooks(self) -> None:
         notes = self._notes
+        if notes.products and self._minds_looks and looks_taken() != self._looks:
+            self._goes_plain = True
+            raise Unfinished
         if notes.products is None or handles_made() == self._unhooked_at:
             return
         large = (each for each in self._network.parameters if each.numel() >= MIN_NATIVE_WEIGHTS)

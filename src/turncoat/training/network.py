@@ -23,6 +23,7 @@ from turncoat.training.losses import Loss
 from turncoat.training.statistics import Statistics
 from turncoat.training.stored import IGNORED
 from turncoat.training.strays import Strays
+from turncoat.training.views import StaleViews
 
 MAX_KNOWN_ADDRESSES = 16
 
@@ -50,6 +51,7 @@ class Network:
         self.autocasts = False  # whether `loss` runs the module in bfloat16
         self.elsewhere: Callable[[NDArray[Any]], NDArray[Any]] | None = None  # in place of the module
         self.strays: Strays | None = None
+        self.stale_views: StaleViews | None = None
         self._aligned: Tensor | None = None
 
     def vector(self, padded: int) -> Floats:
@@ -109,7 +111,8 @@ class Network:
         """A Hugging Face model gives them under that name, among other things."""
         if self.elsewhere:
             return torch.from_numpy(self.elsewhere(x.detach().numpy()))
-        output = self.module(x)
+        with self.stale_views or nullcontext():
+            output = self.module(x)
         logits: Tensor = output.get("logits", output) if isinstance(output, dict) else output
         return logits
 
@@ -120,7 +123,8 @@ class Network:
             logits = self.logits(x)
         logits, y = counted(logits.float() if self.autocasts else logits, y, selects)
         note_progress()
-        loss = self.criterion(logits, y) if len(y) else logits.sum()
+        with self.stale_views or nullcontext():
+            loss = self.criterion(logits, y) if len(y) else logits.sum()
         if self.strays:
             self.strays.refuse_in(loss)
         return loss

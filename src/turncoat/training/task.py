@@ -62,6 +62,7 @@ from turncoat.training.stored import (
     read_file,
 )
 from turncoat.training.strays import Strays
+from turncoat.training.views import watch_for_views
 
 Pass = Callable[[Encode, Bytes], float]  # encodes one batch's gradient, and returns its loss
 
@@ -326,9 +327,11 @@ class Task:
         finally:
             self._repeats, self._local_steps = usual
 
-    def state_dict(self, model: Floats) -> dict[str, Tensor]:
+    def state_dict(self, model: Floats) -> dict[str, Any]:
+        """A module's extra state need not be a tensor."""
         self._network.bind(model)
-        return {name: tensor.clone() for name, tensor in self._network.module.state_dict().items()}
+        entries = self._network.module.state_dict().items()
+        return {name: each.clone() if isinstance(each, Tensor) else each for name, each in entries}
 
     @contextmanager
     def _evaluating(self, model: Floats) -> Iterator[None]:
@@ -550,6 +553,7 @@ def load_network(folder: Path, description: Description, digests: Digests | None
             set_training_mode(module)
     network = Network(module, make_loss(description.loss, module, folder))
     network.strays = Strays(module) if description.refuses_strays else None
+    network.stale_views = watch_for_views(module) if description.refuses_strays else None
     network.autocasts = description.compute.dtype == "bfloat16"
     stored = load(read_file(folder, folder / FIXED_TENSORS_FILE, digests).tobytes())
     fixed = network.fixed_tensors()

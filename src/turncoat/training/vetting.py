@@ -4,7 +4,6 @@ An auditor has only the vector, the batch and the seeded generators. So a model 
 one call to the next but `Statistics`, and may not write to its parameters, which lie in read-only memory.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -13,16 +12,14 @@ import torch
 from blake3 import blake3
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
 
 from turncoat.spec.errors import PluginError, SpecError
-from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import plugin_errors
 from turncoat.training.network import Network
 from turncoat.training.randomness import seeded
+from turncoat.training.views import TYING_ADVICE, Places, StaleViews, kept_view
 
 GET_DATA = vars(torch._C.TensorBase)["data"].__get__
-TYING_ADVICE = "To tie weights, assign the parameter (a.weight = b.weight), or take the view in forward()."
 
 
 def vet_layers(module: nn.Module) -> None:
@@ -108,57 +105,10 @@ def vet_left_memory(network: Network, x: Tensor, y: Tensor) -> None:
         if (sound := results([])) != results(network.parameters):
             for parameter in network.parameters:
                 if results([]) == results([]) == sound != results([parameter]) == results([parameter]):
-                    raise _kept_view(names[parameter])
+                    raise kept_view(names[parameter])
     finally:
         for parameter, home in homes.items():
             parameter.data = home
-
-
-def _kept_view(name: str) -> SpecError:
-    return SpecError(
-        "model", f'it keeps a view of "{name}", which would stay at its initial values. {TYING_ADVICE}'
-    )
-
-
-class Places:
-    """Where in memory some named tensors lie."""
-
-    def __init__(self) -> None:
-        self._by_storage: dict[int, list[tuple[str, Floats]]] = defaultdict(list)
-
-    def add(self, name: str, tensor: Tensor) -> None:
-        if storage := _storage(tensor):
-            self._by_storage[storage].append((name, tensor.detach().numpy()))
-
-    def name_of(self, tensor: Tensor) -> str | None:
-        near = self._by_storage.get(_storage(tensor), ())
-        return next((name for name, other in near if np.shares_memory(other, tensor.detach().numpy())), None)
-
-
-def _storage(tensor: Tensor) -> int:
-    """The address of a dense float32 tensor's storage, or else 0."""
-    try:
-        return tensor.untyped_storage().data_ptr() if tensor.dtype is torch.float32 else 0
-    except RuntimeError:  # sparse, or inside vmap
-        return 0
-
-
-class StaleViews(TorchFunctionMode):
-    def __init__(self, left: Places) -> None:
-        super().__init__()
-        self._left = left
-
-    def __torch_function__(
-        self,
-        func: Callable[..., Any],
-        types: Any,
-        args: tuple[Any, ...] = (),
-        kwargs: dict[str, Any] | None = None,
-    ) -> Any:
-        for argument in tree_leaves((args, kwargs)):
-            if isinstance(argument, Tensor) and (name := self._left.name_of(argument)):
-                raise _kept_view(name)
-        return func(*args, **(kwargs or {}))
 
 
 def vet_vocabulary(network: Network, x: Tensor, vocabulary: int) -> None:
@@ -169,7 +119,10 @@ def vet_vocabulary(network: Network, x: Tensor, vocabulary: int) -> None:
             return
         except IndexError as error:
             failure = f"fails on the data's token {vocabulary - 1:,} ({error})"
-    raise SpecError("model", f"{failure}. Its `classes` are the tags, so its embedding needs another size.")
+    advice = f"If the labels are tokens, set data.classes = {vocabulary}."
+    raise SpecError(
+        "model", f"{failure}. Its `classes` are the tags, so its embedding needs another size. {advice}"
+    )
 
 
 def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> None:

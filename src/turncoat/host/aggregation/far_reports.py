@@ -34,7 +34,7 @@ def credible(means: Changes, variances: Changes, running_var: Changes, suspects:
 
 def _near_the_least(means: Changes, variances: Changes, running_var: Changes) -> Mask:
     """The median may be a poisoned report. But the least change is no larger than an honest one."""
-    unit = np.maximum(running_var, max(np.median(running_var), np.finfo(np.float32).tiny))
+    unit = np.maximum(running_var, np.maximum(np.median(running_var), np.finfo(np.float32).tiny))
     sizes = np.maximum(abs(means) / np.sqrt(unit), variances / unit)
     near: Mask = ~(sizes > ONE_STEP + USUAL_REACH * sizes.min(0))
     return near
