@@ -80,7 +80,7 @@ goes on. That takes up to 600 tries, and about 65 more on the whole vectors, so 
 With `sees = "all"` a try also holds what resting attackers and other tables send, and so does `fang_krum`'s Krum. Tables that try the
 defense craft last, in their order, and the first of several with the same built-in search aims for all of them. Some inputs are not known yet: those of a later table with
 another search, of a plug-in that declines or has its own `write_input`, and of resting members of a table with `sees = "coalition"`. For each a made-up
-input with the honest spread stands in, and a tuned shift stops 10% short. Tables with different searches are not tuned jointly. With
+input with the honest spread stands in, and a tuned shift stops 10% short. If the searches differ, each tuned table then [aims once more](bugs/tuned-cancels-other-table.md). With
 `sees = "coalition"` the drafts stand for all other inputs. A search that lacks inputs in these ways can do less harm than the best fixed value.
 
 An estimate from 1,024 coordinates may be rejected. So the attack then tries it and up to seven shorter shifts on the whole vectors, and

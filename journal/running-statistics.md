@@ -24,17 +24,24 @@ each copy of an input holds them as float32, five times an 8-bit input for one s
 
 ## How they are combined
 
-A layer moves by the mean of the changes of those who passed it, without the reports that lie beyond a wide reach of the median.
-Up to 0.6.0 it was the median itself, which loses whatever under half of the batches hold: a rare feature's variance, or a whole layer.
+A layer moves by the mean of the changes of those who passed it. Up to 0.6.0 it was the median, which loses whatever under half of the batches hold: a rare feature's variance, or a whole layer.
+
+A poisoned shard and an odd honest client look alike, so no one rule is both PyTorch's and robust. The rule therefore knows how many attackers the spec has, though not who they are.
+No defense learns that, and BatchNorm's gradient does not read these statistics. Each input without a report accounts for one attacker, and the rest are *suspects*. With none, the mean is plain. Otherwise:
+
+| Rule | Why |
+| --- | --- |
+| A report beyond 200 spreads for a mean, or 40,000 for a variance, is left out whole, with a spread of at least 1 | All workers set this reach, so it holds for a layer that only attackers pass |
+| If suspects may be half of those who passed, a channel first drops changes beyond 6 times the least one plus half of the running variance or deviation | The median may be poisoned, but the least change is no larger than an honest one. With a half, what held steps add fades faster than it comes |
+| A channel leaves out changes beyond 6 median absolute deviations, but for each of its two values no more than there are suspects | That is about the honest range, so poison that passes does little |
+| In a channel that is constant in most batches, a far change counts if its variance explains its mean. It is cut to 6 times other workers' rare features, if enough have any | That is a rare feature. Poison of this form can mute the feature, but shifts no other example much |
 
 | Option | Why not |
 | --- | --- |
 | The median, or a trimmed mean | Both drop the one batch in which a rare feature occurs |
-| A reach in units of the channel's own spread | That spread is 0 for a rare feature. So the layer's largest counts, and at least 1 |
-| A reach in units of the running variance | Attackers would widen it with each step |
-| Clipping far reports | A wild report would then spoil the score. Left out, it does nothing |
-
-The reach admits a rare feature of size 1,000 in batches of 8. It is wide because a poisoned shard and an odd honest client look alike, and a clean run must be right.
+| Only the wide reach, for every run | [One attacker spoilt the score](bugs/one-attacker-spoils-statistics.md) |
+| One spread for a layer | A table's columns differ in scale, and the small ones would be free |
+| Clipping far reports | Every attacker would then have the full reach. Left out, it does nothing |
 
 The median had seemed safe on dense features. This is a `resnet` of depth 8 on Fashion-MNIST with 8 workers,
 batches of 16 and 150 steps, on one seed. The last two columns measure the statistics anew on the final weights, over 20 steps' batches.
@@ -52,15 +59,14 @@ So a report begins with a mark, and an input without one has no say.
 Reports cannot be forged, whatever the audits: lab/screen.py clears any that no pass through the step's model has measured.
 What is left is a true pass on poisoned data.
 
-- A minority can move a mean by up to 200 spreads in a step, and a variance by 40,000. The median kept both within the honest range.
-- An honest batch beyond that reach is left out for that layer, without a note. It takes a rare feature in the thousands, in a layer whose other channels are small.
-- If about half of the workers pass a layer, the spread grows with the running value. The bound is then on each step, and not on their sum.
-- A draw of which half is poisoned can set the statistics to anything, and 3·10³⁸ takes 840 steps to fade. If a third of many workers attack, they hold half of
-  41% of draws of 4, 21% of 10, and 4% of 32. No rule on the reports is sound there.
+- Poison within the reach counts. With 5 of 16 workers and batches of 8, the tests hold a mean within 0.7 deviations, and a deviation within a factor of 1.5.
+- Beside suspects, an odd honest client is left out of the channels in which it is odd. So is a rare feature with noise on it.
+- In draws that attackers hold, poison that grows with the running variance could raise it step by step. No built-in attack does that.
+- A draw that is all poisoned can set the statistics to anything, and 3·10³⁸ takes 840 steps to fade. If a third of many workers attack, that is
+  1.2% of draws of 4, and one in 60,000 of 10. No rule on one step's reports is sound there.
 
 | Option (none built) | Why not |
 | --- | --- |
-| Another rule on one step's reports | Two halves that each agree among themselves look alike |
 | A limit on each step's change | Honest changes have none: a variance starts at 1, and may belong at 10⁴ or 10⁻⁴. A limit bends every clean run, and attackers use it up in each step that they hold |
 | The median of the last k steps | It only lowers the chance, to 2% of the steps for 10 drawn and k = 11, and the first steps have no past |
 | The median of every worker's latest report | Sound once two thirds of all have reported, which takes 110 steps for 10 of 1,000. The reports are then 100 steps old on average, of other weights, and every clean run would score with them |

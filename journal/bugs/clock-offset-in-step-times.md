@@ -7,5 +7,6 @@
   date. Its successor asks the keepers. Stamps are stored and read as before, so stored runs verify, and keep their old numbers.
 - **Rejected:** passing the time between hosts, since a spare or a power loss leaves no host that knew it. Dropping the `step_s` at a change of leader would hide the very gaps that it is to show.
 - **Cost:** one etcd key for each run, and one small call to each keeper every 10 s. A new leader's first commit may wait until 0.1 s after its election for a silent keeper.
-- **Limit:** a gap is still wrong if most keepers' dates are set during it or in the 10 s before. It is never negative.
+- **Dates that are set** during a change of leader, or in the 10 s before, at first still made that gap wrong. Each keeper's process now also gives a steady clock, which overrules the dates.
+- **Limit:** if no keeper's process outlives the gap, only dates are left. After a power loss no other clock has run. The gap is never negative.
 - **Test:** tests/ledger/test_run_clock.py.

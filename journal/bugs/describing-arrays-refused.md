@@ -6,4 +6,5 @@
   the labels' values.
 - **Fix:** Masks and extremes are no examples, and rows are also compared with the labels' ranks.
 - **Test:** `test_arrays_that_only_describe_the_data_are_no_reason_to_refuse_it` and the next in tests/training/test_misreads.py.
-- **Left as it is:** `test_x_raw` is refused. It could be the test set that was meant.
+- **`test_x_raw`** beside a `test_x` of its shape is now only named in the notes. It is still refused where it has labels of its own or no `test_x` exists,
+  since it may then be the test set that was meant.

@@ -8,4 +8,6 @@
   a row, ends the run too.
 - **Cost.** Each late attacker holds one state and its crafted vectors. The last step waits for hooks that still run.
 - **Test.** `tests/cli/test_late_hooks.py` (`test_a_hook_that_fails_after_the_deadline_fails_the_run`), `tests/host/test_roll_call.py`.
-- **Left.** A slice's buffers are too large to keep, so of a late `own` only a hang counts. Steps now [wait for slow hooks](slow-hook-loses-attack.md).
+- **A late `own`.** A slice's buffers are too large to keep, so at first only its hang counted, and its error was dropped. Now the host notes the withdrawal on the worker's slate
+  before it frees them, and the worker looks there once it has its own copy of the slice. So the hook never gets reused bytes, and each of its errors counts
+  (`test_a_paused_owner_fails_the_run_by_its_hooks_error_and_never_by_reused_buffers`). Steps also [wait for slow hooks](slow-hook-loses-attack.md).

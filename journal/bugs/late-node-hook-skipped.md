@@ -8,4 +8,6 @@
 - **Cost:** nothing unless some hook has been registered since the last look. A batch with such a hook takes one more forward pass.
 - **Test:** tests/training/test_node_hooks.py.
 - **Guessed wrong:** that such hooks cannot be seen. The handle of one more hook refers to the dict that holds them all.
-- **Left:** a model that searches the graph for nodes by their names, and only in later steps, finds ours in their place.
+- **A search by name** in later steps at first still found our nodes in place of PyTorch's. Every search starts at a tensor's `grad_fn`, so a pass in which
+  other code than PyTorch's reads that is now left to PyTorch too. Runs with the flaw `shared_factors` keep the shortcuts.
+  A first version counted our own look at the accumulators, which happens once, and so refused every such model as not repeating itself.

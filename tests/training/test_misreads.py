@@ -149,6 +149,12 @@ def test_a_cell_may_hold_whole_rows_if_its_line_breaks_are_unlike_theirs(tmp_pat
             load_text(tmp_path, alike, "csv", ignore=["remark"])
 
 
+@pytest.mark.xfail(strict=True, raises=SpecError, reason="two stray quotes give the same bytes")
+def test_and_if_they_are_alike(tmp_path):
+    rows = ["a,label,remark", *["1,cat,none", "2,dog,none"] * 5, '3,cat,"as in\n1,cat,none\n2,dog,none"']
+    assert len(load_text(tmp_path, "\n".join(rows), "csv", ignore=["remark"]).train_y) == 9
+
+
 def test_one_hot_rows_are_the_same_as_labels_that_count_from_one(tmp_path):
     arrays = parts("train", "test")
     arrays |= {name: arrays[name] + 1 for name in ("y_train", "y_test")}

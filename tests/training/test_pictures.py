@@ -108,6 +108,14 @@ def test_targets_that_are_seen_to_be_places_are_refused_a_flip_and_others_are_no
         assert load_arrays(tmp_path, arrays, **keys).handling.augment
 
 
+@pytest.mark.xfail(strict=True, reason="the nearest examples are alike in their backgrounds")
+def test_so_is_the_place_of_a_dot_in_a_busy_picture(tmp_path):
+    x, place = pictures(600, 32, 32)[0] // 2, np.arange(600) % 32
+    x[np.arange(600), 0, place] = 255
+    with pytest.raises(SpecError, match="target 1 changes"):
+        load_arrays(tmp_path, both_sets(x, place), task="regression", augment=["flip"])
+
+
 def test_cifars_archive_is_found_below_the_folder(tmp_path):
     x, y = pictures(10, 3, 32, 32)
     (tmp_path / "sets").mkdir()

@@ -92,3 +92,9 @@ def test_windows_of_padding_are_in_no_batch_and_no_test_set(tmp_path, monkeypatc
     assert np.array_equal(np.load(tmp_path / "arrays/test_y.npy"), expected[36:])
     earlier = load_examples(DataSpec(name="tokens", settings=keys), tmp_path, tmp_path, ["raw_token_files"])
     assert np.array_equal(earlier.train_y, labels[:288])
+
+
+@pytest.mark.xfail(strict=True, reason="the file is byte for byte one of ids")
+def test_a_header_of_ordinary_ids_is_refused(tmp_path):
+    with pytest.raises(SpecError, match="header of"):
+        read(tmp_path / "t.bin", b"TOKENS01" + zipf(50_257, "u2").tobytes())
