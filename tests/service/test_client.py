@@ -18,11 +18,12 @@ from tests.service.test_keys import https_cluster, running_node
 from tests.support import eventually
 from tests.test_known_issues import LARGE_STATE
 from turncoat import Client, Experiment, SpecError
+from turncoat.bundle.planned import plan, read_planned, write_planned
 from turncoat.client.connection import Connection
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.etcd import Etcd
 from turncoat.process.clean_process import Crashed
-from turncoat.queue.errors import BadRequest, Forbidden, NotNow, NoToken, WrongState
+from turncoat.queue.errors import BadRequest, Forbidden, NotFound, NotNow, NoToken, WrongState
 from turncoat.queue.files.blobs import Blobs
 from turncoat.queue.machine.places import Asker
 from turncoat.queue.submission import pack, unpack
@@ -282,3 +283,15 @@ def test_a_node_that_lacks_the_data_asks_a_keeper(tmp_path):
             node.terminate()
         for node in nodes:
             node.wait()
+
+
+def test_a_planned_job_that_has_been_deleted_is_no_longer_called_running(tmp_path):
+    spec, client = Experiment(workers=8, steps=1).spec, Client("127.0.0.1:1", "token")
+    write_planned(tmp_path, [plan(spec, tmp_path, "2", "running"), plan(spec, tmp_path, "3", "failed")])
+    client._connection = Mock(**{"ask.return_value.runs": []})
+    client.siblings, client.job = (
+        lambda _: [SimpleNamespace(id="1", submission="1")],
+        Mock(side_effect=NotFound),
+    )
+    client.write_planned("1", tmp_path)
+    assert [run.state for run in read_planned(tmp_path / "planned.json")] == ["deleted", "failed"]

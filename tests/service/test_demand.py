@@ -95,7 +95,6 @@ def test_a_job_queued_by_an_earlier_release_keeps_all_machines():
     assert [(task.width, task.machines) for task in tasks] == [(5, ()), (5, (0, 1, 2, 3, 4))]
 
 
-@pytest.mark.xfail(strict=True, reason="a job's time is taken from its dates")
 def test_a_night_for_which_the_cluster_was_down_is_not_expected_of_the_next_job():
     job = replace(ended_job(2), phase="queued", outcome=None, started=None, step=0, steps=100, step_s=0.1)
     done = replace(job, id="1", phase="closed", outcome="finished", turns=1, started=5.0, ended=36_000.0)

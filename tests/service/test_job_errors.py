@@ -3,6 +3,7 @@
 import errno
 import shutil
 import time
+from collections import defaultdict
 from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -199,3 +200,14 @@ def test_a_job_that_was_only_prepared_starts_under_the_new_secret_after_a_rotati
     job = eventually(started).args[0]
     manifest = msgspec.json.decode(files.need(job.bundle).read_bytes(), type=Manifest)
     assert manifest.run == job.run and signing_secret(tmp_path, manifest)
+
+
+def test_deleting_a_job_that_ended_as_it_got_new_keys_deletes_both_runs(cluster, tmp_path, monkeypatch):
+    ledgers = defaultdict(Mock)
+    monkeypatch.setattr(job_actions, "Ledger", lambda _cluster, run, _index: ledgers[run])
+    files = JobFiles(cluster, 0, tmp_path / "node")
+    job = replace(QUEUED, bundle=blob_of(files.blobs, MANIFEST))
+    actions = JobActions(cluster, 0, Mock(**{"name_blobs.return_value": False}), files)
+    actions.rekey(job)
+    actions.delete(job)
+    assert [ledger.delete.called for ledger in ledgers.values()] == [True, True]

@@ -18,13 +18,14 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from turncoat.client.connection import PATIENCE_S, Connection
 from turncoat.client.fetched import is_run_of, is_whole
 from turncoat.process.clean_process import CleanProcess, Crashed, run_apart
 from turncoat.queue.access import Researcher, TokenChange
 from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, RequestError, WrongState
-from turncoat.queue.job import JobView, MachineView
+from turncoat.queue.job import OUTCOMES, JobView, MachineView
 from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import seen_in_checks
 from turncoat.queue.submission import CHECK_S, Trial, pack
@@ -144,12 +145,27 @@ class Client:
 
     def write_planned(self, job_id: str, out: str | Path) -> None:
         """List the submission's jobs that are not in out/ID, beside other submissions', for a report."""
-        from turncoat.bundle.planned import PLANNED_FILE, PlannedRuns, read_planned, write_planned  # slow
+        from turncoat.bundle.planned import (
+            PLANNED_FILE,
+            Planned,
+            PlannedRuns,
+            read_planned,
+            write_planned,
+        )  # slow
 
-        path = f"/api/submissions/{self.siblings(job_id)[0].submission}/planned"
+        def as_it_is_now(run: Planned) -> Planned:
+            if run.state in OUTCOMES or not run.folder.isdecimal() or run.folder in own:
+                return run
+            with suppress(NotFound):
+                job = self.job(run.folder)
+                return replace(run, state=job.state, reason=job.reason if job.over else "")
+            return replace(run, state="deleted")
+
+        own = {job.id: job.submission for job in self.siblings(job_id)}
+        path = f"/api/submissions/{min(own.values())}/planned"
         planned = self._connection.ask("GET", path, PlannedRuns, work_s=ARCHIVE_SILENCE_S).runs
         earlier = read_planned(file) if (file := Path(out, PLANNED_FILE)).exists() else []
-        by_folder = {run.folder: run for run in [*earlier, *planned]}
+        by_folder = {run.folder: run for run in [*map(as_it_is_now, earlier), *planned]}
         if lacking := [run for run in by_folder.values() if not Path(out, run.folder, BUNDLE).exists()]:
             Path(out).mkdir(parents=True, exist_ok=True)
             write_planned(Path(out), lacking)

@@ -18,7 +18,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.protocol.record import quorum
 from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
 from turncoat.queue.job import Health, Job, Pace
-from turncoat.queue.policy.pool import Capacity, Resources, ScheduledJob, memory_of
+from turncoat.queue.policy.pool import STUCK_S, Capacity, Resources, ScheduledJob, memory_of
 from turncoat.spec import Spec
 from turncoat.spec.layout import stripes_for
 
@@ -142,7 +142,7 @@ class Experience:
         )
         for job in [job for job in finished if job and job.outcome == "finished"][:REMEMBERED_JOBS]:
             if job.turns == 1 and job.started and job.ended:
-                took_s = max(job.ended - job.started, SHORTEST_STEP_S)  # by two clocks, perhaps
+                took_s = _without_outages(job, job.ended - job.started)
                 ratios[job.workers, job.step_s].append(took_s / (restart_s(job) + job.steps * job.step_s))
         for job_id, pace in paces.items():
             if job_id in jobs and pace.steps_per_s:
@@ -153,6 +153,12 @@ class Experience:
 
     def ratio(self, job: Job) -> float:
         return self._ratios.get((job.workers, job.step_s), self._usual)
+
+
+def _without_outages(job: Job, by_dates_s: float) -> float:
+    """Its dates may be of two clocks, or span an outage. Its steps' pace counts if they are far from that."""
+    paced_s = restart_s(job) + job.steps * (job.speed.step_s if job.speed else job.step_s)
+    return max(by_dates_s, SHORTEST_STEP_S) if by_dates_s < 2 * paced_s + STUCK_S else paced_s
 
 
 def restart_s(job: Job) -> float:

@@ -110,7 +110,7 @@ class JobActions:
 
     def rekey(self, job: Job) -> None:
         """Make a job that was prepared before a rotation, and has never started, a run of the new secret."""
-        run, old = f"{job.id}-{name_of_secret(self._cluster)[:8]}", self._manifest(job)
+        run, old = self._rekeyed_run(job), self._manifest(job)
         secret = secret_of_job(self._cluster.secret, run)
         keys = [Signer(key_seed(secret, run, worker)).public for worker in range(job.workers)]
         with self._job_files.blobs.scratch() as scratch:
@@ -250,8 +250,11 @@ class JobActions:
             self._store_results(job, scorer, step)
 
     def delete(self, job: Job) -> None:
-        with self._ledger(job) as ledger:
-            ledger.delete()
+        """With the run that a `rekey` may have opened just before the job ended."""
+        was_due = job.bundle and job.started is None and job.keyed_under != name_of_secret(self._cluster)
+        for run in [job.run, self._rekeyed_run(job)] if was_due else [job.run]:
+            with self._ledger(replace(job, run=run)) as ledger:
+                ledger.delete()
         self._table.remove(job)
 
     def close(self) -> None:
@@ -259,6 +262,9 @@ class JobActions:
 
     def _ledger(self, job: Job) -> closing[Ledger]:
         return closing(Ledger(self._cluster, job.run, self._index))
+
+    def _rekeyed_run(self, job: Job) -> str:
+        return f"{job.id}-{name_of_secret(self._cluster)[:8]}"
 
     def _manifest(self, job: Job) -> Manifest:
         assert job.bundle is not None
