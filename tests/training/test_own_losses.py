@@ -146,3 +146,16 @@ def build"""
     logits, y, model = outputs_of(tmp_path, folder, 3)
     assert repr(model.loaded) == repr(model.get_extra_state())
     assert summary.loss == pytest.approx(torch.nn.functional.cross_entropy(logits, y).item(), 1e-4)
+
+
+def test_logits_of_a_models_own_autocast_are_scored_on_a_device_as_in_pytorch(tmp_path):
+    cast = 'with torch.autocast("cpu", torch.bfloat16): logits = super()'
+    (tmp_path / "model.py").write_text(MODEL.replace("logits = super()", cast))
+    tables = {"workers": 4, "steps": 2, "model": {"file": "model.py"}, "compute": {"device": "cpu-process"}}
+    folder, summary = simulated(
+        tmp_path, **tables, metric=[{"name": "perplexity"}, {"name": "accuracy_by_class"}]
+    )
+    logits, y, _ = outputs_of(tmp_path, folder, 3)
+    last_place = torch.finfo(logits.dtype).eps  # which the order of the examples decides
+    assert summary.loss == pytest.approx(torch.nn.functional.cross_entropy(logits, y).item(), 2 * last_place)
+    assert summary.accuracy == pytest.approx((logits.argmax(1) == y).double().mean().item())

@@ -18,7 +18,7 @@ from turncoat.device.host_memory import HostMemory
 from turncoat.kernels.codec import KEY_BYTES, Parts, encode_and_hash
 from turncoat.spec.plugins import running
 from turncoat.training.device_frames import Array, Ask, Told
-from turncoat.training.network import Network
+from turncoat.training.network import BFLOAT16_BITS, Network
 from turncoat.training.randomness import seed_globals
 from turncoat.training.stored import IGNORED, Description
 
@@ -200,7 +200,10 @@ def logits_of(network: Network, model: Tensor, ask: Ask) -> Told:
         torch.cuda.manual_seed(int.from_bytes(ask.seed[:8], "little"))
     with running(), network.evaluating():
         x = torch.from_numpy(ask.x.carried()).to(model.device, copy=True)
-        return Told(arrays=[_carrying(network.logits(x))])
+        logits = network.logits(x)
+        return Told(
+            arrays=[_carrying(logits.view(BFLOAT16_BITS) if logits.dtype is torch.bfloat16 else logits)]
+        )
 
 
 def _batch(ask: Ask) -> list[Tensor]:

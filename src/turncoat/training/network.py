@@ -26,6 +26,7 @@ from turncoat.training.strays import Strays
 from turncoat.training.views import StaleViews
 
 MAX_KNOWN_ADDRESSES = 16
+BFLOAT16_BITS = torch.int16  # how such logits travel, since NumPy lacks their type
 
 
 def counted(logits: Tensor, y: Tensor, selects: bool = True) -> tuple[Tensor, Tensor]:
@@ -110,7 +111,8 @@ class Network:
     def logits(self, x: Tensor) -> Tensor:
         """A Hugging Face model gives them under that name, among other things."""
         if self.elsewhere:
-            return torch.from_numpy(self.elsewhere(x.detach().numpy()))
+            told = torch.from_numpy(self.elsewhere(x.detach().numpy()))
+            return told.view(torch.bfloat16) if told.dtype is BFLOAT16_BITS else told
         with self.stale_views or nullcontext():
             output = self.module(x)
         logits: Tensor = output.get("logits", output) if isinstance(output, dict) else output

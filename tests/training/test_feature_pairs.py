@@ -1,0 +1,278 @@
+"""Runs with drawn pairs of features, each held to the same training in plain PyTorch.
+
+Only the initial weights, the drawn workers and the drawn examples are taken from the run. Labels and clients
+follow from the examples. A draw has several features, and so many pairs. With DRAWS=all, every pair is met.
+"""
+
+import copy
+import os
+import random
+import runpy
+from itertools import combinations, product
+
+import numpy as np
+import pytest
+import torch
+from torch.nn import functional
+from torch.nn.utils import parameters_to_vector, vector_to_parameters
+
+import turncoat
+from tests.lab.small_runs import record_of, simulated, verdict
+from turncoat.replay.rebuild import state_after
+from turncoat.training.state import MODEL_ROW
+from turncoat.training.task import Task
+
+KINDS = ("regression", "tagging", "tokens", "token file")
+FLIPS = ("flipped batches", "flipped shards")
+CRAFTED = ("alie", "coalition", "own attack")
+ATTACKS = {
+    "sign_flip": {"name": "sign_flip"},
+    "flipped batches": {"name": "label_flip"},
+    "flipped shards": {"name": "label_flip", "via": "data"},
+    "alie": {"name": "alie", "z": 1},
+    "coalition": {"name": "ipm", "sees": "coalition"},
+    "own attack": {"file": "attack.py"},
+}
+OWN = ("model", "data", "loss", "metric", "optimizer", "worker", "defense", "stage")
+PLAIN = ("batchnorm", "local steps", "sampling", "groups", "ignored label", "momentum", "clip", "device")
+FEATURES = (*PLAIN, *KINDS, *ATTACKS, *OWN)
+REFUSED = [*product(["regression"], [*FLIPS, "ignored label"]), *product(["token file"], ["groups", "data"])]
+APART = {frozenset(pair) for pair in (*combinations(KINDS, 2), *combinations(ATTACKS, 2), *REFUSED)}
+WORKERS, ATTACKERS, STEPS, VOCABULARY, RATE, LOCAL_RATE = 8, [1, 6], 3, 24, 0.2, 0.1
+
+FILES = {
+    "model": """
+from torch import nn
+
+class Net(nn.Module):
+    def __init__(self, first, classes, norm):
+        super().__init__()
+        self.first, self.norm, self.last = first, norm, nn.Linear(12, classes)
+
+    def forward(self, x):
+        hidden = self.first(x)
+        return self.last(self.norm(hidden.flatten(0, -2)).view(hidden.shape).relu())
+
+def build(shape, classes, words, has_norm):
+    first = nn.Embedding(words, 12) if words else nn.Linear(shape[0], 12)
+    return Net(first, classes, nn.BatchNorm1d(12) if has_norm else nn.Identity())
+""",
+    "data": "import numpy as np\ndef load(path): return dict(np.load(path))",
+    "loss": """
+from torch.nn.functional import cross_entropy, huber_loss
+
+def loss(logits, labels):
+    if labels.is_floating_point():
+        return huber_loss(logits, labels)
+    return cross_entropy(logits, labels, label_smoothing=0.2)
+""",
+    "metric": "def metric(outputs, labels): return float(outputs.square().mean() + labels.double().mean())",
+    "optimizer": """
+def update(model, gradient, slots, rate):
+    slots[0] = 0.5 * slots[0] + gradient + 0.1 * model
+    model -= rate * slots[0] / (1 + float(model @ model) / len(model))
+""",
+    "worker": """
+def send(gradient, slots):
+    slots[0] = (gradient + slots[0]) / 2
+    return slots[0] + abs(gradient).mean()
+""",
+    "defense": "def defend(rows): return (rows / (1 + abs(rows).mean(1, keepdims=True))).mean(0)",
+    "stage": "def stage(norms): return 1 / (1 + norms)",
+    "attack": """
+from turncoat.lab.attacks import CraftedAttack
+
+class attack(CraftedAttack):
+    def craft(self, view):
+        return 0.01 - view.mean
+""",
+}
+
+
+def pairs_of(features):
+    return set(map(frozenset, combinations(features, 2)))
+
+
+def draws(seed):
+    """Each has a pair that no earlier one had, and each other feature that fits by the toss of a coin."""
+    chance, left = random.Random(seed), pairs_of(FEATURES) - APART
+    while left:
+        drawn = chance.choice(sorted(map(sorted, left)))
+        for feature in chance.sample(FEATURES, len(FEATURES)):
+            if chance.random() < 0.5 and feature not in drawn and not pairs_of([*drawn, feature]) & APART:
+                drawn.append(feature)
+        left -= pairs_of(drawn)
+        yield sorted(drawn)
+
+
+class Plain:
+    """The experiment with these features, as a spec and as PyTorch's own training."""
+
+    def __init__(self, base, features):
+        self.base, self.has = base, lambda *some: not set(features).isdisjoint(some)
+        self.words = VOCABULARY * self.has(*KINDS[1:])
+        self.is_language = self.has("tokens", "token file")
+        self.classes = VOCABULARY if self.is_language else 4 - self.has("ignored label")
+        for name, text in FILES.items():
+            (base / f"{name}.py").write_text(text)
+        self.own = {name: runpy.run_path(base / f"{name}.py") for name in OWN}
+        self.model = self.own["model"]["build"]((6,), self.classes, self.words, self.has("batchnorm"))
+        self.sent, self.slots = torch.zeros(2, WORKERS, len(parameters_to_vector(self.model.parameters())))
+        self.velocity = np.zeros_like(self.sent[:1].numpy())
+
+    def written_labels(self, x):
+        if self.is_language:
+            return (5 * x + 7) % VOCABULARY
+        return (
+            x[:, 1:5] ** 2 if self.has("regression") else 1 + (x % 4 if self.words else x[:, 1:5].argmax(1))
+        )
+
+    def labels(self, x, flips=False):
+        y = self.written_labels(x)
+        if y.is_floating_point():
+            return y
+        written = range(VOCABULARY) if self.is_language else range(1, 5)
+        kept = [each for each in written if each != 2 or not self.has("ignored label")]
+        classes = kept if self.is_language else range(len(kept))
+        table = torch.full([VOCABULARY], -100)
+        table[kept] = torch.tensor(classes[::-1] if flips else classes)
+        return table[y]
+
+    def data_table(self):
+        has, values = self.has, np.random.default_rng(0)
+        x = values.integers(VOCABULARY, size=(400, 6)) if self.words else values.normal(size=(400, 6))
+        x[:, 0] = group = np.arange(400) % WORKERS
+        np.savez(self.base / "own.npz", x=x, y=self.written_labels(x), group=group)
+        table = {"file": "data.py"} if has("data") else {"name": "arrays"}
+        table |= {"path": "own.npz", "normalize": False, "split": "groups" if has("groups") else "iid"}
+        if has("token file"):
+            self.written_labels = lambda x: (x + 1) % VOCABULARY
+            (np.arange(3000) % VOCABULARY).astype("u2").tofile(self.base / "ids.bin")
+            table = {"name": "tokens", "path": "ids.bin", "context": 7}
+        return table | {"task": "regression"} if has("regression") else table
+
+    def tables(self):
+        has = self.has
+
+        def given(feature, **keys):
+            return keys if has(feature) else {}
+
+        model = {"file": "model.py", "words": self.words, "has_norm": has("batchnorm")}
+        return {
+            "workers": WORKERS,
+            "steps": STEPS,
+            "exchange": {"encoding": "float32"},
+            "audit": {"expel": False},
+            "model": model if self.words or has("model", "batchnorm") else {"hidden": [12]},
+            "data": self.data_table() | given("ignored label", ignore_label=2),
+            "loss": given("loss", file="loss.py"),
+            "metric": [{"file": "metric.py", "name": "own"}] * has("metric"),
+            "optimizer": {"rate": RATE, "worker_momentum": 0.5 * has("momentum")}
+            | given("optimizer", file="optimizer.py", slots=1),
+            "worker": given("local steps", local_steps=2, local_rate=LOCAL_RATE)
+            | given("sampling", participation=0.5)
+            | given("clip", clip=0.3)
+            | given("worker", file="worker.py", slots=1),
+            "defense": (given("defense", file="defense.py") or {"name": "mean"})
+            | given("stage", before=[{"file": "stage.py"}], scope="whole"),
+            "attack": [table | {"ids": ATTACKERS} for name, table in ATTACKS.items() if has(name)],
+            "compute": given("device", device="cpu-process"),
+        }
+
+    def rows(self, model, x, flips=False):
+        logits, y = model(x), self.labels(x, flips)
+        return (logits, y) if y.is_floating_point() else (logits[y != -100], y[y != -100])
+
+    def loss(self, logits, y):
+        usual = functional.mse_loss if self.has("regression") else functional.cross_entropy
+        return (self.own["loss"]["loss"] if self.has("loss") else usual)(logits, y)
+
+    def gradient(self, task, step, worker):
+        """As it goes into the momentum, and the worker's running statistics."""
+        has, local, gradients = self.has, copy.deepcopy(self.model), []
+        sgd = torch.optim.SGD(local.parameters(), LOCAL_RATE)
+        for turn in range(1 + has("local steps")):
+            x = torch.from_numpy(task.batch(step, worker, turn)[0])
+            assert not has("groups") or (x[:, 0] == worker).all()
+            sgd.zero_grad()
+            self.loss(*self.rows(local, x, worker in ATTACKERS and has(*FLIPS))).backward()
+            gradients.append(parameters_to_vector(each.grad for each in local.parameters()))
+            sgd.step()
+        gradient = torch.stack(gradients).mean(0)
+        if has("clip"):
+            gradient *= min(1, 0.3 / gradient.norm())
+        if has("worker"):
+            gradient = torch.tensor(
+                self.own["worker"]["send"](gradient.numpy(), self.slots[worker, None].numpy())
+            )
+        return -gradient if worker in ATTACKERS and has("sign_flip") else gradient, statistics_of(local)
+
+    def step(self, task, step, workers):
+        """Returns the running statistics of those who report any."""
+        has, own = self.has, self.own
+        honest = [worker for worker in workers if worker not in ATTACKERS or not has(*CRAFTED)]
+        gradients, statistics = {}, {}
+        for worker in workers if has("coalition") else honest:
+            gradients[worker], statistics[worker] = self.gradient(task, step, worker)
+            self.sent[worker] = gradients[worker].lerp(self.sent[worker], 0.5 * has("momentum"))
+        if others := sorted(set(workers) - set(honest)):
+            seen = (
+                torch.stack([gradients[each] for each in others]) if has("coalition") else self.sent[honest]
+            )
+            mean = seen.mean(0)
+            self.sent[others] = (
+                -2 * mean if has("coalition") else mean - seen.std(0) if has("alie") else 0.01 - mean
+            )
+        rows = self.sent[workers].numpy()
+        if has("stage"):
+            rows *= own["stage"]["stage"](np.linalg.norm(rows, axis=1))[:, None]
+        aggregate = own["defense"]["defend"](rows) if has("defense") else rows.mean(0)
+        weights = parameters_to_vector(self.model.parameters()).detach()
+        if has("optimizer"):
+            own["optimizer"]["update"](weights.numpy(), aggregate, self.velocity, RATE)
+        else:
+            weights -= RATE * torch.from_numpy(aggregate)
+        vector_to_parameters(weights, self.model.parameters())
+        return torch.stack([statistics[worker] for worker in honest])
+
+
+def statistics_of(model):
+    return torch.cat([torch.empty(0), *(each.flatten() for each in model.buffers())])
+
+
+@pytest.mark.parametrize(
+    "features",
+    [*draws(os.environ.get("SEED", "0"))][: None if os.environ.get("DRAWS") == "all" else 5],
+    ids=", ".join,
+)
+def test_a_run_has_the_weights_statistics_and_scores_of_plain_pytorch(tmp_path, features):
+    plain = Plain(tmp_path, features)
+    folder, summary = simulated(tmp_path, cores=1, **plain.tables())
+    assert summary.state == "finished", summary.reason
+    task, model, has = Task(folder / "bundle"), plain.model, plain.has
+    vector_to_parameters(torch.tensor(task.initial_model), model.parameters())
+    for step in range(1, STEPS + 1):
+        workers = [entry.worker for entry in record_of(folder, step).entries]
+        assert len(workers) == WORKERS // (1 + has("sampling"))
+        reports = plain.step(task, step, workers)
+        stored = task.state_dict(state_after(folder, step)[MODEL_ROW].copy()).values()
+        weights = parameters_to_vector(model.parameters())
+        model.load_state_dict(dict(zip(model.state_dict(), stored, strict=True)))
+        torch.testing.assert_close(parameters_to_vector(model.parameters()), weights)
+        found = statistics_of(model)
+        is_doubted = has(*ATTACKS) and len(workers) - len(reports) < len(ATTACKERS)
+        torch.testing.assert_close(
+            found, found.clip(*reports.aminmax(dim=0)) if is_doubted else reports.mean(0)
+        )
+    with torch.no_grad():
+        logits, y = plain.rows(model.eval(), turncoat.Run(folder).test_set()[0])
+    scores = {"own": plain.own["metric"]["metric"](logits, y)} if has("metric") else {}
+    if has("regression"):
+        scores["rmse"] = functional.mse_loss(logits, y).sqrt().item()
+    else:
+        assert summary.accuracy == pytest.approx((logits.argmax(1) == y).double().mean().item(), abs=1e-4)
+    if plain.words:
+        scores["perplexity"] = functional.cross_entropy(logits, y).exp().item()
+    assert summary.loss == pytest.approx(plain.loss(logits, y).item(), 1e-4)
+    assert summary.metrics == pytest.approx(scores, 1e-4)
+    assert verdict(folder)[0]
