@@ -44,6 +44,6 @@ def native_module(name: str) -> Extension:
 if __name__ == "__main__":
     of_system = [
         Extension(f"turncoat.system._{name}", [f"src/turncoat/system/c/{name}.c"])
-        for name in ("file_calls", "labels")
+        for name in ("file_calls", "preloaded")
     ]
     setup(ext_modules=[*of_system, *(native_module(source.stem) for source in sorted(SOURCES.glob("*.c")))])

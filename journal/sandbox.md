@@ -49,8 +49,8 @@ in place of 22 to 25. That is about 10 ms a step. Large jobs were not timed. A r
 
 ## What stays open
 
-- Landlock does not govern modes, and signals and sockets are left alone. A plug-in that means harm can kill the node, or ask a service of
-  its user to run something. Stopping that takes a user or a container for each job.
+- Signals and modes have [their own page](outward-calls.md). Sockets are left alone, so a plug-in that means harm can ask a service of
+  its user to run something. It can also use up memory, or delete other jobs' temporary files. Stopping that takes a user or a container for each job.
 - Jobs that were taken before the sandbox may write anything, as they could then, since their plug-ins cannot be changed.
 - A cluster or an installation under a `/tmp` of 100,000 entries made a tiny job take 23 s, since each entry needs a rule at each start.
 - A home folder on a hung mount holds up starts, since the secrets of `run` are looked for there.

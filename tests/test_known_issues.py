@@ -123,7 +123,6 @@ def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
     holds(len({log.stem for log in logs if last_adopted(log) == 10}) == 6)
 
 
-@known("the sandbox does not hide /proc")
 def test_an_attack_cannot_read_a_key_on_a_command_line(experiment):
     with subprocess.Popen([*WAITING, "--set=audit.key=1"], stdin=subprocess.PIPE) as other:
         experiment.spec.with_name("prying.py").write_text(PRYING % other.pid)

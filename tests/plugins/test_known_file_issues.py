@@ -59,7 +59,6 @@ def without_a_listener(folder, table, source):
     return subprocess.check_output(command, text=True, preexec_fn=lambda: resource.setrlimit(10, (1, 1)))
 
 
-@known("a `load` that writes is called again, in the researcher's folder")
 def test_a_runs_load_adds_to_a_file_once(tmp_path):
     source = SOURCES["data"].replace("():", "():\n    with open(HERE / 'log', 'a') as log: log.write('x')")
     spec = small_spec(tmp_path, data={"file": write(tmp_path, "e", source, HERE)})
@@ -75,7 +74,6 @@ def test_the_check_of_a_load_that_fails_leaves_no_file(tmp_path):
     holds(not (tmp_path / "left").exists())
 
 
-@known("an attack's process may write anywhere while the bundle is built, for the sake of `poison`")
 def test_an_attacks_first_lines_change_nothing_before_the_run(tmp_path):
     [file] = make(tmp_path, {"far/k": "precious"})
     (project := tmp_path / "project").mkdir()
@@ -85,7 +83,6 @@ def test_an_attacks_first_lines_change_nothing_before_the_run(tmp_path):
     holds(file.read_text() == "precious")
 
 
-@known("a run's own processes do not tell a replayed step from a new one")
 def test_a_resumption_does_not_repeat_what_earlier_steps_wrote(tmp_path):
     (project := tmp_path / "project").mkdir()
     log = tmp_path / "log"
@@ -98,10 +95,10 @@ def test_a_resumption_does_not_repeat_what_earlier_steps_wrote(tmp_path):
     holds(set(steps) == {"3"})
 
 
-@known("only the folders that a spec or a source names are kept")
-def test_a_run_verifies_without_an_output_folder_whose_path_is_computed(tmp_path):
+@pytest.mark.parametrize("save", ["torch.save(1, ", "__import__('pandas').Series([1]).to_csv("])
+def test_a_run_verifies_without_an_output_folder_whose_path_is_computed(tmp_path, save):
     (out := tmp_path / "out").mkdir(), (project := tmp_path / "project").mkdir()
-    source = IN_A_STEP.format(f"step == 3 and torch.save(1, {str(out / 'k')[::-1]!r}[::-1]) or 1")
+    source = IN_A_STEP.format(f"step == 3 and {save}{str(out / 'k')[::-1]!r}[::-1]) or 1")
     finished(project, source, steps=4)
     assert (out / "k").exists()
     shutil.rmtree(out)

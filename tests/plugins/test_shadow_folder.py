@@ -1,5 +1,8 @@
 """In a check, a plug-in finds what it has made and misses what it has removed."""
 
+import shutil
+import subprocess
+
 import pytest
 
 from tests.lab.small_runs import small_spec
@@ -64,7 +67,28 @@ def test_a_load_that_fails_in_a_check_is_not_let_out(tmp_path):
     assert not (tmp_path / "raw").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="a native `chdir` does not see the shadow")
 def test_a_loads_program_can_enter_its_new_folder(tmp_path):
     lines = "subprocess.run(f'mkdir -p {raw} && cd {raw}', shell=True, check=True)"
     check_spec(spec_with(tmp_path, "data", lines), tmp_path)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "mkdir raw && cd raw && tar xf ../all.tar && cd .. && cat set/k",
+        "mkdir raw && tar xf all.tar -C raw",
+        "mkdir -p raw/set && cp set/k raw/set",
+        "mkdir raw && cp -a set raw",
+        "git clone -q set raw/set",
+    ],
+)
+def test_a_loads_programs_fill_a_new_folder(tmp_path, command):
+    if not shutil.which(command.split()[0]):
+        pytest.skip("needs that program")
+    make(tmp_path, {"set/k": "precious"})
+    commit = "git init -q && git add k && git -c user.name=a -c user.email=a@b commit -qm k"
+    subprocess.run(f"tar cf all.tar set && cd set && {commit}", shell=True, cwd=tmp_path)
+    lines = f"raw.exists() or subprocess.run({command!r}, shell=True, check=True)\n"
+    spec = spec_with(tmp_path, "data", lines + "assert (raw / 'set/k').read_text() == 'precious'")
+    check_spec(spec, tmp_path)
+    assert not (tmp_path / "raw").exists()

@@ -135,18 +135,31 @@ def saved():
     assert files and all(file.read_text() == file.name for file in files)
 
 
-@pytest.mark.parametrize("call", ["flock", "lockf"])
+@pytest.mark.parametrize("call", ["fcntl.flock", "fcntl.lockf", "ctypes.CDLL(None).flock"])
 def test_forks_lock_one_file(tmp_path, call):
     source = f"""
-import fcntl
+import ctypes, fcntl, time
 def locked():
     with open("turn", "w") as lock, open("locks", "a") as log:
-        fcntl.{call}(lock, fcntl.LOCK_EX)
-        return print(os.getpid(), os.fstat(lock.fileno()).st_ino, file=log) or 1
+        {call}(lock.fileno(), fcntl.LOCK_EX)
+        print(os.getpid(), file=lock, flush=True), print(os.getpid(), file=log, flush=True)
+        return time.sleep(0.01) or print(os.getpid(), file=log) or 1
 """
     finished(tmp_path, source + MODEL.format("locked()"), table="model")
     logs = [log.read_text().split() for log in tmp_path.glob("run/scratch/**/locks")]
-    assert max(len({*words[::2]}) for words in logs) > 1 == max(len({*words[1::2]}) for words in logs)
+    assert max(len({*words}) for words in logs) > 1 and all(words[::2] == words[1::2] for words in logs)
+
+
+def test_forks_look_rows_up_in_a_table_that_stands_at_its_end(tmp_path):
+    source = """
+import time
+TABLE = open("table", "w+b", 0)
+TABLE.write(bytes(range(256)))
+def finds():
+    TABLE.seek(row := os.getpid() % 256), time.sleep(0.01)
+    return TABLE.read() == bytes(range(row, 256))
+"""
+    finished(tmp_path, source + MODEL.format("1 / finds()"), table="model")
 
 
 def test_a_download_lasts_and_a_run_goes_on_after_another_has_written_over_its_file(tmp_path):

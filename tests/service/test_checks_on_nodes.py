@@ -64,7 +64,6 @@ def test_a_plug_in_that_asks_for_dates_is_refused_from_a_client_that_sends_none(
 
 
 @pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
-@known("a node's check has only its job's sandbox, and no shadow folder")
 def test_a_nodes_check_changes_no_temporary_file_of_others(tmp_path, flag):
     flag.write_text("precious")
     (project := tmp_path / "project").mkdir(), (disk := tmp_path / "lab/disk").mkdir(parents=True)

@@ -57,6 +57,10 @@ def shadow_of_checks() -> Path:
     return new_scratch(temporary_root())[0]
 
 
+def is_shadow_used() -> bool:
+    return any(shadow_of_checks().iterdir())
+
+
 def written_in_shadow() -> dict[str, str]:
     files = stamps(map(str, shadow_of_checks().rglob("*")))
     return {file.removeprefix(str(shadow_of_checks())): file for file in files}

@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.loaded import (
+    is_shadow_used,
     set_aside,
     shadow_of_checks,
     stamps,
@@ -27,7 +28,7 @@ from turncoat.bundle.loaded import (
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, survey
 from turncoat.spec import PluginError, Spec, SpecError
-from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, may_poison
+from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
 from turncoat.spec.frozen.index import (
     FOLDER,
     HUBS,
@@ -51,8 +52,6 @@ from turncoat.system.scratch import UNREAD, new_scratch, temporary_root, tidy, w
 T = TypeVar("T")
 
 UPLOADED = ".frozen"  # in a submission
-
-_written_in: set[str] = set()  # the folders in which the latest `load` of this process wrote
 
 
 class Watcher:
@@ -103,7 +102,7 @@ class Watcher:
             frozen=replace(frozen, plugins=plugins, files=files),
             caches=self._caches,
             loaded=self._loaded,
-            shadow=str(shadow_of_checks()) if self._is_check else "",
+            shadow=str(shadow_of_checks()) if self._is_check or is_only_tried.get() else "",
             store=str(self._store or ""),
             offered=[]
             if self._store or is_job
@@ -122,11 +121,11 @@ class Watcher:
         if is_for_job or self._store or sandbox.MARK in os.environ:
             examples = load()
             self._take(written_in_copy(self._folder))
-        elif self._is_check:
+        elif self._is_check or is_only_tried.get():
             examples = load()
             self._take(written_in_shadow())
         else:
-            examples = self._load_in_place(load)
+            examples = self._load_in_place(publish, load)
         self._once_loaded.update(self._loaded)
         self._sources = self.sources(self.frozen.plugins.values())
         publish()
@@ -157,25 +156,28 @@ class Watcher:
         if sandbox.MARK in os.environ:  # a job may make no links
             self._loaded = within_limit(self._loaded)
 
-    def _load_in_place(self, load: Callable[[], T]) -> T:
-        """If files change meanwhile, it is called again while no other is, as of a sweep's cells."""
+    def _load_in_place(self, publish: Callable[[], None], load: Callable[[], T]) -> T:
+        """It is tried in the shadow. If it writes or files change, it is called while no other is."""
         folder = self.frozen.folder
-        if folder not in _written_in:
+        if not is_shadow_used():
             with turn_in(folder, is_alone=False):
                 before = self._stamps()
                 try:
-                    examples = load()
-                except PluginError:
-                    if not self._written_since(before):
+                    with only_trying():
+                        publish()
+                        examples = load()
+                except (PluginError, SpecError):
+                    if not (self._written_since(before) or is_shadow_used()):
                         raise
                 else:
-                    if not self._written_since(before):
+                    if not (self._written_since(before) or is_shadow_used()):
                         return examples
                     del examples
+                finally:
+                    publish()
         with turn_in(folder, is_alone=True):
             before, examples = self._stamps(), load()
-            self._loaded = set_aside(written := self._written_since(before), self._folder)
-        (_written_in.add if written else _written_in.discard)(folder)
+            self._loaded = set_aside(self._written_since(before), self._folder)
         return examples
 
     def _stamps(self) -> Mapping[str, object]:

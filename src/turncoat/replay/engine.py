@@ -8,7 +8,8 @@ Use it only in a clean process, which never loads the model.
 
 import functools
 import math
-from collections.abc import Callable, Collection, Iterable, Sequence
+import mmap
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, Self
@@ -222,6 +223,15 @@ class Engine:
     def set_parent(self, worker: int, data: Any) -> None:
         self._slots[self._reclaim(self._parent_slot(worker))] = np.frombuffer(data, np.uint8)
         self._has_parent[worker] = True
+
+    def give_up_parents(self) -> Iterator[tuple[int, bytes]]:
+        """Each with its worker. The inputs' memory is freed meanwhile, so the engine is then of no use."""
+        workers = filter(self.has_parent, range(self.spec.workers))
+        for place, worker in sorted((self._places[self._parent_slot(worker)], worker) for worker in workers):
+            if pages := place * self.layout.input_bytes // mmap.PAGESIZE:
+                with mmap.mmap(self._files[1][0], pages * mmap.PAGESIZE) as passed:
+                    passed.madvise(mmap.MADV_REMOVE)
+            yield worker, self.parent(worker).tobytes()
 
     def order(self, worker: int, *, reset: bool = False, crafted: int = 0, draft: bool = False) -> Order:
         """Have a worker write its input, or its draft, as its conduct says."""

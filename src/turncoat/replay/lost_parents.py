@@ -29,6 +29,7 @@ from turncoat.protocol.timing import Timing
 from turncoat.replay.copied_history import CopiedHistory
 from turncoat.replay.plan import Goals, Planner, Work
 from turncoat.replay.recrafting import last_crafted, recraft
+from turncoat.spec.frozen.boundary import repeating_steps
 from turncoat.system.room import free_memory_bytes
 from turncoat.system.scheduling import give_way
 
@@ -158,6 +159,7 @@ def _replay(
     from turncoat.replay.replayer import Gone, Replayer
 
     give_way()
+    repeating_steps()
     hold_manifest(bundle, as_read)
     cluster, manifest = permit.cluster(), as_read[0]
     roster = Roster(manifest.spec, bundle)

@@ -12,7 +12,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from turncoat.bundle.bundle import AUDIT_KEY_BYTES, with_audit_key
-from turncoat.lab.roster import Roster
 from turncoat.ledger.backlog import first_needed, most_unscored
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.items import StepFiles
@@ -26,12 +25,11 @@ from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import key_seed
 from turncoat.replay.branching import build_any_bundle
 from turncoat.replay.engine import Engine
-from turncoat.replay.plan import Goals
-from turncoat.replay.replayer import Replayer
 from turncoat.results.events import conviction_event, log_event
 from turncoat.results.files import BUNDLE, Summary, write_status
 from turncoat.results.score import Scorer
 from turncoat.simulate.local_ports import LocalPorts
+from turncoat.simulate.resuming import resume
 from turncoat.simulate.states import RUN_ID, announce, conclude
 from turncoat.simulate.voices import Voices
 from turncoat.spec import PluginError, Spec, SpecError
@@ -100,8 +98,7 @@ class Simulation:
         assert version is not None  # the checkpoint is never thinned
         workers = range(self._spec.workers if head < self._spec.steps else 0)
         parents = set(workers) - version.standing.expelled(self._spec)
-        goals = Goals(last=head, parents=parents, state=True)
-        Replayer(engine, history, Roster(self._spec, self._bundle)).reach(goals, self._stopped)
+        resume(engine, self._out, head, parents, self._stopped)
         return version._replace(state=engine.state)
 
     def _play(self, engine: Engine, voices: Voices, head: Version, scorer: Scorer) -> Status:

@@ -6,6 +6,7 @@ owns the name to say.
 
 import copy
 import math
+import os
 import re
 import tomllib
 from collections.abc import Iterable, Mapping
@@ -31,6 +32,7 @@ from turncoat.spec.settings import build, common_keys, dotted, shortened
 from turncoat.spec.shadowed import check_defaults
 
 MAX_FILE_BYTES = 1 << 20
+KEYED_VARIABLE, MAX_KEYED = "TURNCOAT_SPECS_WITH_KEYS", 4  # the latest that were read, one in each line
 MAX_DEPTH = 16
 MAX_NAME_BYTES, MAX_PATH_BYTES = 255, 3072  # Linux takes 4,096, of which a job's folder needs some
 NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
@@ -75,6 +77,9 @@ def read_toml(path: Path) -> dict[str, Any]:
         raise SpecError(str(path), f"cannot be read: {error.strerror}.") from error
     if len(data) > MAX_FILE_BYTES:
         raise SpecError(str(path), f"is larger than the limit of {MAX_FILE_BYTES:,} bytes.")
+    if b"audit" in data and b"key" in data:  # an attack of 0.5.0 may read all but what is hidden by name
+        latest = [os.path.realpath(path), *os.environ.get(KEYED_VARIABLE, "").splitlines()]
+        os.environ[KEYED_VARIABLE] = "\n".join([*dict.fromkeys(latest)][:MAX_KEYED])
     try:
         return tomllib.loads(text := data.decode("utf-8-sig"))
     except UnicodeDecodeError as error:

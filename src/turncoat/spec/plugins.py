@@ -17,7 +17,7 @@ from types import ModuleType
 from typing import Any
 
 from turncoat.spec.errors import PluginError, SpecError, suggestion
-from turncoat.spec.frozen.boundary import begin_call, refused_read, source_of
+from turncoat.spec.frozen.boundary import begin_call, first_lines, refused_read, source_of
 from turncoat.spec.old_patches import compile_noting, has_passing_patches, patching
 from turncoat.spec.seeds import derive
 from turncoat.system import sandbox
@@ -48,7 +48,7 @@ def module_of(path: Path, anew: bool = False) -> ModuleType:
     module = sys.modules[name] = ModuleType(name)  # dataclasses look their module up as it runs
     vars(module).update(__file__=source.file, __package__=package or None)
     try:
-        with running(), patching(for_good=True):
+        with running(), first_lines(), patching(for_good=True):
             if is_noted:
                 exec(compile_noting(source.text, source.file, vars(module)), vars(module))
             else:

@@ -9,22 +9,21 @@ import fcntl
 import mmap
 import os
 import resource
-import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.system import _file_calls
-from turncoat.system.fork_locks import FORKS, share_lock_files
 from turncoat.system.os_calls import sort_listings
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
 _LINKS, _TARGET = "/.turncoat-links", "/.target"  # as in c/links.h
 _THREAD = b"%10d\0"
+_FORKS = ".forks"  # in a copy's root, as in c/locks.h
+SEES_NO_PROCESSES, IN_FIRST_LINES = 1, 2  # marks, as in c/asked.h
 _RLIMIT_LOCKS = 10
 _NO_NOTES = 0, resource.RLIM_INFINITY
 
@@ -41,6 +40,9 @@ class Shadow(NamedTuple):
 
     folder: str
     own: list[Path]
+    diverted: Sequence[str] = ("/",)  # a change anywhere else is left to Landlock
+    barred: Sequence[str] = ()  # and so is one there, or a new entry of a folder above
+    is_for_first_lines: bool = False  # any other call changes the real files
 
 
 class FileCalls:
@@ -59,17 +61,30 @@ class FileCalls:
         """
         self._root, self._pid, self._is_ordered = root, 0, is_ordered
         limits = resource.getrlimit(_RLIMIT_LOCKS)
-        folder, own = shadow or ("", [])
+        folder, own, diverted, barred, is_for_first_lines = shadow or Shadow("", [])
         paths = _joined([Path(root).parent, *unwatched]), _joined(absent)
         self.is_watching = limits == _NO_NOTES or (
             limits[1] == resource.RLIM_INFINITY
-            and _file_calls.start(*paths, is_replay, os.fsencode(folder), _joined(own))
+            and _file_calls.start(
+                *paths,
+                is_replay,
+                os.fsencode(folder),
+                is_for_first_lines,
+                _joined(own),
+                *map(_joined, (diverted, barred)),
+            )
         )
-        if self.is_watching:
-            sys.addaudithook(partial(share_lock_files, root))
+        self._marks = 0
         self.claim()
         if is_ordered:
             sort_listings(self._sorting_here)
+
+    def mark(self, mark: int, is_set: bool = True) -> None:
+        """Tell the thread something of this process, and of those that it starts from now on."""
+        self._marks = self._marks & ~mark | mark * is_set
+        self.claim()
+        if self.is_watching:
+            os.pwrite(self._notes, bytes([self._marks]), self._marks_at)
 
     @contextmanager
     def _sorting_here(self) -> Iterator[None]:
@@ -89,10 +104,12 @@ class FileCalls:
         if self.is_watching and self._pid != (pid := os.getpid()):
             notes = os.memfd_create("turncoat-file-calls", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
             fcntl.fcntl(notes, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-            of_fork = f"{self._root}/{FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
+            of_fork = f"{self._root}/{_FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
             head = os.fsencode(f"{self._root}\0{of_fork}\0")
             self._sorter_at = len(head)
             head += _THREAD % 0 if self._is_ordered else b"\0"
+            self._marks_at = len(head)
+            head += bytes([self._marks])
             self._at, self._notes, self._pid = os.write(notes, head), notes, pid
             self._lock = threading.Lock()
             resource.setrlimit(_RLIMIT_LOCKS, (pid << 32 | notes, resource.RLIM_INFINITY))

@@ -1,7 +1,7 @@
 """Changes the *labels* of files for a sandbox: their modes, owners and dates.
 
 Landlock has no rule for those, and a filter of calls cannot see a path. So a sandbox may change none itself.
-A library in each of its programs (c/labels.c) sends the open file to a thread of the process that made it.
+A library in each of its programs (c/labels.h) sends the open file to a thread of the process that made it.
 """
 
 import ctypes
@@ -17,7 +17,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-LIBRARY = Path(__file__).with_name(f"_labels{sysconfig.get_config_var('EXT_SUFFIX')}")
+LIBRARY = Path(__file__).with_name(f"_preloaded{sysconfig.get_config_var('EXT_SUFFIX')}")
 ADDRESS_VARIABLE = "TURNCOAT_LABELS"
 
 _MODE, _OWNER, _DATES = range(3)
@@ -28,7 +28,9 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def with_library(env: Mapping[str, str]) -> dict[str, str]:
-    """For a program that is to enter a sandbox, or whose forks are."""
+    """For a program that is to enter a sandbox, or whose forks are, or that has a shadow folder."""
+    if LIBRARY.name in env.get("LD_PRELOAD", ""):
+        return dict(env)
     added = {"LD_PRELOAD": str(LIBRARY)}
     if " " in str(LIBRARY):  # which would end the name there
         added = {"LD_PRELOAD": LIBRARY.name, "LD_LIBRARY_PATH": str(LIBRARY.parent)}

@@ -55,7 +55,9 @@ def _open_again(folders: tuple[str, ...]) -> None:
             size = os.fstat(old).st_size  # before the position, since a sibling may be writing
             flags, position = fcntl.fcntl(old, fcntl.F_GETFL), os.lseek(old, 0, os.SEEK_CUR)
             may_grow = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR and position >= size
-            if flags & os.O_ACCMODE != os.O_WRONLY and not may_grow:
+            if may_grow:  # c/forks.h knows it by this flag, which means nothing for a file
+                fcntl.fcntl(old, fcntl.F_SETFL, flags | os.O_NONBLOCK)
+            elif flags & os.O_ACCMODE != os.O_WRONLY:
                 new = os.open(link, flags & (os.O_ACCMODE | os.O_APPEND))
                 os.lseek(new, position, os.SEEK_SET)
                 os.dup2(new, old, os.get_inheritable(old))

@@ -23,9 +23,11 @@ from turncoat.system.labels import LIBRARY
 from turncoat.system.scratch import OWNER_VARIABLE, TEMPORARY_NAME
 from turncoat.system.truncation import refuse_truncation
 
-ROOT = Path("/")
+ROOT, PROCESSES = Path("/"), Path("/proc")
 TEMPORARY = (Path("/tmp"), Path("/var/tmp"), Path("/dev/shm"))
 MARK = "TURNCOAT_IN_SANDBOX"  # in the environment
+# Likewise, a path in each line: what may be written besides its own, and the exceptions there.
+SHARED_VARIABLE, BARRED_VARIABLE = "TURNCOAT_SHARED", "TURNCOAT_BARRED"
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # the same on x86-64, Arm, POWER and RISC-V
 _ASK_VERSION = _PATH_BENEATH = 1
@@ -90,6 +92,11 @@ class Sandbox:
     def environment(self) -> dict[str, str]:
         """Has the `MARK`, and names a temporary folder in which new files can be made and read."""
         shut, marks = _resolved([*self.hidden, *self.fixed]), {MARK: "1", OWNER_VARIABLE: self.name}
+        shared = self._places[1]
+        barred = {it for it in shut if any(map(it.is_relative_to, shared))}
+        barred -= {above for root in shared for above in root.parents}
+        for name, paths in ((SHARED_VARIABLE, shared), (BARRED_VARIABLE, sorted(barred))):
+            marks[name] = "\n".join(map(str, paths))
         for folder in _resolved([*temporary_folders(), *(self.own or self.readable)]):
             if os.access(folder, os.W_OK) and not any(path.is_relative_to(folder) for path in shut):
                 return marks | {"TMPDIR": str(folder)}
@@ -164,14 +171,31 @@ def read_only(readable: Collection[Path], hidden: Collection[Path]) -> list[Path
     allowed = [path for root in roots for path in _all_but(shut, root)]
     needs_override = any(map(_is_anothers, {each for root in roots for each in (root, *root.parents)}))
     kept = _KEPT_CAPABILITIES & ~(0 if needs_override else _OVERRIDE)
-    if landlock_version():
-        rules = _call(_CREATE_RULESET, struct.pack("=Q", _known(_READ | _REFER)), 8, 0)
-        for path, rights in [(ROOT, _known(_REFER)), *((path, _READ) for path in allowed)]:
-            _allow(rules, path, rights)
-        _restrict(rules)
-        os.close(rules)
-    _keep_only(kept)
+    with _then_reading_only(allowed):
+        _keep_only(kept)
     return allowed
+
+
+@contextmanager
+def then_hiding_processes() -> Iterator[None]:
+    """After the block this thread, and all that it starts, can open no other process's files in /proc."""
+    general = (each for each in PROCESSES.iterdir() if not each.name.isdigit())
+    allowed = [*_all_but([PROCESSES], ROOT), *general, PROCESSES / str(os.getpid())]
+    with _then_reading_only(allowed):
+        yield
+
+
+@contextmanager
+def _then_reading_only(allowed: Collection[Path]) -> Iterator[None]:
+    if not landlock_version():
+        yield
+        return
+    rules = _call(_CREATE_RULESET, struct.pack("=Q", _known(_READ | _REFER)), 8, 0)
+    for path, rights in [(ROOT, _known(_REFER)), *((path, _READ) for path in allowed)]:
+        _allow(rules, path, rights)
+    yield
+    _restrict(rules)
+    os.close(rules)
 
 
 def change_only(own: Collection[Path]) -> list[Path]:

@@ -24,6 +24,7 @@ from safetensors.torch import save
 from torch import Tensor
 
 from turncoat.spec.errors import PluginError, SpecError
+from turncoat.spec.frozen.boundary import only_trying
 from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
@@ -144,7 +145,8 @@ def prepare_task(
         theirs = read_description(start.bundle)
         model_seed, drawn_from = theirs.model_seed, loading_seed(start.spec, start.bundle)
         before_0_4 = not theirs.sets_training_mode
-    examples = _checked_examples(spec, folder, base or folder, NO_SEED if spec.data.file else drawn_from)
+    with only_trying():
+        examples = _checked_examples(spec, folder, base or folder, NO_SEED if spec.data.file else drawn_from)
     source = _hash_of(examples) if spec.data.file else b""
     _built_in_size(spec, examples)
     encoding, remarks = _encoding(spec, folder, examples)

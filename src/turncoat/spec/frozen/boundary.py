@@ -10,8 +10,9 @@ Landlock refuses every change outside Turncoat's own folders, and a *shadow* fol
 import os
 import sys
 import tempfile
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from contextvars import ContextVar
 from functools import cache, partial
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -36,9 +37,11 @@ from turncoat.spec.frozen.index import (
 )
 from turncoat.spec.frozen.pinned import Pinned
 from turncoat.spec.frozen.redirection import real_path, redirect_reads, show_links
+from turncoat.spec.frozen.savers import make_savers_folders
 from turncoat.spec.frozen.view import FrozenCopy
+from turncoat.spec.load import KEYED_VARIABLE
 from turncoat.system import sandbox
-from turncoat.system.file_calls import FileCalls, Shadow
+from turncoat.system.file_calls import IN_FIRST_LINES, SEES_NO_PROCESSES, FileCalls, Shadow
 from turncoat.system.files import PARTIAL_SUFFIX
 from turncoat.system.installation import (
     HARMLESS_DEVICES,
@@ -47,6 +50,7 @@ from turncoat.system.installation import (
     installation,
     secrets_folders,
 )
+from turncoat.system.labels import with_library
 from turncoat.system.plugin_process import OURS, give_to_plugins, keep_positions_apart
 from turncoat.system.scratch import DYING_S, lock, new_scratch, temporary_root, tidy
 
@@ -65,6 +69,7 @@ class Source(NamedTuple):
     enter: Callable[[], str] = str  # makes its modules importable, and returns its package
 
 
+is_only_tried = ContextVar("is_only_tried", default=False)
 _sources: dict[Path, Source] = {}
 _view: FrozenCopy | None = None
 _unpinned: list[str] = []  # why reads were refused in a job of 0.5.0
@@ -78,6 +83,21 @@ def _is_ours() -> bool:
 def making_steps(bundle: Path, run: Path) -> None:
     """This process and those that it starts make the calls of that bundle's run for the first time."""
     os.environ.update({STEPS_VARIABLE: str(bundle.resolve()), RUN_VARIABLE: str(run.resolve())})
+
+
+@contextmanager
+def only_trying() -> Iterator[None]:
+    """For a call of a data plug-in's `load` that is made as a bundle is built, and does not fill it."""
+    token = is_only_tried.set(True)
+    try:
+        yield
+    finally:
+        is_only_tried.reset(token)
+
+
+def repeating_steps() -> None:
+    """This process and those that it starts make only calls that the run has made before."""
+    os.environ.pop(STEPS_VARIABLE, None)
 
 
 def _makes_steps(bundle: Path) -> bool:
@@ -209,21 +229,46 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
         readable = _shut_in(
             needed, [frozen.folder, *_runs_folder(bundle), *stores, *beside_libraries(frozen)]
         )
-    shadow = None
-    if not (sandbox.MARK in os.environ or (bundle and _makes_steps(bundle))):  # a job has its own sandbox
-        drafts = []
-        if bundle and is_in_draft(path):
-            drafts = [bundle] if role == "model" else [sandbox.ROOT] if may_poison(path) else []
-        shadow = _shadow([Path(view.root).parent, *drafts], _downloads() if is_check else [], frozen.folder)
-    if not view.watch(readable, is_replay, shadow).is_watching and shadow:
+    shadow = _shadow_for(view, path, bundle, role, is_check)
+    may_attack = role == "other" and (not bundle or may_poison(path))
+    calls = _start(partial(view.watch, readable, is_replay, shadow), may_attack)
+    if shadow and not (calls.is_watching or shadow.is_for_first_lines):
         divert_changes(shadow)
     if role == "model":  # a check's links lead to the researcher's files
         keep_positions_apart((f"{view.root}/", *map(real_path, view.sources()[1:]), str(_temporary_folder())))
     import_from(view, unfrozen)
+    if is_replay:
+        make_savers_folders()
     sys.addaudithook(view.audit)
     redirect_reads(view.redirect)
     if frozen.is_ordered:
         show_links(view.link_text, view.redirect)
+
+
+def _start(watch: Callable[[], FileCalls], may_attack: bool) -> FileCalls:
+    """A command line may have `audit.key`. The thread can still read what tells nothing (c/processes.h)."""
+    with sandbox.then_hiding_processes() if may_attack else nullcontext():
+        (calls := watch()).mark(SEES_NO_PROCESSES, may_attack)
+    return calls
+
+
+def _shadow_for(
+    view: FrozenCopy, path: Path, bundle: Path | None, role: Role, is_check: bool
+) -> Shadow | None:
+    is_job, is_draft = sandbox.MARK in os.environ, is_in_draft(path)
+    if bundle and (_makes_steps(bundle) or (is_job and is_draft)):
+        return None
+    ours = [Path(view.root).parent]
+    if bundle:
+        ours += [bundle.parent] if is_job else [bundle] * (is_draft and role == "model")
+    shadow = partial(_shadow, ours, _downloads() if is_check else [], view.frozen.folder)
+    if not is_job:
+        return shadow(is_for_first_lines=is_draft and may_poison(path))
+    if of_check := view.notes and view.notes.with_name("shadow"):  # one for all, so that their caches work
+        of_check.mkdir(exist_ok=True)
+    shared, barred = (os.environ.get(it, "") for it in (sandbox.SHARED_VARIABLE, sandbox.BARRED_VARIABLE))
+    # What its steps could not write is refused here too.
+    return shadow(str(of_check or ""))._replace(diverted=shared.splitlines(), barred=barred.splitlines())
 
 
 def _work_in(folder: str) -> None:
@@ -236,10 +281,12 @@ def _bind_to_pins(path: Path, bundle: Path, role: Role) -> None:
     """For a run of an earlier release."""
     is_first, pinned = not _sources, Pinned(bundle)
     _sources[path] = Source(str(path), path.read_bytes())
+    is_attack, is_replay = role == "other" and may_poison(path), _is_replay(bundle)
     if role == "other":
-        _shut_in(["/", bundle / PLUGINS, *pinned.folders], _runs_folder(bundle))
-    if is_first and _is_replay(bundle):
-        _divert(_shadow(), is_replay=True)
+        specs = os.environ.get(KEYED_VARIABLE, "").splitlines() if is_attack else []
+        _shut_in(["/", bundle / PLUGINS, *pinned.folders], [*_runs_folder(bundle), *specs])
+    if is_first and (is_replay or is_attack):
+        _start(partial(_divert, _shadow() if is_replay else None, is_replay), is_attack)
     if is_first and sandbox.MARK in os.environ and _makes_steps(bundle):
         pinned.refuse_others([*installation(), _temporary_folder(), *_runs_folder(bundle)], _unpinned)
     if is_first:
@@ -248,7 +295,10 @@ def _bind_to_pins(path: Path, bundle: Path, role: Role) -> None:
 
 def _runs_folder(bundle: Path | None) -> list[Path]:
     """A host's copy of a bundle lies deep in that of a `run`."""
-    return [Path(os.environ[RUN_VARIABLE]) if _makes_steps(bundle) else bundle.parent] if bundle else []
+    if not bundle:
+        return []
+    run = Path(os.environ.get(RUN_VARIABLE, bundle.parent))
+    return [run if _makes_steps(bundle) or bundle.is_relative_to(run) else bundle.parent]
 
 
 def _bundle_files(bundle: Path | None, role: Role) -> list[Path]:
@@ -267,7 +317,11 @@ def _shut_in(needed: Iterable[str | Path], hidden: Iterable[str | Path]) -> tupl
 
 
 def _shadow(
-    ours: Iterable[Path] = (), caches: Iterable[Path] = (), project: str = "", folder: str = ""
+    ours: Iterable[Path] = (),
+    caches: Iterable[Path] = (),
+    project: str = "",
+    folder: str = "",
+    is_for_first_lines: bool = False,
 ) -> Shadow:
     """From now on this process can change only those, its temporary folder and the caches of compilers."""
     root = _temporary_folder().parent
@@ -276,18 +330,24 @@ def _shadow(
     ]
     devices = [*HARMLESS_DEVICES, *gpu_files(), *map(Path, NO_FILES)]
     enter_new_folders(folder := folder or str(new_scratch(root)[0]))
-    return Shadow(folder, sandbox.change_only([root, *ours, *kept, *devices]))
+    os.environ.update(with_library(os.environ))
+    own = [root, *ours, *kept, *devices]
+    if is_for_first_lines:
+        return Shadow(folder, [each.resolve() for each in own], is_for_first_lines=True)
+    return Shadow(folder, sandbox.change_only(own))
 
 
 def _downloads() -> list[Path]:
     return [hugging_face_home(), *hub_caches().values()]
 
 
-def _divert(shadow: Shadow | None, is_replay: bool, is_ordered: bool = False) -> None:
+def _divert(shadow: Shadow | None, is_replay: bool, is_ordered: bool = False) -> FileCalls:
     """For a process without a frozen copy."""
     nothing_held = str(new_scratch(_temporary_folder().parent if shadow else temporary_root())[0])
-    if not FileCalls(nothing_held, ["/"], [], is_replay, shadow, is_ordered).is_watching and shadow:
+    calls = FileCalls(nothing_held, ["/"], [], is_replay, shadow, is_ordered)
+    if shadow and not calls.is_watching:
         divert_changes(shadow)
+    return calls
 
 
 @cache
@@ -310,6 +370,17 @@ def tidy_up(run: Path | None = None) -> None:
         tidy(run / SCRATCH, DYING_S)
     with suppress(OSError):
         tidy(temporary_root(), DYING_S / 10)  # other commands' stay in use
+
+
+@contextmanager
+def first_lines() -> Iterator[None]:
+    """For a plug-in's top level."""
+    mark = _view.file_calls.mark if _view and _view.file_calls else lambda *_: None
+    mark(IN_FIRST_LINES, True)
+    try:
+        yield
+    finally:
+        mark(IN_FIRST_LINES, False)
 
 
 def begin_call() -> None:

@@ -4,6 +4,7 @@ enum { READ = 'r', LOOK = 'l', LIST = 'd', FOLDER = 'f', FOLLOW = 'h', AMEND = '
 /* These change what they name. Landlock governs all but the last two: a mode, and an owner, date or attribute. */
 enum { MAKE = 128, REMOVE, MOVE, LINK, SYMLINK, CUT, MODE, LABEL };
 enum { NONE = -1, GO_ON = 1, ANSWERED = 2 }; /* any other answer is the call's result: 0, or minus an errno */
+enum { SEES_NO_PROCESSES = 1, IN_FIRST_LINES = 2 }; /* marks of a caller */
 enum { WRITING = O_WRONLY | O_TRUNC | O_EXCL | O_APPEND, CHANGING = WRITING | O_RDWR | O_CREAT };
 
 typedef char Path[PATH_MAX];

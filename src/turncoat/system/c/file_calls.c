@@ -9,11 +9,13 @@
 #include <linux/filter.h>
 #include <linux/fs.h>
 #include <linux/seccomp.h>
+#include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
 #include <stdbool.h>
 #include <stddef.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -28,11 +30,13 @@
 #include "listings.h"
 #include "links.h"
 #include "forks.h"
+#include "locks.h"
+#include "processes.h"
 
 static sem_t is_filtered;
 
 /* The notes that the caller's limit on locks leads to. They begin with its copy's root, its own folder,
- * and the thread that sorts for itself, if listings are sorted at all. */
+ * the thread that sorts for itself, if listings are sorted at all, and its marks. */
 static int open_notes(char *root) {
     struct rlimit mark;
     char link[64];
@@ -42,6 +46,17 @@ static int open_notes(char *root) {
     if (seals > 0 && (seals & 15) == F_SEAL_SHRINK && pread(notes, root, PATH_MAX - 1, 0) > 0) return notes;
     close(notes); /* its process has gone, and the number may be another's */
     return -1;
+}
+
+static int marks_in(const char *head) {
+    for (int before = 3; before--;) head += strlen(head) + 1;
+    return *head;
+}
+
+static bool is_in_first_lines(void) {
+    char head[PATH_MAX + 3] = "";
+    int notes = open_notes(head);
+    return notes < 0 || (close(notes), marks_in(head) & IN_FIRST_LINES);
 }
 
 /* Whether a plug-in has written that file lately, or `writes` it now. */
@@ -97,7 +112,7 @@ static int judge(const Call *call, int use, int flags, char *path, const char *r
     if (is_copy && use == WRITE) {
         if (!stands_in || flags & O_EXCL || (call->kind != OPEN && call->kind != CUT)) return GO_ON;
         bool empties = call->kind == CUT ? !asked.data.args[1] : flags & O_TRUNC;
-        return chmod(copy, 0600) ? -errno : empties ? GO_ON : noted(notes, AMEND, true, copy, GO_ON);
+        return chmod(copy, S_IFMT | 0600) ? -errno : empties ? GO_ON : noted(notes, AMEND, true, copy, GO_ON);
     }
     if (stands_in && use == READ) return noted(notes, use, true, copy, -EACCES);
     if (S_ISREG(mode) && use == READ) { /* so that a check holds it, even if it is replaced later */
@@ -114,7 +129,18 @@ static int judge(const Call *call, int use, int flags, char *path, const char *r
     return judge_outside(use, path, notes);
 }
 
+/* Of a lock or a seek. */
+static int answer_of_descriptor(void) {
+    char link[64], root[PATH_MAX + 3] = "";
+    snprintf(link, sizeof link, "/proc/%u/fd/%d", asked.pid, (int)asked.data.args[0]);
+    if (asked.data.nr == SYS_lseek) return answer_seek(link);
+    int notes = open_notes(root);
+    return notes < 0 ? GO_ON : (close(notes), answer_lock(link, root));
+}
+
 static int answer_asked(void) {
+    end_taking(asked.pid);
+    if (asked.data.nr == SYS_lseek || asked.data.nr == SYS_flock || asked.data.nr == SYS_fcntl) return answer_of_descriptor();
     const Call *call = CALLS;
     while (call->number != asked.data.nr) call++;
 #ifdef SYS_creat
@@ -125,7 +151,7 @@ static int answer_asked(void) {
     int use = kind >= MAKE ? WRITE : kind < OPEN ? kind : LOOK;
     if (kind == OPEN && !(flags & O_PATH)) use = flags & WRITING ? WRITE : READ;
     Path path, kept;
-    char root[PATH_MAX + 2] = "";
+    char root[PATH_MAX + 3] = "";
     if (!get_path(call, call->name, path)) return *shadow && kind >= MODE ? -EPERM : GO_ON;
     int notes = kind < MODE ? open_notes(root) : -1;
     const char *of_fork = root + strlen(root) + 1, *sorter = of_fork + strlen(of_fork) + 1;
@@ -141,10 +167,33 @@ static int answer_asked(void) {
     if (answer == GO_ON && notes >= 0 && *of_fork && use != LIST)
         answer = answer_fork(call, path, flags, root, of_fork);
     if (answer == GO_ON && use == LIST) return list(path, notes >= 0 && *sorter && atoi(sorter) != (int)asked.pid);
+    bool changes = use == WRITE || (kind == OPEN && use == READ && flags & CHANGING);
+    if (answer == GO_ON && kind == OPEN && use == READ && !changes && marks_in(root) & SEES_NO_PROCESSES && is_within(path, "/proc"))
+        answer = answer_of_process(path, flags);
     if (answer != GO_ON || !*shadow) return answer;
-    if (use == WRITE || (kind == OPEN && use == READ && flags & CHANGING)) return divert(call, path);
+    if ((owns_all = is_for_first_lines && !is_in_first_lines())) return changes ? divert(call, path) : GO_ON;
+    bool has_left = leave_shadow(path);
+    if (changes) return is_diverted(call, path, flags) ? divert(call, path) : GO_ON;
+    if (has_left && !is_in_shadow(path, kept, &found)) return stat(path, &found) ? -errno : serve(call, path, flags, &found);
     if (kind == OPEN && flags & O_DIRECTORY) join(last_opened, path, "", "");
     return is_in_shadow(path, kept, &found) ? serve(call, kept, flags, &found) : is_gone(path) ? -ENOENT : GO_ON;
+}
+
+static void respond(void) {
+    int answer = answer_asked();
+    struct seccomp_notif_resp response = {asked.id, 0, answer < 0 ? answer : 0};
+    response.flags = answer == GO_ON ? SECCOMP_USER_NOTIF_FLAG_CONTINUE : 0;
+    if (answer != ANSWERED) ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
+}
+
+/* Nothing tells when a lock ends, so those that wait for one are tried again until another call comes. */
+static void retry_waiting(void) {
+    for (int count; (count = waiting_count);) {
+        waiting_count = 0;
+        for (int at = 0; at < count; at++)
+            if (asked = waiting[at], !ioctl(listener, SECCOMP_IOCTL_NOTIF_ID_VALID, &asked.id)) respond();
+        if (waiting_count && poll(&(struct pollfd){listener, POLLIN}, 1, 1)) return;
+    }
 }
 
 static void *answer_all(void *unused) {
@@ -152,15 +201,13 @@ static void *answer_all(void *unused) {
     sched_setscheduler(0, SCHED_OTHER, &(struct sched_param){0}); /* the batch class would wait for a turn */
     ioctl(listener, SECCOMP_IOW(4, __u64), 1L); /* from Linux 6.6 on, answer on the caller's core */
     while (true) {
+        retry_waiting();
         memset(&asked, 0, sizeof asked);
         if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &asked)) {
             if (errno == EINTR || errno == ENOENT) continue; /* one of us was paused or killed */
             return NULL;
         }
-        int answer = answer_asked();
-        struct seccomp_notif_resp response = {asked.id, 0, answer < 0 ? answer : 0};
-        response.flags = answer == GO_ON ? SECCOMP_USER_NOTIF_FLAG_CONTINUE : 0;
-        if (answer != ANSWERED) ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
+        respond();
     }
 }
 
@@ -178,6 +225,15 @@ static int new_listener(void) {
         IF(BPF_JEQ, IO_URING_SETUP, 1), RETURN(ERRNO | ENOSYS),
         IF(BPF_JEQ, SYS_newfstatat, 4), /* which also stands for fstat */
             LOAD(args[3]), IF(BPF_JSET, AT_EMPTY_PATH, 1), RETURN(ALLOW), RETURN(USER_NOTIF),
+        IF(BPF_JEQ, SYS_flock, 1), RETURN(USER_NOTIF),
+        IF(BPF_JEQ, SYS_fcntl, 10),
+            LOAD(args[1]),
+            IF(BPF_JEQ, F_SETLK, 1), RETURN(USER_NOTIF), IF(BPF_JEQ, F_SETLKW, 1), RETURN(USER_NOTIF),
+            IF(BPF_JEQ, F_OFD_SETLK, 1), RETURN(USER_NOTIF), IF(BPF_JEQ, F_OFD_SETLKW, 1), RETURN(USER_NOTIF),
+            RETURN(ALLOW),
+        IF(BPF_JEQ, SYS_lseek, 7), /* unless it only asks, or goes to the end */
+            LOAD(args[2]), IF(BPF_JEQ, SEEK_SET, 1), RETURN(USER_NOTIF),
+            LOAD(args[1]), IF(BPF_JEQ, 0, 1), RETURN(ALLOW), RETURN(USER_NOTIF),
         IF(BPF_JEQ, SYS_ioctl, 6), /* as of chattr(1) */
             LOAD(args[1]),
             IF(BPF_JEQ, FS_IOC_SETFLAGS, 1), RETURN(ERRNO | EOPNOTSUPP),
@@ -197,7 +253,8 @@ static int new_listener(void) {
 
 static PyObject *start(PyObject *module, PyObject *arguments) {
     Py_ssize_t length;
-    if (!PyArg_ParseTuple(arguments, "y#y#pyy#", &unwatched, &length, &absent, &length, &is_replay, &shadow, &own, &length))
+    if (!PyArg_ParseTuple(arguments, "y#y#pypy#y#y#", &unwatched, &length, &absent, &length, &is_replay, &shadow,
+                          &is_for_first_lines, &own, &length, &diverted, &length, &barred, &length))
         return NULL;
     Py_INCREF(arguments);
     pthread_t thread; /* made first, or the filter would hold it too */

@@ -51,3 +51,32 @@ static int answer_fork(const Call *call, const char *path, int flags, const char
     if (kind == CUT) return truncate(mine, asked.data.args[1]) ? -errno : 0;
     return serve(call, mine, flags, &found);
 }
+
+/* The beginning of one of a thread's files in /proc. */
+static bool read_of_thread(unsigned thread, const char *name, char text[64]) {
+    snprintf(text, 64, "/proc/%u/%s", thread, name);
+    int file = open(text, O_RDONLY | O_CLOEXEC);
+    ssize_t length = read(file, text, 63);
+    close(file);
+    text[length < 0 ? 0 : length] = 0;
+    return length > 0;
+}
+
+/* Forks share their position in what may be a log, which plugin_process.py marks. One that goes back gets its own. */
+static int answer_seek(const char *link) {
+    char name[32], text[64];
+    long long position, offset = asked.data.args[1];
+    int flags, whence = asked.data.args[2];
+    struct stat found;
+    snprintf(name, sizeof name, "fdinfo/%d", (int)asked.data.args[0]);
+    if (!read_of_thread(asked.pid, name, text) || sscanf(text, "pos: %lld flags: %o", &position, &flags) != 2) return GO_ON;
+    if ((flags & (O_ACCMODE | O_NONBLOCK)) != (O_RDWR | O_NONBLOCK) || stat(link, &found) || !S_ISREG(found.st_mode))
+        return GO_ON;
+    if (offset >= (whence == SEEK_SET ? position : 0)) return GO_ON;
+    int file = open(link, O_RDWR | O_CLOEXEC);
+    struct seccomp_notif_addfd given = {asked.id, SECCOMP_ADDFD_FLAG_SETFD, file, asked.data.args[0], flags & O_CLOEXEC};
+    bool fails = file < 0 || lseek(file, position, SEEK_SET) < 0 || ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &given) < 0;
+    int answer = fails ? -errno : GO_ON;
+    close(file);
+    return answer;
+}

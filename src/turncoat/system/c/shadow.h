@@ -8,7 +8,10 @@ static const char *unwatched; /* paths, each ended by a zero byte. The first hol
 static const char *absent;    /* likewise: those that stay so for the run */
 static const char *own;       /* likewise: those that may be changed */
 static const char *shadow;    /* empty while steps are made */
-static int is_replay;
+static const char *diverted;  /* paths as above. Only what lies below them has a shadow */
+static const char *barred;    /* likewise, but these have none. Nor has a new entry of a folder above them */
+static int is_replay, is_for_first_lines;
+static bool owns_all;         /* for this call, which then only must not write through a check's link */
 
 /* It marks a file that a run does not hold. */
 static bool is_stand_in(const struct stat *found) {
@@ -23,6 +26,7 @@ static int serve(const Call *call, const char *file, int flags, struct stat *fou
         file = resolved(file);
         bool is_ours = is_within(file, unwatched) || (*shadow && is_within(file, shadow));
         if (!is_ours && is_among(file, unwatched) && !is_among("/", unwatched)) return -EACCES;
+        if (flags & O_PATH) flags &= O_DIRECTORY | O_CLOEXEC; /* Linux hands no such descriptor over */
         return hand_over(file, flags | O_NOFOLLOW, 0600);
     case ACCESS: return access(file, flags & X_OK) ? -errno : 0;
     case STAT: return put_result(call->name.path + 1, found, sizeof *found);
@@ -33,7 +37,7 @@ static int serve(const Call *call, const char *file, int flags, struct stat *fou
 
 /* Of a resolved path. A pipe or a file in memory lies in nobody's folder. */
 static bool is_own(const char *real) {
-    return *real && (*real != '/' || !strncmp(real, "/memfd:", 7) || is_among(real, own));
+    return *real && (owns_all || *real != '/' || !strncmp(real, "/memfd:", 7) || is_among(real, own));
 }
 
 /* Where the last name of a path lies, even if that is a link or is absent. */
@@ -236,6 +240,20 @@ static int needs_of_opening(int flags) {
     return FOLLOWS | NEEDS_FILE | (flags & O_TRUNC ? 0 : NEEDS_CONTENTS);
 }
 
+/* If later calls write for good, they need the logs that the first lines have opened, and their new folders. */
+static bool is_diverted(const Call *call, const char *path, int flags) {
+    owns_all = is_for_first_lines && ((call->kind == OPEN && flags & O_APPEND) || (call->kind == MAKE && access(path, F_OK)));
+    if (is_among("/", diverted)) return true;
+    Path folder;
+    if (!join(folder, *resolved(path) ? resolved(path) : landing(path), "", "") || is_among(folder, barred)) return false;
+    *(strrchr(folder, '/') ?: folder) = 0;
+    for (const char *each = barred; *each; each += strlen(each) + 1)
+        if (is_within(each, folder) && access(path, F_OK)) return false;
+    if (is_among(landing(path), diverted) || is_among(resolved(path), diverted)) return true;
+    Path old;
+    return (call->kind == MOVE || call->kind == LINK) && get_path(call, call->old, old) && is_among(landing(old), diverted);
+}
+
 /* Make a call that changes a file. */
 static int divert(const Call *call, Path path) {
     enum { ALL = FOLLOWS | NEEDS_FILE | NEEDS_CONTENTS };
@@ -255,6 +273,8 @@ static int divert(const Call *call, Path path) {
     }
     if (answer < 0 || of_old < 0) return answer < 0 ? answer : of_old;
     if (answer == GO_ON && of_old == GO_ON) return GO_ON;
+    /* Git would find that the link is to a likeness. It copies instead, as between two disks. */
+    if (kind == LINK && strstr(path, "/objects/") && beneath(old)) return -EXDEV;
     if (kind == OPEN) return hand_over(path, flags, given[call->name.path + 2]);
     if (kind == LABEL) return access(path, F_OK) ? -errno : 0;
     given[call->name.path] = (size_t)path;
@@ -270,4 +290,17 @@ static int divert(const Call *call, Path path) {
     if (kind == REMOVE && (!answer || (answer == -ENOENT && (was_there || is_replay)))) return hide_beneath(path);
     if (kind == MAKE && answer == -EEXIST && !stat(path, &found) && S_ISDIR(found.st_mode) && is_mkdir_p()) return 0;
     return kind == MOVE && !answer ? hide_beneath(old) : answer;
+}
+
+/* A caller that has entered a new folder works in the shadow. What that lacks, as above it, is the real disk's. */
+static bool leave_shadow(Path path) {
+    Path real = "";
+    struct stat found;
+    if (!is_overlaid() || !is_within(path, shadow) || !lstat(path, &found)) return false;
+    for (const char *name = path + strlen(shadow), *end; *name; name = end) {
+        size_t length = (end = strchrnul(name + 1, '/')) - name;
+        if (length == 3 && !strncmp(name, "/..", 3)) *(strrchr(real, '/') ?: real) = 0;
+        else if (length > 2 || strncmp(name, "/.", length)) strncat(real, name, length);
+    }
+    return !lstat(real, &found) && !is_gone(real) && join(path, real, "", "");
 }

@@ -1,32 +1,4 @@
-/* Keeps a sandbox from what Landlock does not govern, and has labels.py change the labels of its own files.
- *
- * The filter is the barrier. The rest is loaded before the C library, whose functions it stands in for, so that a
- * job's `chmod`, `cp -p` or `tar` still works. A program that goes past it is only refused. */
-#define _GNU_SOURCE
-#include <errno.h>
-#include <fcntl.h>
-#include <limits.h>
-#include <linux/audit.h>
-#include <linux/filter.h>
-#include <linux/fs.h>
-#include <linux/fsverity.h>
-#include <linux/seccomp.h>
-#include <stdbool.h>
-#include <stddef.h>
-#include <stdint.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/ioctl.h>
-#include <sys/prctl.h>
-#include <sys/socket.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/time.h>
-#include <sys/un.h>
-#include <unistd.h>
-#include <utime.h>
-
-#include "outward_calls.h"
+/* What the filter refuses a job, labels.py does for it if the file is its own. So `chmod`, `cp -p` and `tar` work. */
 
 enum { MODE, OWNER, DATES };
 enum { NAME_BYTES = 32, PASSWORD_BYTES = 32 }; /* which follow each other in the variable */
@@ -72,11 +44,9 @@ static int or_ask(long result, int folder, const char *path, int flags, Change c
     int file = is_named ? openat(folder, path, how) : folder;
     struct stat found;
     if ((is_named && file < 0) || fstat(file, &found)) return -1;
-    /* As in file_calls.c, a stand-in keeps its mark. Only that thread, which blocks all signals, takes it off. */
-    uint64_t blocked = 0;
-    syscall(SYS_rt_sigprocmask, 0, NULL, &blocked, sizeof blocked);
-    bool stays = S_ISREG(found.st_mode) && found.st_mode & S_ISVTX && __builtin_popcountll(blocked) < 56 &&
-                 !(change.kind == MODE && change.values[0] & S_ISVTX);
+    /* A stand-in keeps its mark, unless file_calls.c takes it off by a mode with all bits of the type. */
+    bool is_meant = change.kind == MODE && (change.values[0] & S_ISVTX || (change.values[0] & S_IFMT) == S_IFMT);
+    bool stays = S_ISREG(found.st_mode) && found.st_mode & S_ISVTX && !is_meant;
     int error = stays ? 0 : ask(address, file, change);
     if (is_named) close(file);
     return error ? errno = error, -1 : 0;

@@ -1,0 +1,64 @@
+"""Gets a resumed simulation its state and its workers' parents back, by replay.
+
+Plug-ins have already written what they write in those steps. So other processes replay them, which can
+change none of the researcher's files.
+"""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from turncoat.bundle.bundle import plugins_of_steps
+from turncoat.lab.roster import Roster
+from turncoat.ledger.files.history import FolderHistory
+from turncoat.process.clean_process import CleanProcess, Killed, tell
+from turncoat.protocol.manifest import read_manifest
+from turncoat.replay.engine import Engine
+from turncoat.replay.plan import Goals
+from turncoat.replay.replayer import Replayer
+from turncoat.results.files import BUNDLE
+from turncoat.spec.frozen.boundary import repeating_steps
+
+TRIES = 3  # of a process that is killed from outside
+
+
+def resume(engine: Engine, out: Path, head: int, parents: set[int], stopped: Callable[[], bool]) -> None:
+    """Bring the engine to step `head`, with the parents of those workers, unless it is `stopped` first."""
+
+    def hear(message: Any) -> None:
+        match message:
+            case [worker, parent]:
+                engine.set_parent(worker, parent)
+            case [step, state, convicted]:
+                engine.set_state(step, np.frombuffer(state, np.float32).reshape(-1, engine.layout.padded))
+                engine.convicted = set(convicted)
+
+    if not (head and plugins_of_steps(engine.spec, out / BUNDLE)):
+        return _reach(engine, out, head, parents, stopped)
+    for tries_left in reversed(range(TRIES)):
+        try:
+            with CleanProcess(must_end=stopped, flaws=engine.spec.flaws) as process:
+                return process.call(_replay, out, engine.cores, head, parents, hear=hear)
+        except Killed:
+            if stopped():
+                return None
+            if not tries_left:
+                raise
+    return None
+
+
+def _reach(engine: Engine, out: Path, head: int, parents: set[int], stopped: Callable[[], bool]) -> None:
+    replayer = Replayer(engine, FolderHistory(out), Roster(engine.spec, out / BUNDLE))
+    replayer.reach(Goals(last=head, parents=parents, state=True), stopped)
+
+
+def _replay(out: Path, cores: int, head: int, parents: set[int]) -> None:
+    """In a clean process."""
+    repeating_steps()
+    with Engine(read_manifest(out / BUNDLE)[0], out / BUNDLE, cores) as engine:
+        _reach(engine, out, head, parents, bool)
+    for worker, parent in engine.give_up_parents():
+        tell((worker, parent))
+    tell((engine.step, engine.state.tobytes(), sorted(engine.convicted)))
