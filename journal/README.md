@@ -132,4 +132,5 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [pages](pages.md) | How do reports and the dashboard stay small for long runs? |
 | [keys](keys.md) | Which key may vouch for what, where do secrets lie, and what does a browser hold? |
 | [sandbox](sandbox.md) | What may a job's code open, and what does it hold? |
+| [outward-calls](outward-calls.md) | How is a job kept from other processes, and from files' modes? |
 | [retention](retention.md) | Who decides how long a job is kept? |
