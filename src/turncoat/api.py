@@ -29,6 +29,7 @@ from turncoat.report.runs import planned_files, read_run
 from turncoat.report.tables import grid_rows, run_rows, step_rows
 from turncoat.results import files as results
 from turncoat.results.events import Event, read_events
+from turncoat.results.files import Summary
 from turncoat.simulate.batch import simulate_all
 from turncoat.simulate.command import simulate
 from turncoat.spec import Spec, SpecError, read_toml
@@ -79,13 +80,13 @@ class Experiment:
 
     def simulate(self, out: AnyPath, cores: int | None = None, start: From = None) -> "Run":
         """Run, resume or extend it with no cluster. `start` is a run and a step to branch off."""
-        simulate(self.spec, self._base, Path(out).absolute(), cores=cores, fork=_fork(start))
-        return _ended(out)
+        return _ended(
+            out, simulate(self.spec, self._base, Path(out).absolute(), cores=cores, fork=_fork(start))
+        )
 
     def run(self, out: AnyPath, machines: int | None = None, start: From = None) -> "Run":
         """The same on a cluster that starts and stops on this computer."""
-        local.run(self.spec, self._base, Path(out), machines, fork=_fork(start))
-        return _ended(out)
+        return _ended(out, local.run(self.spec, self._base, Path(out), machines, fork=_fork(start)))
 
     def sweep(self, out: AnyPath, cores: int | None = None) -> "Runs":
         """Run or resume every cell with no cluster."""
@@ -249,11 +250,10 @@ def _fork(start: From) -> Fork | None:
     return Fork(run.folder if isinstance(run, Run) else Path(run).resolve(), int(step))
 
 
-def _ended(out: AnyPath) -> Run:
-    run = Run(out)
-    if summary := run.summary:
-        _warn_unless_finished(summary.name, summary.state, summary.reason)
-    return run
+def _ended(out: AnyPath, summary: Summary) -> Run:
+    """After an extension that has failed, the folder has the earlier summary."""
+    _warn_unless_finished(summary.name, summary.state, summary.reason)
+    return Run(out)
 
 
 def _warn_unless_finished(name: str, state: str, reason: str) -> None:

@@ -19,7 +19,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, with_encoding
-from turncoat.bundle.extending import check_extension, extend, undone_if_fruitless
+from turncoat.bundle.extending import check_extension, extend, prepare_to_extend, undone_if_it_fails
 from turncoat.bundle.needs import check_folder, check_new_run, check_room, open_files
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.faults.script import check_faults, scripts_machines
@@ -134,7 +134,7 @@ def _begin(
 
 
 def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus, watch: Watch) -> Summary:
-    with lock_folder(out):
+    with lock_folder(out), undone_if_it_fails(out):
         manifest = open_bundle(spec, base, out / BUNDLE)
         assert manifest is not None
         if not (out / CLUSTER_FILE).exists():
@@ -160,12 +160,14 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
             raise SpecError(
                 "--machines", f"the run in {out} has {had} machines, and resumes only with those."
             )
-        rest = replace(manifest.spec, steps=more_steps or 1)
-        check_room(rest, manifest.size, hosts, out if more_steps else None, had - hosts)
         check_etcd(local_keepers(had), out.glob("machines/*"))
         signing_secret(out, manifest)  # refuses a run whose keys are elsewhere
         _check_not_torn(out, manifest.run)
         refuse_other_bits(out, manifest)
+        if more_steps:
+            prepare_to_extend(out)
+        rest = replace(manifest.spec, steps=more_steps or 1)
+        check_room(rest, manifest.size, hosts, out if more_steps else None, had - hosts)
         standing = standing_by(manifest.spec.flaws) if hosts < had else nullcontext()
         with standing as standby, passing_keys(out), closing(Claims()) as claims:
             refresh_local_cluster(out / CLUSTER_FILE, claims)
@@ -173,7 +175,7 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
                 give_parents_back(out, manifest)
                 take_end_back(out, cpus, manifest)
                 extend(out, spec.steps)
-            with undone_if_fruitless(out), Launcher(out, cpus, standby) as launcher:
+            with Launcher(out, cpus, standby) as launcher:
                 return launcher.run(watch)
 
 

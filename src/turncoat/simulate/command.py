@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from turncoat.bundle.bundle import check_here, check_sources, open_bundle, with_encoding
-from turncoat.bundle.extending import check_extension, extend, undone_if_fruitless
+from turncoat.bundle.extending import check_extension, extend, prepare_to_extend, undone_if_it_fails
 from turncoat.bundle.needs import check_new_run, check_simulation_room
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.ledger.files.history import FolderHistory
@@ -48,7 +48,7 @@ def simulate(
     is_new = not out.exists()
     out.mkdir(parents=True, exist_ok=True)
     try:
-        with lock_folder(out), undone_if_fruitless(out):
+        with lock_folder(out), undone_if_it_fails(out):
             return _simulate_apart(spec, base, out, min(usable_cores(cores), spec.workers), hear, fork)
     finally:
         tidy_up(out)
@@ -87,6 +87,7 @@ def _ended_already(spec: Spec, base: Path, out: Path) -> Summary | None:
         refuse_other_bits(out, manifest)
     if (more_steps := spec.steps - manifest.spec.steps) > 0:
         check_extension(out, manifest.spec)
+        prepare_to_extend(out)
         check_simulation_room(msgspec.structs.replace(manifest.spec, steps=more_steps), manifest.size, 1, out)
         extend(out, spec.steps)
     return summary
