@@ -161,6 +161,21 @@ def test_a_task_that_was_not_probed_outlasts_crashes_and_refused_memory(tmp_path
     in_fork(work)
 
 
+def test_a_plugins_scores_share_a_supervisor_and_no_device_process(tmp_path, monkeypatch):
+    (tmp_path / "failing.py").write_text(FAILING)
+    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+
+    def work():
+        task, _ = served_task(tmp_path / "task", "cpu-process", model={"file": tmp_path / "failing.py"})
+        for _ in range(3):
+            order.write_text(f"print(os.getppid(), os.getpid(), file=open({str(seen)!r}, 'a'), flush=True)")
+            task.evaluate(task.initial_model)
+
+    seen = tmp_path / "seen"
+    in_fork(work)
+    assert [len(set(column)) for column in np.loadtxt(seen).T] == [1, 3]
+
+
 @needs_gpu
 def test_cuda_refuses_an_operation_without_a_repeatable_kernel_by_name(tmp_path):
     (tmp_path / "pooling.py").write_text(

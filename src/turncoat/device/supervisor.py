@@ -1,6 +1,7 @@
 """Keeps a task's device processes running, and hands each new connection to one of them.
 
 There is one for each GPU, and one more for audits, so that no input is checked by the process that made it.
+A plug-in's every score gets a new one, since a model may cache what follows from its weights.
 Each is forked when it is first wanted. One that dies, hangs or stays paused is gone, with all that it had
 under way on its device, before the next is forked. This process never touches a device.
 """
@@ -25,12 +26,12 @@ from turncoat.system.processes import fork, raise_open_files_limit
 from turncoat.system.processes.programs import PAUSE_S, take_handed
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
-from turncoat.training.device_frames import AUDITS, PIDS, Board, Setup
+from turncoat.training.device_frames import AUDITS, ONE_SCORE, PIDS, Board, Setup
 from turncoat.training.stored import read_description
 
 EXPLAINED = 3  # the exit code of a device process that has put its cause on the board
 RETRY_S = 1.0  # after one that ended by itself
-AUDITOR = -1
+AUDITOR, SCORER = -1, -2
 
 
 @dataclass
@@ -62,7 +63,16 @@ class Supervisor:
                 purpose, descriptors, _, _ = socket.recv_fds(self._door, 1, 1)
                 if not descriptors:
                     return
-                self._hand_over(AUDITOR if purpose == AUDITS else next(self._turns), descriptors[0])
+                self._hand_over(self._index_for(purpose), descriptors[0])
+
+    def _index_for(self, purpose: bytes) -> int:
+        if purpose != ONE_SCORE:
+            return AUDITOR if purpose == AUDITS else next(self._turns)
+        if used := self._children.get(SCORER):
+            os.kill(used.pid, signal.SIGKILL)
+            os.waitid(os.P_PID, used.pid, os.WEXITED | os.WNOWAIT)
+            self._look(SCORER, 0.0)  # it may have crashed just before
+        return SCORER
 
     def _hand_over(self, index: int, connection: int) -> None:
         if index not in self._children:
@@ -75,7 +85,7 @@ class Supervisor:
                     door.close()
                 for descriptor in filter(None, [connection, self._setup.listener]):
                     os.close(descriptor)
-                return self._run_device(index % self._gpus, theirs, vigil)
+                return self._run_device(0 if index == SCORER else index % self._gpus, theirs, vigil)
 
             with theirs:
                 self._children[index] = _Child(fork(become), ours, vigil)
@@ -103,14 +113,14 @@ class Supervisor:
             if child.paused_s > PAUSE_S or child.vigil.verdict:
                 os.kill(child.pid, signal.SIGKILL)
             return
-        code, cause = os.waitstatus_to_exitcode(status), "it was killed"
+        code, cause = os.waitstatus_to_exitcode(status), "" if index == SCORER else "it was killed"
         if child.vigil.verdict or -code not in (signal.SIGKILL, signal.SIGTERM):
             if code != EXPLAINED:
                 ending = child.vigil.verdict or f"ended with {'signal' if code < 0 else 'code'} {abs(code)}"
                 self._board.on_end(f"the device process {ending}.", is_crash=True)
             cause = self._board.cause
             time.sleep(RETRY_S)
-        if self._board.has_served:
+        if cause and self._board.has_served:
             print(f"Device process {child.pid} is replaced: {cause}", file=sys.stderr, flush=True)
         self._children.pop(index).door.close()
         self._list()

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from turncoat.spec.errors import SpecError
 
 FIELD = "compute.device"
-AUDITS, INPUTS = b"a", b"i"  # what a new connection is for
+AUDITS, INPUTS, ONE_SCORE = b"a", b"i", b"s"  # what a new connection is for
 PIDS = b"devices"  # begins the frame that lists the device processes
 BOARD_BYTES, COUNTS_BYTES = 4096, 24
 

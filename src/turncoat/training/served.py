@@ -35,6 +35,7 @@ from turncoat.training.device_frames import (
     AUDITS,
     BOARD_BYTES,
     INPUTS,
+    ONE_SCORE,
     Array,
     Ask,
     Board,
@@ -74,6 +75,7 @@ class Served:
         self._files: list[int] = []
         self._maps: list[tuple[int, int, int, int]] = []  # an address and a size, with their file and offset
         self._noted = 0, 0
+        self._purpose = INPUTS  # of all requests but audits
         self._is_on_trial = False
         self._door: socket.socket | None = None
         self._connections: dict[tuple[int, bytes], socket.socket] = {}  # by process and purpose
@@ -118,14 +120,14 @@ class Served:
         def logits(x: NDArray[Any]) -> NDArray[Any]:
             nonlocal holder
             told = self.ask(Ask("logits", self.lent(model), 0, Array.carrying(x), None, seed), holder=holder)
-            holder = self._connections[os.getpid(), INPUTS]
+            holder = self._connections[os.getpid(), self._purpose]
             return told.arrays[0].carried().copy()
 
         return logits
 
     def ask(self, ask: Ask, audits: bool = False, holder: socket.socket | None = None) -> Told:
         """`audits` go to another process than any input came from. The connection `holder` has the model."""
-        key = os.getpid(), AUDITS if audits else INPUTS
+        key = os.getpid(), AUDITS if audits else self._purpose
         if self._door is None:
             self._start()
         if not self._is_on_trial:
@@ -158,6 +160,17 @@ class Served:
             yield
         finally:
             self._is_on_trial = False
+
+    @contextlib.contextmanager
+    def for_one_score(self) -> Iterator[None]:
+        """A fork that is made in the block gets a new device process, from this process's supervisor."""
+        if self._door is None:
+            self._start()
+        self._purpose = ONE_SCORE
+        try:
+            yield
+        finally:
+            self._purpose = INPUTS
 
     def _connect(self, key: tuple[int, bytes]) -> socket.socket:
         assert self._door

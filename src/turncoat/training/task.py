@@ -14,7 +14,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from dataclasses import replace
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
@@ -65,6 +65,8 @@ from turncoat.training.strays import Strays
 from turncoat.training.views import watch_for_views
 
 Pass = Callable[[Encode, Bytes], float]  # encodes one batch's gradient, and returns its loss
+
+T = TypeVar("T")
 
 PROBED_LOCAL_STEPS = 2
 TRIED_BATCHES = 30
@@ -254,7 +256,7 @@ class Task:
                 return tests.score(self._network, tamper)
 
         # A researcher's model may cache what follows from its weights until it next trains.
-        return in_fork(score, tuple[float, float]) if self._description.model.file else score()
+        return self._apart(score, tuple[float, float]) if self._description.model.file else score()
 
     def measure(self, model: Floats, metrics: Sequence[Metric]) -> Scored:
         """As `evaluate`, with the figures of these metrics from the same pass."""
@@ -265,7 +267,7 @@ class Task:
                 return tests.measure(self._network, metrics)
 
         is_own = self._description.model.file or any(metric.spec.file for metric in metrics)
-        return in_fork(score, Scored) if is_own else score()
+        return self._apart(score, Scored) if is_own else score()
 
     def try_evaluation(self) -> None:
         """Raise what `evaluate` would for a batch of any of its sizes, at a small part of its cost."""
@@ -287,7 +289,11 @@ class Task:
                 losses = [self._network.loss(x[at : at + size], y[at : at + size]).item() for at in starts]
             return 3 * int((~np.isfinite(losses)).sum()) >= len(losses)
 
-        return in_fork(overflows, bool) if self._description.model.file else overflows()
+        return self._apart(overflows, bool) if self._description.model.file else overflows()
+
+    def _apart(self, score: Callable[[], T], kind: Any) -> T:
+        with self.device.for_one_score() if self.device else nullcontext():
+            return in_fork(score, kind)
 
     def probe(self) -> bytes:
         """A hash of this process's arithmetic: one gradient in full precision, and two inputs in a row."""
