@@ -21,7 +21,7 @@ from turncoat.ledger.cluster import load_cluster, write_local_cluster
 BLOCK = 1 << 16
 GREETING_BYTES = 64 + 12 + 14 + 32  # the handshake and the first frame
 PREFIX_BYTES = 16  # of a stretch: its offset, length and check
-SO_ATTACH_FILTER, BPF_RETURN = 26, 6
+SO_ATTACH_FILTER, BPF_RETURN, BPF_LENGTH, BPF_IF_ABOVE = 26, 6, 0x80, 0x25
 
 
 class Host:
@@ -223,3 +223,20 @@ def test_a_changed_frame_is_not_delivered_and_its_sender_is_told_and_reconnects(
     assert sender.link() == (1, True)
     sender.mesh.send_bulk(1, b"sound", [bytes(size)])
     assert receiver.frame() == (0, b"sound", bytes(size))
+
+
+def test_neither_a_lane_nor_a_visit_stands_on_a_link_that_drops_large_packets(tmp_path, monkeypatch):
+    caller, other = start(tmp_path, 2)
+    steps = [(BPF_LENGTH, 0, 0, 0), (BPF_IF_ABOVE, 0, 1, 1400), (BPF_RETURN, 0, 0, 0), (BPF_RETURN, 0, 0, -1)]
+    program, connect = np.array(steps, "u2, u1, u1, i4"), socket.create_connection
+
+    def narrow(where, timeout_s):
+        sock = connect(where, timeout_s)
+        sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, program.ctypes.data))
+        return sock
+
+    monkeypatch.setattr(socket, "create_connection", narrow)
+    with pytest.raises(TimeoutError):
+        caller.mesh._call(1, mesh.MAIN, 7, 1)
+    with pytest.raises(TimeoutError):
+        mesh.visit(caller.mesh._cluster, other.mesh.directory([]), 1, 1.0)

@@ -39,6 +39,7 @@ UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than
 UNSENT_BYTES = 1 << 19  # in the kernel, all of which the other twin may have to repeat
 SILENT_S = 30  # before the receiving end of a lane is given up
 MAX_STRANGERS = 512  # connections that have not yet proved that they hold the cluster's secret
+WELCOME = bytes(9000)  # fills a packet, so that a link which passes only small ones counts as cut
 VISIT = b"visit"  # the first frame of a connection that is no lane
 _GREETING = struct.Struct("<HHHQ")  # that of a lane: the caller's machine and port, its kind, and its name
 
@@ -69,7 +70,11 @@ def visit(cluster: Cluster, directory: Directory, machine: int, timeout_s: float
     """A two-way connection to a host, apart from the lanes."""
     address, purpose = cluster.current(machine).address, _purpose(directory.run, machine)
     channel = Channel.connect(address, directory.ports[machine], cluster.secret, purpose, timeout_s)
-    channel.send(VISIT)
+    with contextlib.ExitStack() as unless_welcome:
+        unless_welcome.callback(channel.close)
+        channel.send(VISIT)
+        channel.receive()
+        unless_welcome.pop_all()
     return channel
 
 
@@ -232,6 +237,7 @@ class Mesh:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SILENT_S)
             if (greeting := channel.receive()[0]) == VISIT:
+                channel.send(b"", WELCOME)
                 return self._receiver.on_visit(channel)
             if len(greeting) != _GREETING.size:  # from another release
                 return
@@ -239,7 +245,7 @@ class Mesh:
             if peer in self._first_lanes:
                 self._ports[peer] = port
                 with self._pairing:
-                    channel.send(b"")
+                    channel.send(b"", WELCOME if kind == MAIN else b"")
                     self._pair(peer, kind, name, channel)
                 unless_kept.pop_all()
                 self._has_called[peer].set()
