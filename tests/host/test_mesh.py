@@ -42,6 +42,9 @@ class Host:
     def on_link(self, machine, up):
         self.links.put((machine, up))
 
+    def on_visit(self, channel):
+        channel.receive()
+
     def frame(self):
         return self.frames.get(timeout=PATIENCE_S)
 
