@@ -59,6 +59,27 @@ def test_a_model_that_uses_each_parameter_many_times_is_timed(tmp_path):
     assert cnn_s / cnn_size > mlp_s / mlp_size
 
 
+@pytest.mark.parametrize("width", [16, 448])  # the second is too large to be timed
+def test_a_language_models_logits_are_booked_for_each_worker(tmp_path, width):
+    np.save(tmp_path / "t.npy", np.random.default_rng(0).integers(50_000, size=20_000).astype(np.uint16))
+    data = {
+        "name": "tokens",
+        "path": "t.npy",
+        "classes": 50_000,
+        "test_tokens": 256,
+        "context": 8,
+        "batch": 128,
+    }
+    tables = {"model": {"name": "transformer", "width": width, "layers": 1}, "exchange": {"encoding": "int8"}}
+    spec = spec_from_dict({"workers": 16, "steps": 1, "data": data, **tables}, tmp_path)
+    [(_, size, gradient_s, _, activation_bytes, _)] = run_apart(check_all, [spec], tmp_path)
+    without, booked = (
+        demand_of(spec, size, gradient_s, cluster_of([8]), None, each).need.memory_bytes
+        for each in (0, activation_bytes)
+    )
+    assert 3 <= (booked - without) / (16 * 128 * 8 * 50_000 * 4) < 4
+
+
 def test_jobs_that_are_starting_or_have_just_stalled_hold_up_more_starts_on_their_machines():
     cluster, starts = cluster_of([1, 1, 1]), {"a": [1, 2], "b": [0], "c": [0], "d": [2]}
     settled = [([0], Pace(state="running")), ([0], Pace(state="stalled", silent_s=99))]

@@ -4,8 +4,10 @@ import math
 import time
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
+from torch.nn.modules.module import register_module_forward_hook
 
 from turncoat.spec.plugins import running
 from turncoat.spec.schema import Spec
@@ -17,36 +19,63 @@ from turncoat.training.models import build_model
 from turncoat.training.network import Network
 
 PARAMETER_SAMPLE_S = 0.1e-9  # of a dense layer, for each parameter and each sample of a batch
-MOST_TIMED = 20_000_000  # parameters
-MOST_SAMPLES = 16
+MOST_TIMED, MOST_TRIED = 20_000_000, 500_000_000  # parameters
+FEWEST_SAMPLES, MOST_SAMPLES = 2, 16
 TRIALS = 3
+BACKWARD_COPIES = 2  # of the largest activation, beside all that the forward pass has left
 
 
-def gradient_s(spec: Spec, base: Path, size: int) -> float:
-    """The processor time of one, for a checked spec whose model has `size` parameters.
+class Cost(NamedTuple):
+    gradient_s: float  # processor time
+    activation_bytes: int = 0
+
+
+def cost_of(spec: Spec, base: Path, size: int) -> Cost:
+    """That of one gradient, for a checked spec whose model has `size` parameters.
 
     A timing is rounded to a power of two, so that equal models mostly get equal figures.
     """
     dense_s = size * spec.data.batch * PARAMETER_SAMPLE_S
     if spec.model.file is None and spec.model.name == "mlp":
-        return dense_s
+        return Cost(dense_s)
     examples = load_examples(spec.data, base, base)
     if size > MOST_TIMED:
-        return dense_s * int(examples.train_y[0].size)  # one label for each token
-    timed_s = in_fork(partial(_timed_s, spec, base, examples), float)
-    return max(dense_s, math.exp2(round(math.log2(timed_s))))
+        gradient_s = dense_s * int(examples.train_y[0].size)  # one label for each token
+        if size > MOST_TRIED or spec.compute.device == "cuda":
+            return Cost(gradient_s)
+        tried = in_fork(partial(_tried, spec, base, examples, FEWEST_SAMPLES, 0), Cost)
+        return tried._replace(gradient_s=gradient_s)
+    tried = in_fork(partial(_tried, spec, base, examples, MOST_SAMPLES, TRIALS), Cost)
+    return tried._replace(gradient_s=max(dense_s, math.exp2(round(math.log2(tried.gradient_s)))))
 
 
-def _timed_s(spec: Spec, base: Path, examples: Examples) -> float:
+def _tried(spec: Spec, base: Path, examples: Examples, samples: int, trials: int) -> Cost:
     torch.set_num_threads(1)
     loss = LOSSES["mse" if examples.form.regression else "cross_entropy"]
     network = Network(build_model(spec.model, examples.form, base), loss)
-    rows = [row % len(examples.train_x) for row in range(min(spec.data.batch, MOST_SAMPLES))]
+    rows = [row % len(examples.train_x) for row in range(min(spec.data.batch, samples))]
     x, y = map(torch.from_numpy, examples.seen(examples.train_x[rows], examples.train_y[rows]))
     times_s = []
-    for _ in range(TRIALS):
+    for _ in range(trials):
         began_s = time.thread_time()
         with running():
             torch.autograd.backward(network.loss(x, y))
         times_s.append(time.thread_time() - began_s)
-    return max(min(times_s), 1e-6) * spec.data.batch / len(rows)
+    scale = spec.data.batch / len(rows)
+    return Cost(max(min(times_s, default=0), 1e-6) * scale, round(_activation_bytes(network, x) * scale))
+
+
+def _activation_bytes(network: Network, x: torch.Tensor) -> int:
+    """An estimate from what the layers return."""
+    kept, largest = 0, 0
+
+    def note(layer: torch.nn.Module, _: object, output: object) -> None:
+        nonlocal kept, largest
+        parts = output if isinstance(output, tuple) else [output]
+        size = sum(part.numel() * part.element_size() for part in parts if isinstance(part, torch.Tensor))
+        kept += 0 if list(layer.children()) else size
+        largest = max(largest, size)
+
+    with running(), register_module_forward_hook(note):
+        network.logits(x)
+    return kept + BACKWARD_COPIES * largest

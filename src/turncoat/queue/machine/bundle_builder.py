@@ -55,6 +55,7 @@ class Checked(Struct, frozen=True):
     machines: int | None  # if its owner chose how many
     examples: str = ""  # their hash, if they may come from outside the submission
     data_bytes: int = 0
+    activation_bytes: int = 0  # of one gradient
 
 
 class BundleBuilder:
@@ -84,8 +85,8 @@ class BundleBuilder:
         sandbox, trials = self._sandbox(base, EDITION), submission.trials or []
         costs = self._call(asker, any(plugins), sandbox, check_all, specs, base, trials)
         return [
-            Checked(spec, size, step_s, has_plugins, submission.machines or None, examples, data_bytes)
-            for (spec, size, step_s, data_bytes, examples), has_plugins in zip(costs, plugins, strict=True)
+            Checked(spec, size, step_s, has_plugins, submission.machines or None, examples, *sizes)
+            for (spec, size, step_s, *sizes, examples), has_plugins in zip(costs, plugins, strict=True)
         ]
 
     def prepare(self, job: Job, package: Path, scratch: Path, secret: bytes) -> Path:
@@ -155,7 +156,7 @@ class BundleBuilder:
 
 def check_all(
     specs: list[Spec], base: Path, trials: Sequence[Trial] = ()
-) -> list[tuple[Spec, int, float, int, str]]:
+) -> list[tuple[Spec, int, float, int, int, str]]:
     """Runs in a clean process, and returns each spec's costs and the hash of its examples."""
     sources = {msgspec.json.encode(spec.data): spec for spec in specs}
     with watching_files(specs, base) as watcher, _with_authors_hubs(watcher):
@@ -228,23 +229,23 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
     return frozen
 
 
-def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int]]:
-    """Each spec with its encoding, its parameter count, the time of a gradient, and its data's bytes."""
-    from turncoat.training.cost import gradient_s  # loads PyTorch
+def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, int]]:
+    """Each spec with its encoding, its size, an input's time, and the bytes of data and activations."""
+    from turncoat.training.cost import cost_of  # loads PyTorch
 
-    costs, times_s, tasks = [], {}, dict[bytes, tuple[int, Form, int]]()
+    costs, known, tasks = [], {}, dict[bytes, tuple[int, Form, int]]()
     for spec in specs:
         try:
             check_faults(spec)
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
             size = check_here(spec, base, tasks)
-            if (kind := msgspec.json.encode([spec.model, spec.data.batch, size])) not in times_s:
+            if (kind := msgspec.json.encode([spec.model, spec.data, spec.compute.device, size])) not in known:
                 with watched(PREPARE_PATIENCE):
-                    times_s[kind] = gradient_s(spec, base, size)
-            input_s = times_s[kind] * spec.worker.local_steps
+                    known[kind] = cost_of(spec, base, size)
+            input_s = known[kind].gradient_s * spec.worker.local_steps
             data_bytes = tasks[task_of(spec, with_steps=True)][2]
-            costs.append((with_encoding(spec, base), size, input_s, data_bytes))
+            costs.append((with_encoding(spec, base), size, input_s, data_bytes, known[kind].activation_bytes))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""
             raise SpecError(error.field, error.message + where) from error

@@ -36,7 +36,8 @@ UNSETTLED_S = 60.0  # a job that is silent for longer has troubles of its own, a
 REPORTED_S = 3.0  # after a job's first commit, by when its machines have reported the memory that it took
 REMEMBERED_JOBS = 200
 LIKE_JOBS = 5
-MEMORY_MARGIN = 1.25  # for activations, which the estimate leaves out
+MEMORY_MARGIN = 1.25  # for audits and scoring, which the estimate leaves out
+KEPT_HEAP_BYTES = 256 << 20  # the most that a worker keeps of what it has freed
 USABLE_MEMORY = 0.95
 DISK_RESERVE_BYTES = 512 << 20
 
@@ -48,7 +49,12 @@ class Demand(NamedTuple):
 
 
 def demand_of(
-    spec: Spec, size: int, gradient_s: float, cluster: Cluster, machines: int | None = None
+    spec: Spec,
+    size: int,
+    gradient_s: float,
+    cluster: Cluster,
+    machines: int | None = None,
+    activation_bytes: int = 0,
 ) -> Demand:
     """`machines` is the owner's choice, if any. `Disks.fit` adds the disk."""
     mean_cores = statistics.fmean(cluster.machines[machine].cores for machine in cluster.members)
@@ -63,6 +69,9 @@ def demand_of(
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
+    if spec.compute.device == "cpu":  # all who are drawn compute at once
+        idle_bytes = min(activation_bytes, KEPT_HEAP_BYTES)
+        memory_bytes += spec.drawn * activation_bytes + (spec.workers - spec.drawn) * idle_bytes
     return Demand(Resources(work_s / step_s, memory_bytes, gpus=gpus), width, step_s)
 
 
