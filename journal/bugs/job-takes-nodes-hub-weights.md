@@ -3,6 +3,6 @@
 - **Found by** a model tester of plug-ins' files.
 - **Showed:** A job ended at 0% where `simulate` gave 100%.
 - **Cause:** The node took weights from its own cache, which had another revision.
-- **Fix:** [The node compares its task with the author's](../authors-task.md), refuses the job, and names the cached files.
-- **Test:** `test_another_model_is_refused_by_name` in tests/service/test_authors_task.py.
-- **Left:** A hub's files still do not travel.
+- **Fix:** [The author's files travel](../one-snapshot.md). The first fix only [refused the job](../authors-task.md), as is still done if they are too large.
+- **Cost:** Larger uploads, and one more check in `submit`.
+- **Test:** `test_a_job_gets_them_on_a_node_without_the_authors_disk` in tests/plugins/test_same_files.py.
