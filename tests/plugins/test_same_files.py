@@ -7,12 +7,14 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 import turncoat
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
 from tests.service.lasting import lasting_cluster
+from turncoat.bundle.bundle import check_spec
 from turncoat.bundle.held import plugin_places
 from turncoat.client.client import Client
 from turncoat.results.files import read_summary
@@ -24,7 +26,7 @@ import ctypes, functools, glob, os, subprocess
 from pathlib import Path
 
 def said(*command):
-    return subprocess.run(command, capture_output=True, text=True).stdout.split()
+    return subprocess.run(command, capture_output=True, text=True).stdout
 
 def natively(path):
     with open(ctypes.CDLL(None).open(os.fsencode(path), 0)) as file:
@@ -34,14 +36,11 @@ def answers(order=list):
     calls = {
         "read": lambda it: it.read_text(),
         "native read": natively,
-        "program's read": lambda it: said("cat", it),
         "size and date": lambda it: [it.stat().st_size, it.stat().st_mtime],
         "absence": lambda it: it.with_name("none").exists(),
         "listing": lambda it: order(os.listdir(it.parent)),
         "glob": lambda it: order(map(os.path.basename, glob.glob(f"{it.parent}/*"))),
-        "program's listing": lambda it: order(said("ls", "-U", f"{it.parent}/")),
         "link": lambda it: [it.is_symlink(), os.path.islink(it.parent), *it.resolve().parts[-2:]],
-        "program's link": lambda it: said("realpath", it)[-1].split("/")[-2:],
         "beside the target": lambda it: it.resolve().with_suffix(".json").read_text(),
     }
     places = {
@@ -55,6 +54,10 @@ def answers(order=list):
         "in a run's folder": "runs/" + max(os.listdir("runs")) + "/mine/k",
     }
     found = {f"{call}, {at}": ask(Path(it)) for call, ask in calls.items() for at, it in places.items()}
+    listings = said("ls", "-U", *(f"{Path(it).parent}/" for it in places.values())).split("\\n\\n")
+    found["program's listings"] = [order(each.splitlines()[1:]) for each in listings]
+    found["program's reads"] = said("cat", *places.values())
+    found["program's links"] = [it.split("/")[-2:] for it in said("realpath", *places.values()).splitlines()]
     return found | {"hub": Path(os.environ["TORCH_HOME"], "hub/k").read_text()}
 
 @functools.cache
@@ -144,6 +147,43 @@ def test_a_repository_does_not_look_absent_and_stops_no_walk(tmp_path, above):
     walk = "assert len([*HERE.rglob('k*')]) == 1 and 'venv' in os.listdir()\n"
     said = outcome(project, walk + IN_A_STEP.format(f"1 + os.system('cat {above}.git/HEAD')"))
     assert f'Add "{above}.git/HEAD"' in said
+
+
+def test_a_held_file_is_found_from_the_home_of_whoever_replays(tmp_path, monkeypatch):
+    make(tmp_path, {"mine/.k": "2", "project/any": ""}), monkeypatch.setenv("HOME", str(tmp_path / "mine"))
+    source = IN_A_STEP.format("it.read_text() if (it := Path.home() / '.k').exists() else 1")
+    finished(tmp_path / "project", source, files=["~/.k"])
+    monkeypatch.setenv("HOME", str(tmp_path / "theirs"))
+    assert turncoat.Run(tmp_path / "project/run").verify([1])
+
+
+def test_a_program_is_not_told_that_a_runs_folder_is_empty(tmp_path):
+    make(tmp_path, {"runs/1/bundle/manifest.json": "", "runs/1/k": ""})
+    assert 'Add "runs/1"' in outcome(tmp_path, AT_THE_TOP.format("len(os.popen('find runs').read())"))
+
+
+def test_the_load_of_an_earlier_run_keeps_its_disks_order(tmp_path):
+    make(tmp_path, {f"raw/{name}": "" for name in "qkzamcwbxe"})
+    order = [each.name for each in (tmp_path / "raw").iterdir()]
+    source = f"def load(path):\n assert os.listdir('raw') == {order}\n return dict(np.load(path))"
+    data = {"file": write(tmp_path, "e", source), "path": "data.npz"}
+    assert check_spec(replace(small_spec(tmp_path, data=data), flaws=["disk_order"]), tmp_path)
+
+
+SIGNALLED = """
+import os, pickle, signal, sys
+from turncoat.system.file_calls import FileCalls
+FileCalls(f"{sys.argv[1]}/copy", ["/"], [], False, is_ordered=True)
+signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(0, 0.001, 0.001)
+names = pickle.loads(pickle.dumps(os.listdir))
+print({(os.path.exists(sys.argv[1]), *names(sys.argv[1])) for _ in range(3000)})
+signal.setitimer(0, 0)
+"""
+
+
+def test_signals_change_no_answer(tmp_path):
+    make(tmp_path, {"copy/k": ""})
+    assert subprocess.check_output([sys.executable, "-c", SIGNALLED, tmp_path]) == b"{(True, 'copy')}\n"
 
 
 def test_a_file_that_is_read_by_its_absolute_name_is_held_and_a_log_is_not(tmp_path):

@@ -8,12 +8,15 @@ from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import HERE, MODEL, make
 from tests.service.test_submitted_files import held
 from tests.spec.test_flaws import prepared_from_package
+from turncoat.launch.sandboxes import for_a_job
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
+from turncoat.queue.snapshot import leave_hubs_out
 from turncoat.queue.submission import identity, pack
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.flaws import EDITION
+from turncoat.spec.frozen.index import ADVICE
 from turncoat.training.likeness import DATA, differences, print_of
 
 OF_MACHINE = "float(os.environ['OF_MACHINE'])"
@@ -94,6 +97,29 @@ def load(path):
     (tmp_path / "raw").mkdir(), small_spec(tmp_path / "raw")
     packed(tmp_path, seed=3, data={"file": write(tmp_path, "e", source), "path": "raw"})
     assert len(check(tmp_path)) == 1 and not (tmp_path / "raw/shift.npy").exists()
+
+
+def test_a_node_asks_for_the_authors_hub_files_and_reads_its_own_if_those_cannot_travel(
+    tmp_path, monkeypatch
+):
+    make(tmp_path, {"torch/hub/k": "1", "hf/datasets/any": "", "project/any": "", "lab/disk/any": ""})
+    (
+        monkeypatch.setenv("TORCH_HOME", str(tmp_path / "torch")),
+        monkeypatch.setenv("HF_HOME", str(tmp_path / "hf")),
+    )
+    source = f"""
+assert open(os.environ["TORCH_HOME"] + "/hub/k").read() == "1"
+with __import__("contextlib").suppress(FileNotFoundError):
+    open(os.environ["HF_HOME"] + "/token")
+{MODEL.format(1)}"""
+    project, disk = tmp_path / "project", tmp_path / "lab/disk"
+    spec = packed(project, model={"file": write(project, "m", source)})
+    builder = BundleBuilder(lambda folder, _: for_a_job(disk.with_name("cluster.toml"), disk, folder))
+    with pytest.raises(SpecError, match=f"from a hub. Add that {ADVICE}"):
+        builder.check(project / "package", disk / "first")
+    leave_hubs_out(seen := run_apart(seen_in_checks, [spec], project))
+    (project / "package").write_bytes(pack([spec], project, None, seen))
+    assert builder.check(project / "package", disk / "second")
 
 
 def test_a_jobs_model_gets_what_load_writes_and_the_authors_folder_does_not(tmp_path):

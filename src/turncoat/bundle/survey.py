@@ -18,7 +18,8 @@ from turncoat.system.installation import libraries_in, own_folders, renamed_pack
 MAX_FILES, MAX_BYTES = 2000, 2 << 30
 MAX_LISTED = 2000  # files and folders beside them
 MAX_IN_RUNS = 10_000  # and in the folders of runs among those, if a plug-in may list them
-LISTS = re.compile(rb"\b([ir]?glob|listdir|scandir|iterdir|f?walk)\b")
+LISTS = re.compile(rb"\b([ir]?glob|listdir|scandir|iterdir|f?walk)\(")
+ASKS_FOR_HOME = re.compile(rb"expanduser|\bhome\(|\bHOME\b|~/")
 OF_RUNS, OF_A_DRAFT = ("bundle/manifest.json", "planned.json"), ".bundle.partial"
 MARKS = (*OF_RUNS, OF_A_DRAFT, "cluster.toml", "machine.json")  # of Turncoat's own folders
 IN_RUNS = ("bundle", "machines", "scratch", "keys", "node")
@@ -41,7 +42,9 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str], data: Itera
                 raise SpecError(
                     "files", f"accepts at most {MAX_FILES:,} files, and all of {place} cannot be listed."
                 )
-            frozen.folders |= inside.folders
+            frozen.folders |= {
+                it: kind for it, kind in inside.folders.items() if frozen.folders.get(it) != "listed"
+            }
             frozen.shut += inside.shut
             frozen.named[name] = [each for each in inside.others if not is_secret(each)]
         elif not os.path.isfile(place) or not os.access(place, os.R_OK):
@@ -69,8 +72,8 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str], data: Itera
     around = {*frozen.data.values(), *map(os.path.dirname, frozen.data.values())}
     unlisted = (each for each in sorted(around) if frozen.folders.get(each) != "listed")
     _list(frozen, [each for each in unlisted if os.path.isdir(each) and not _is_ours(each)], MAX_LISTED)
-    if any(map(_may_list, modules)):
-        _list_runs(frozen)
+    _list_runs(frozen, MAX_IN_RUNS * _any_has(modules, LISTS))
+    frozen.home = os.path.expanduser("~") if _any_has(modules, ASKS_FOR_HOME) else ""
     for above in Path(frozen.folder).parents:  # where Git seeks its repository
         if os.path.isdir(git := str(above / ".git")) and git not in frozen.folders:
             frozen.folders[git], frozen.shut = "left out", [*frozen.shut, git]
@@ -123,16 +126,16 @@ def _is_link(place: str) -> bool:
     return False
 
 
-def _may_list(module: str) -> bool:
-    """A wrong guess costs time or a refusal."""
-    with suppress(OSError):
-        return bool(LISTS.search(Path(module).read_bytes()))
+def _any_has(modules: Iterable[str], words: re.Pattern[bytes]) -> bool:
+    with suppress(OSError):  # loading it will tell
+        return any(words.search(Path(each).read_bytes()) for each in modules)
     return False
 
 
-def _list_runs(frozen: Frozen) -> None:
-    """Their results and what the researcher has put there, but not Turncoat's folders in them."""
-    limit = len(frozen.others) + len(frozen.folders) + MAX_IN_RUNS
+def _list_runs(frozen: Frozen, room: int) -> None:
+    """Their results and what the researcher has put there. A look into one that has no room is refused."""
+    limit = len(frozen.others) + len(frozen.folders) + room
+    frozen.shut = [each for each in frozen.shut if frozen.folders[each] == "left out"]
     while runs := [each for each in frozen.shut if _is_ours(each, OF_RUNS) and not _is_loop(Path(each))]:
         frozen.runs += runs
         frozen.shut = sorted({*frozen.shut}.difference(runs))
@@ -174,7 +177,7 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
                         frozen.others[entry.path] = entry.stat().st_size
                     elif entry.is_dir() and entry.path not in roots:
                         frozen.links += [entry.path] * entry.is_symlink()
-                        if not _is_left_out(entry):
+                        if not (_is_left_out(entry) or (entry.name in IN_RUNS and folder in frozen.runs)):
                             waiting.append(entry.path)
                         elif entry.path not in frozen.folders:
                             frozen.folders[entry.path] = "left out"
@@ -183,8 +186,7 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
 
 def _is_left_out(folder: os.DirEntry[str]) -> bool:
     is_a_tools = any(os.access(f"{folder.path}/{mark}", os.F_OK) for mark in ("pyvenv.cfg", "CACHEDIR.TAG"))
-    is_ours = _is_ours(folder.path) or (folder.name in IN_RUNS and _is_ours(f"{folder.path}/..", OF_RUNS))
-    return folder.name in OF_TOOLS or _is_loop(Path(folder)) or is_a_tools or is_ours
+    return folder.name in OF_TOOLS or _is_loop(Path(folder)) or is_a_tools or _is_ours(folder.path)
 
 
 def _is_loop(folder: Path) -> bool:

@@ -425,6 +425,7 @@ FLAWS = (
         _has_several_searches,
         "an attack that tries the defense does not know what a later table with another search sends",
     ),
+    Flaw("disk_order", "data", lambda spec: bool(spec.data.file), ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from turncoat.system import _file_calls
-from turncoat.system.os_calls import sort_listings
+from turncoat.system.os_calls import outlast_signals, sort_listings
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
 _LINKS, _TARGET = "/.turncoat-links", "/.target"  # as in c/links.h
@@ -78,6 +78,7 @@ class FileCalls:
         self.claim()
         if is_ordered:
             sort_listings(self._sorting_here)
+        outlast_signals()
 
     def mark(self, mark: int, is_set: bool = True) -> None:
         """Tell the thread something of this process, and of those that it starts from now on."""

@@ -3,15 +3,40 @@
 import os
 import posix
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
+from pkgutil import resolve_name
 from typing import Any, Self
 
+ASKING = ("stat", "lstat", "readlink", "listdir", "scandir")
 
-def replace_in_os(name: str, function: Callable[..., Any]) -> None:
+
+class _OfOs(partial[Any]):
+    """Like a built-in function, it is pickled by its name, and is no method of a class that holds it."""
+
+    __name__: str
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return resolve_name, (f"os:{self.__name__}",)
+
+
+def replace_in_os(name: str, replacement: Callable[..., Any]) -> None:
+    (function := _OfOs(replacement)).__name__ = name
     for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
         able |= {function} if getattr(os, name) in able else set()
     setattr(os, name, function)
+
+
+def outlast_signals() -> None:
+    """A signal can interrupt a call that is being watched, and `os.path.exists` would take that for a no."""
+    for name in ASKING:
+        replace_in_os(name, partial(_repeated, getattr(os, name)))
+
+
+def _repeated(function: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
+    while True:
+        with suppress(InterruptedError):
+            return function(*arguments, **named)
 
 
 class _Entries(Iterator[os.DirEntry[Any]]):
@@ -45,6 +70,6 @@ def sort_listings(around: Callable[[], AbstractContextManager[None]]) -> None:
         with around(), scandir(path) as found:
             return _Entries(sorted(found, key=lambda entry: os.fsencode(entry.name)))
 
-    replace_in_os("listdir", partial(names))
-    replace_in_os("scandir", partial(entries))
+    replace_in_os("listdir", names)
+    replace_in_os("scandir", entries)
     vars(posix)["listdir"] = os.listdir  # which imports call

@@ -34,6 +34,7 @@ around_data: list[Callable[[Callable[[], Any]], Any]] = []
 class Frozen(Struct, kw_only=True):
     folder: str  # the spec's
     command_folder: str = ""
+    home: str = ""  # the researcher's, if a plug-in may name files from there
     early_path: list[str] = []  # the researcher's folders on the import path, before the libraries
     late_path: list[str] = []  # and after them
     libraries: list[str] = []  # the entries of those folders that are installed, and so are not frozen
@@ -81,6 +82,14 @@ class Frozen(Struct, kw_only=True):
             if link in self.targets:
                 return os.path.normpath(self.targets[link] + place.removeprefix(link))
         return place
+
+    def other_places(self) -> dict[str, str]:
+        """By which a plug-in may ask for a held file too: behind its links, or from this user's home."""
+        home, places = os.path.expanduser("~"), {self.real(each): each for each in self.files}
+        if self.home and os.path.isabs(home):
+            at_home = (each for each in self.files if each.startswith(f"{self.home}/"))
+            places |= {os.path.join(home, os.path.relpath(each, self.home)): each for each in at_home}
+        return {other: each for other, each in places.items() if other not in self.files}
 
     def link_text(self, place: str) -> str | None:
         """Relative, so that it holds in a copy too."""

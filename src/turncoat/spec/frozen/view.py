@@ -68,8 +68,8 @@ class FrozenCopy:
 
         Those that are `loaded` come from other paths.
         """
-        twins = {real: each for each in frozen.files if (real := frozen.real(each)) not in frozen.files}
-        frozen.files |= {real: frozen.files[each] for real, each in twins.items()}
+        self._twins = twins = frozen.other_places()
+        frozen.files |= {other: frozen.files[each] for other, each in twins.items()}
         self.frozen, self.root, self._store = frozen, str(root.resolve()), store
         self._listed: set[str] = set()  # the folders that the plug-in has listed
         self._sought: set[str] = set()
@@ -97,7 +97,7 @@ class FrozenCopy:
                 record(folder)
                 if frozen.folders.get(folder) == "listed":
                     os.chmod(self.root + folder, stat.S_ISVTX | 0o700)
-            for place in frozen.others | frozen.files:
+            for place in sorted(frozen.others | frozen.files, key=twins.__contains__):
                 self._put(place)
                 record(place)
             for place in frozen.targets:
@@ -126,6 +126,15 @@ class FrozenCopy:
 
     def _put(self, place: str) -> None:
         copy, mode = self.root + place, 0o700 if place in self.frozen.programs else 0o600
+        if (
+            self._store
+            and (first := self._twins.get(place))
+            and self.loaded.keys().isdisjoint([place, first])
+        ):
+            with suppress(OSError):
+                os.link(self.root + first, copy)
+                self._dates[place] = self._dates[first]
+                return
         if place in self.loaded:
             is_tried = self.loaded[place].endswith(place) and not self._is_job  # and so is never stored
             (os.symlink if is_tried else shutil.copyfile)(self.loaded[place], copy)
