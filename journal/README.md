@@ -61,6 +61,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [file-calls](file-calls.md) | Who sees a look at a far file, or a native read? |
 | [shadow-folder](shadow-folder.md) | How are a researcher's files kept from a check or a replay? |
 | [authors-task](authors-task.md) | How does a node know that it builds the author's task? |
+| [one-snapshot](one-snapshot.md) | Why does a plug-in see the same files in a job as in a simulation? |
 | [plugin-processes](plugin-processes.md) | Where do a defense, an attack and an optimizer run, and how are they called? |
 | [audit-key](audit-key.md) | How is the draw hidden from an attack that knows the spec, and still repeatable? |
 | [attack-tuning](attack-tuning.md) | How does an attack find its strength against a defense? |
