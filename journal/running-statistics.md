@@ -43,6 +43,17 @@ No defense learns that, and BatchNorm's gradient does not read these statistics.
 | One spread for a layer | A table's columns differ in scale, and the small ones would be free |
 | Clipping far reports | Every attacker would then have the full reach. Left out, it does nothing |
 
+This is the accuracy of one training on Fashion-MNIST under three rules, on one seed, as a mean over steps 70 to 120. About 30% of the workers have a trigger of value 500 in half of each batch.
+Only honest gradients count, as under a perfect defense. With values of 10 and 30 this rule lay no farther from the first column.
+
+| Model | Workers | Mean of the honest | This rule | Median |
+| --- | --- | --- | --- | --- |
+| A small CNN | 16 | 78.0% | 76.1% | 76.8% |
+| | 16, with Dirichlet's alpha 0.1 | 66.5% | 63.4% | 61.7% |
+| | 10 drawn of 100 | 77.7% | 75.8% | 21.6% |
+| BatchNorm on the pixels, then linear | 16 | 80.0% | 80.2% | 76.2% |
+| | 10 drawn of 100 | 79.4% | 79.1% | 76.6% |
+
 The median had seemed safe on dense features. This is a `resnet` of depth 8 on Fashion-MNIST with 8 workers,
 batches of 16 and 150 steps, on one seed. The last two columns measure the statistics anew on the final weights, over 20 steps' batches.
 

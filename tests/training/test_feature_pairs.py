@@ -274,5 +274,5 @@ def test_a_run_has_the_weights_statistics_and_scores_of_plain_pytorch(tmp_path, 
     if plain.words:
         scores["perplexity"] = functional.cross_entropy(logits, y).exp().item()
     assert summary.loss == pytest.approx(plain.loss(logits, y).item(), 1e-4)
-    assert summary.metrics == pytest.approx(scores, 1e-4)
+    assert (summary.metrics or {}) == pytest.approx(scores, 1e-4)
     assert verdict(folder)[0]

@@ -159,3 +159,14 @@ def test_logits_of_a_models_own_autocast_are_scored_on_a_device_as_in_pytorch(tm
     last_place = torch.finfo(logits.dtype).eps  # which the order of the examples decides
     assert summary.loss == pytest.approx(torch.nn.functional.cross_entropy(logits, y).item(), 2 * last_place)
     assert summary.accuracy == pytest.approx((logits.argmax(1) == y).double().mean().item())
+
+
+def test_a_device_computes_in_float32_whatever_a_models_file_asks_for(tmp_path):
+    check = """
+        kinds = torch.backends.cuda.matmul, torch.backends.cudnn.conv, torch.backends.cudnn.rnn
+        assert "turncoat.device.lane" not in sys.modules or {it.fp32_precision for it in kinds} == {"ieee"}
+        return logits"""
+    asks = 'import sys\ntorch.set_float32_matmul_precision("high")\ntorch.backends.fp32_precision = "tf32"'
+    (tmp_path / "model.py").write_text(MODEL.replace("\n        return logits", check) + asks)
+    tables = {"workers": 4, "steps": 1, "model": {"file": "model.py"}, "compute": {"device": "cpu-process"}}
+    assert simulated(tmp_path, **tables)[1].state == "finished"

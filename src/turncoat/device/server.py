@@ -64,6 +64,8 @@ class DeviceServer:
                 )
             self._network.module.to(self._device)
         _hold_to_repeatable_kernels()
+        if description.bars_tf32:
+            _hold_to_float32()
         if description.model.file or description.loss.file or description.worker.file:
             os.environ["TRITON_CACHE_DIR"] = tempfile.mkdtemp()  # a plug-in's process can read little else
         self._memory = HostMemory(setup.files, self._is_cuda)
@@ -167,6 +169,12 @@ def _hold_to_repeatable_kernels() -> None:
     torch._C._set_deterministic_fill_uninitialized_memory(False)
     torch.backends.cudnn.benchmark = torch.backends.cudnn.allow_tf32 = False
     torch.autograd.set_multithreading_enabled(False)
+
+
+def _hold_to_float32() -> None:
+    torch.set_float32_matmul_precision("highest")
+    for operation in ("conv", "rnn"):
+        getattr(torch.backends.cudnn, operation).fp32_precision = "ieee"
 
 
 def _is_out_of_memory(error: Exception) -> bool:

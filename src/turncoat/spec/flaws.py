@@ -426,6 +426,7 @@ FLAWS = (
         "an attack that tries the defense does not know what a later table with another search sends",
     ),
     Flaw("disk_order", "data", lambda spec: bool(spec.data.file), ""),
+    Flaw("asked_tf32", "model", lambda spec: spec.compute.device != "cpu", ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -190,8 +190,9 @@ def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = 
             value = _open_table(OPEN_TABLES[name], value, name, base)
         values[key] = value
     data = next((table for table in values.values() if isinstance(table, DataSpec)), DataSpec())
-    if str(data.settings.get("task")).lower() == "regression" and "loss" not in map(str.lower, values):
-        values["loss"] = LossSpec(name="mse")
+    loss = next((key for key in values if key.lower() == "loss"), "loss")
+    if str(data.settings.get("task")).lower() == "regression" and not tables.get(loss):
+        values[loss] = LossSpec(name="mse")
     spec = build(Spec, values, "")
     if spec.drawn < MIN_WORKERS:
         found = f"{spec.worker.participation:g} of {spec.workers} workers is {spec.drawn}"

@@ -252,6 +252,7 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     (folder / FIXED_TENSORS_FILE).write_bytes(save(fixed))
     if spec.model.file and "scored_apart" not in spec.flaws:
         draft = replace(draft, scores_here=bool(spec.loss.file) or any(table.file for table in spec.metric))
+    draft = replace(draft, bars_tf32=spec.compute.device != "cpu" and "asked_tf32" not in spec.flaws)
     if {"stray_tensors", "untrained_parameters"}.isdisjoint(spec.flaws):
         draft = replace(draft, refuses_strays=spec.has_own_gradient)
     if spec.model.file and draft.sets_training_mode:

@@ -92,7 +92,10 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     contains_floats: bool = False  # whether a plug-in's floating-point mode ends with its call, after 0.4.0
     joins_loss: bool | None = None  # whether a loss plug-in is given the whole test set in one call
     scores_here: bool = False  # not on a device, since a plug-in may read what a pass leaves in its process
-    refuses_strays: bool = False  # whether each pass looks for parameters that are not the model's
+    bars_tf32: bool = False  # on a device, whatever a plug-in's file or the environment has asked for
+    refuses_strays: bool = (
+        False  # whether each pass looks for kept views, and for parameters outside the model
+    )
     every_product: bool = False  # whether it has products worth serving natively outside stock Linear layers
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin
