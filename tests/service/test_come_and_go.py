@@ -98,6 +98,7 @@ def test_a_cluster_of_up_starts_a_restored_machine_again(tmp_path):
         lab.admin.remove_machine(1)
         eventually(lambda: "has been removed" in (lab.out / "node1.log").read_text())
         lab.admin.restore_machine(1)
+        eventually(lambda: (lab.out / "node1.log").read_text().count("machine 1 serves") > 1)
         eventually(lambda: [each.up for each in lab.admin.machines()] == [True, True])
 
 
