@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import shutil
 
 import numpy as np
@@ -13,7 +14,8 @@ from tests.plugins.test_files_by_seed import places, trunks
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
 from tests.service.made_runs import make_run
 from turncoat.bundle.bundle import check_sources
-from turncoat.bundle.identity import changed_source, differences
+from turncoat.bundle.changes import Changes
+from turncoat.bundle.identity import differences
 from turncoat.replay.branching import Fork, with_origin
 from turncoat.report.compare import metric_measures
 from turncoat.report.runs import read_run
@@ -66,7 +68,7 @@ def test_a_plug_in_in_another_folder_is_the_same_only_with_the_same_neighbours(t
 
     def changed(folder):
         spec = small_spec(tmp_path, **TINY, defense={"file": f"{folder}/d.py"})
-        return changed_source(spec, tmp_path, run / "bundle")
+        return Changes(read_run(run).spec, run / "bundle", spec, tmp_path).first()
 
     assert [*map(changed, ("copy", "module", "file"))] == [
         None,
@@ -182,3 +184,54 @@ def test_a_label_that_a_branch_ignores_is_none_to_flip_to(tmp_path):
     spec = small_spec(tmp_path, **TINY, data=data, attack=[{"name": "label_flip", "count": 1, "via": "data"}])
     simulate(spec, tmp_path, tmp_path / "branch", cores=1, fork=Fork(run, 1))
     assert set(map_array(tmp_path / "branch/bundle", "poisoned_y").tolist()) == {0, 1}
+
+
+def test_a_listing_that_nothing_reaches_does_not_count(tmp_path):
+    helper = "import os\ndef one(): return 1\ndef plots(): return os.listdir('ok')\n"
+    helper += "if __name__ == '__main__': plots()"
+    make(tmp_path, {"ok/1": "", "helper.py": helper})
+    finished(tmp_path, source := "from helper import one, plots\n" + IN_A_STEP.format("one()"), "1")
+    make(tmp_path, {"ok/2": ""})
+    finished(tmp_path, source, "1"), finished(tmp_path, source, "2", seed=2)
+    assert len(set(places([tmp_path / "1", tmp_path / "2"]))) == 1
+
+
+@pytest.mark.parametrize(
+    ("found", "change"),
+    [
+        ("len(__import__('filecmp').dircmp('ok', 'ok').left_list)", lambda ok: (ok / "3").touch()),
+        ("max(Path('ok').glob('?'), key=os.path.getmtime).name", lambda ok: os.utime(ok / "1", (9, 9))),
+        (
+            "Path('ok/last').resolve().name",
+            lambda ok: ((ok / "last").unlink(), (ok / "last").symlink_to("2")),
+        ),
+    ],
+    ids=["listed by a library", "dates", "link"],
+)
+def test_all_else_that_a_plug_in_learns_of_its_folder_counts(tmp_path, found, change):
+    for date, file in enumerate(make(tmp_path, {"ok/1": "", "ok/2": ""}), 1):
+        os.utime(file, (date, date))
+    (tmp_path / "ok/last").symlink_to("1")
+    finished(tmp_path, source := "from pathlib import Path\n" + AT_THE_TOP.format(found), "1")
+    finished(tmp_path, source, "1")
+    change(tmp_path / "ok")
+    assert "is read by a plug-in" in outcome(tmp_path, source, "1")
+    finished(tmp_path, source, "2", seed=2)
+    assert len(set(places([tmp_path / "1", tmp_path / "2"]))) == 2
+
+
+def test_a_file_that_only_the_spec_names_changes_the_part_that_may_read_it(tmp_path):
+    [far] = make(tmp_path, {"far/weights/1": "1"})
+    (base := tmp_path / "deep/project").mkdir(parents=True)
+    defense = "def defend(rows, step, at): return float(open(f'{at}/{step}').read()) * rows.mean(0)"
+    tables = TINY | {
+        "files": [str(far.parent)],
+        "defense": {"file": write(base, "d", defense), "at": str(far.parent)},
+        "optimizer": {
+            "file": write(base, "o", "def update(model, gradient, slots, rate): return model - gradient")
+        },
+    }
+    run, _ = simulated(base, "run", 1, **tables)
+    far.write_text("2")
+    origin = with_origin(small_spec(base, **tables), base, Fork(run, 1), base / "branch").origin
+    assert (origin.updates_before, origin.defenses_before) == (1, 0)

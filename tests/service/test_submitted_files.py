@@ -13,6 +13,7 @@ from turncoat.bundle.identity import parts_of
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
+from turncoat.queue.parts import Parts
 from turncoat.queue.submission import add_examples, pack
 from turncoat.results.files import read_summary
 from turncoat.spec import SpecError
@@ -113,7 +114,7 @@ def defend(rows, step):
         make(folder, {"new": ""})
         assert cluster.admin.submit(cluster.spec, sets, key="once") == [job]
         factor.write_text("2")
-        with pytest.raises(WrongState, match="had other files"):
+        with pytest.raises(WrongState, match="differ in: the files of defense"):
             cluster.admin.submit(cluster.spec, sets, key="once")
         helper.write_text(f"K = float(open({str(far)!r}).read())")
         with pytest.raises(WrongState):
@@ -123,3 +124,29 @@ def defend(rows, step):
         assert cluster.admin.wait(job).state == "finished"
         assert read_summary(run := cluster.admin.fetch(job, tmp_path / "run")).model_hash == expected
     assert contents_held(run / "bundle").keys() == {str(helper), str(factor)}
+
+
+def test_a_key_knows_a_spec_that_was_only_rewritten(tmp_path):
+    def sent(source, **settings):
+        tables = {"defense": {"file": write(tmp_path, "d", source), **settings}, "model": settings}
+        return Parts(pack([small_spec(tmp_path, **tables)], tmp_path)).digests()
+
+    named, in_order = "def defend(rows, a, b): ...", "def defend(rows, **steps): return [*steps]"
+    assert sent(named, a=1, b=2) == sent(named, b=2, a=1) != sent(named, a=True, b=2)
+    assert sent(in_order, a=1, b=2) != sent(in_order, b=2, a=1)
+
+
+@pytest.mark.cluster
+def test_a_key_covers_data_at_an_absolute_path_until_that_is_gone(tmp_path, tmp_path_factory):
+    path, y = tmp_path_factory.mktemp("far") / "data.npz", np.arange(60) % 2
+    sets = [f'data={{name="arrays", path="{path}"}}', "steps=1", "workers=4"]
+    with lasting_cluster(tmp_path, "--machines", 1) as cluster:
+        np.savez(path, x=np.eye(2)[y], y=y)
+        jobs = cluster.admin.submit(cluster.spec, sets, key="far")
+        np.savez_compressed(path, y=y, x=np.eye(2)[y])
+        assert cluster.admin.submit(cluster.spec, sets, key="far") == jobs
+        np.savez(path, x=np.eye(2)[y], y=1 - y)
+        with pytest.raises(WrongState, match=r"differ in: the examples at data\.path"):
+            cluster.admin.submit(cluster.spec, sets, key="far")
+        path.unlink()
+        assert cluster.admin.submit(cluster.spec, sets, key="far") == jobs

@@ -14,9 +14,9 @@ from typing import TYPE_CHECKING, TypeVar
 from blake3 import blake3
 from msgspec.structs import replace
 
+from turncoat.bundle.changes import Changes
 from turncoat.bundle.disk import with_storage_of, with_storage_that_fits
 from turncoat.bundle.identity import (
-    changed_source,
     details_of,
     differences,
     experiment_of,
@@ -203,7 +203,7 @@ def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
                 advice = "To go on with the data that the run holds, restore the file or move it away."
                 field = "data.file" if spec.data.file else "data.path"
                 raise SpecError(field, f"has changed: it gives other examples {since} {advice}")
-        if changed := changed_source(spec, base, folder):
+        if changed := Changes(manifest.spec, folder, spec, base).first():
             advice = "Or restore it, or move it away if it is new."
             raise SpecError(changed, f"is read by a plug-in, and has other contents {since} {advice}")
         if model_has_changed(spec, folder):

@@ -1,19 +1,17 @@
 """The code of a stored run's plug-ins, for readers that may not run it."""
 
 import ast
-import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from turncoat.bundle.held import plugin_places
+from turncoat.bundle.reach import has_other_libraries
 from turncoat.spec import Spec
 from turncoat.spec.frozen.index import FOLDER, Frozen, read_index
 from turncoat.spec.own_settings import files_of
 from turncoat.spec.signatures import Sources
-
-PLAIN_LIBRARIES = frozenset({*sys.stdlib_module_names, "numpy", "torch", "turncoat"})
 
 
 class Code:
@@ -40,9 +38,9 @@ class Code:
 
     def may_mention(self, where: str, *words: str) -> bool:
         """Also through any library of which we know nothing."""
-        own = {part for each in self._imported(where) for part in Path(each).with_suffix("").parts}
-        packages = {name for module in self._modules(where) for name in _packages(module)}
-        return bool(packages - own - PLAIN_LIBRARIES) or self.mentions(where, *words)
+        return has_other_libraries(self._modules(where), self._imported(where)) or self.mentions(
+            where, *words
+        )
 
     def defaults(self, where: str, name: str, keys: Collection[str]) -> dict[str, Any]:
         """Those that its class gives these fields. Raises ValueError if they are computed or in doubt."""
@@ -66,12 +64,3 @@ class Code:
         with suppress(KeyError, OSError):  # `verify` tells of a file that is lost
             return self._copies[place].read_bytes()
         return None
-
-
-def _packages(module: bytes) -> Iterator[str]:
-    with suppress(SyntaxError, ValueError, RecursionError):
-        for node in ast.walk(ast.parse(module)):
-            if isinstance(node, ast.Import):
-                yield from (each.name.partition(".")[0] for each in node.names)
-            elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
-                yield node.module.partition(".")[0]

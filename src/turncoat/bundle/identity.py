@@ -7,7 +7,7 @@ the examples with their scales. No place counts, so a folder may move. See journ
 import os
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,22 +17,20 @@ import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.code import Code
-from turncoat.bundle.held import changed_file, contents_held, held_by_table, places_now, plugin_places
-from turncoat.bundle.listings import listed_by, spare_for, stored_in
+from turncoat.bundle.held import contents_held, held_by_table, plugin_places
+from turncoat.bundle.listings import Surroundings, stored_in
 from turncoat.bundle.mended import mended_in
-from turncoat.bundle.survey import survey
 from turncoat.defenses.tables import stage_tables
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, spec_to_dict
 from turncoat.spec.flaws import AFTER_0_6, flaws_of, is_sorted
-from turncoat.spec.frozen.index import FOLDER, digest_of, read_index
+from turncoat.spec.frozen.index import FOLDER, Frozen, read_index
 from turncoat.spec.load import KEYS_OF_0_6, without_later_defaults
 from turncoat.spec.own_settings import (
     NEVER_SORTED,
     keywords_of,
     orders_of,
-    plugin_tables,
     settings_of,
     with_types,
 )
@@ -53,6 +51,8 @@ class Part(NamedTuple):
 
     read_files: frozenset[str] = frozenset()  # imported ones too
     listed_files: frozenset[str] = frozenset()
+    found_files: frozenset[str] = frozenset()  # those that it asks for, and where links lead
+    dates: frozenset[str] = frozenset()  # the order of its files by age
     order: frozenset[str] = frozenset()  # of its keywords, and of the keys inside its settings
 
 
@@ -92,20 +92,30 @@ def parts_of(spec: Spec, bundle: Path) -> dict[str, Part]:
     frozen, held, settings = read_index(bundle / FOLDER), held_by_table(bundle), settings_of(spec)
     orders, parts = _orders(spec, bundle), {}
     for where in sorted(held.keys() | orders.keys()):
-        files, listings = by_name(held.get(where, {})), []
-        if frozen:
-            place = plugin_places(frozen).get(where, "")
-            listed = listed_by(frozen, partial(stored_in, bundle), place, settings.get(where))
-            spare = spare_for(frozen, partial(stored_in, bundle), place, settings.get(where))
-            files = [
-                _digest(
-                    by_name({it: digest for it, digest in held.get(where, {}).items() if it not in spare})
-                )
-            ]
-            listings = [_digest([sorted(found) for each in listed if (found := each.entries(frozen))])]
-        order = [_digest(orders[where])] if orders.get(where) else []
-        parts[where] = Part(frozenset(files), frozenset(listings), frozenset(order))
+        part = Part(frozenset(by_name(held.get(where, {}))))
+        if frozen and (place := plugin_places(frozen).get(where)):
+            part = part_of(frozen, partial(stored_in, bundle), place, settings.get(where))
+        elif frozen:
+            part = Part(_one(sorted(part.read_files)))
+        parts[where] = part._replace(order=_one(orders[where]) if orders.get(where) else frozenset())
     return parts
+
+
+def part_of(frozen: Frozen, stored: Callable[[str], bytes], place: str, settings: object) -> Part:
+    """Of a plug-in in a run's or a submission's frozen folder, but for the order."""
+    around = Surroundings(frozen, stored, place, settings)
+    return Part(
+        read_files=_one(by_name({each: frozen.files.get(each, "") for each in around.used - {place}})),
+        listed_files=_one([sorted(found) for each in around.listed if (found := each.entries(frozen))]),
+        found_files=_one(by_name(around.answers)) if frozen.is_ordered else frozenset(),
+        dates=_one(by_name({each: str(rank) for rank, each in enumerate(around.by_date)}))
+        if frozen.dates
+        else frozenset(),
+    )
+
+
+def _one(value: object) -> frozenset[str]:
+    return frozenset([_digest(value)])
 
 
 def pinned_parts(spec: Spec, bundle: Path, has_ended: bool, caches: Collection[str]) -> dict[str, Part]:
@@ -130,35 +140,6 @@ def by_name(digests: Mapping[str, str]) -> list[str]:
         namesakes[Path(place).name].append(Path(place).parent)
     roots = {name: os.path.commonpath(folders) for name, folders in namesakes.items()}
     return sorted(f"{it.removeprefix(roots[Path(it).name])}:{digests[it]}" for it in digests)
-
-
-def changed_source(spec: Spec, base: Path, bundle: Path) -> str | None:
-    """A file by which the spec in `base` now has another `Part` than the run. Not one that is gone."""
-    plugins = {where: table["file"] for where, table in plugin_tables(spec_to_dict(spec)).items()}
-    return changed_file(bundle, base, None, plugins) or next(_new_files(spec, base, bundle, plugins), None)
-
-
-def _new_files(spec: Spec, base: Path, bundle: Path, plugins: Mapping[str, str]) -> Iterator[str]:
-    if not (then := read_index(bundle / FOLDER)):
-        return
-    now = survey(base, plugins.values(), [it for it in spec.files if (base / Path(it).expanduser()).exists()])
-    for name, places in now.named.items():
-        old, new = (each.folder / Path(name).expanduser() for each in (then, now))
-        known = {os.path.relpath(place, old) for place in then.named.get(name, ())}
-        if os.path.normpath(old) in then.folders:
-            yield from (place for place in places if os.path.relpath(place, new) not in known)
-    for where, place in plugin_places(then).items():
-        held = {(Path(each).name, then.files.get(each)) for each in then.used_by(place)}
-        names, its_place = {name for name, _ in held}, now.plugins[plugins[where]]
-        has_moved = now.shown(its_place) != then.shown(place)
-        for module in now.imported[its_place]:  # an earlier release may have held fewer
-            name = Path(module).name
-            if module != its_place and (has_moved or name in names) and (name, digest_of(module)) not in held:
-                yield module
-        for listed in listed_by(then, partial(stored_in, bundle), place, settings_of(spec)[where]):
-            for folder in places_now(then, listed.folder, base, where, plugins):
-                more = listed._replace(folder=folder).entries(now) - listed.entries(then)
-                yield from (f"{folder}/{name}" for name in sorted(more))
 
 
 def columns_of(manifest: Manifest, bundle: Path) -> list[Column]:

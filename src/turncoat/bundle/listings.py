@@ -1,7 +1,8 @@
-"""What a frozen plug-in may find beyond the files that a check saw it read, as by listing a folder.
+"""What a frozen plug-in learns of its folder besides its files' contents: listings, links and dates.
 
-It is told from the stored code and settings, since no check makes a defense's calls. A folder with modules
-also has specs and logs, so there only files of the kinds that the plug-in seeks count.
+A check sees which folders it lists, but makes no calls of a defense or an attack, and none of later steps. So
+if code that it can reach lists at all, the folders that it names or reads from count too. A folder with
+modules also has specs and logs, so there only files of the kinds that the plug-in seeks count.
 """
 
 import os
@@ -9,13 +10,16 @@ import re
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from fnmatch import fnmatchcase
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
-from turncoat.bundle.mentioned import strings_in, texts_of
+from turncoat.bundle.mentioned import strings_in
+from turncoat.bundle.reach import has_other_libraries, reach_of
 from turncoat.spec.frozen.index import FOLDER, Frozen
 
-LISTS = re.compile(rb"\b([ir]?glob|listdir|scandir|iterdir|walk)\(")
+LISTS = frozenset({"glob", "iglob", "rglob", "listdir", "scandir", "iterdir", "walk", "fwalk"})
+DATES = frozenset({"getmtime", "st_mtime", "st_mtime_ns"})
 PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w|\w[\w.-]*\*")
 
 
@@ -24,10 +28,12 @@ class Listed(NamedTuple):
     patterns: tuple[str, ...] | None = None  # None for all below it
 
     def entries(self, frozen: Frozen) -> set[str]:
-        """By their paths inside the folder."""
+        """By their paths inside the folder. Runs are none, or each would make the next another experiment."""
         start = f"{self.folder}/"
+        runs = tuple(f"{each}/" for each in frozen.runs if each.startswith(start))
         places = {*frozen.others, *(each for each, kind in frozen.folders.items() if kind == "listed")}
-        found = {each.removeprefix(start) for each in places - {*frozen.secrets} if each.startswith(start)}
+        inside = (each for each in places - {*frozen.secrets} if each.startswith(start))
+        found = {each.removeprefix(start) for each in inside if not f"{each}/".startswith(runs)}
         if self.patterns is None:
             return found
         return {
@@ -35,42 +41,75 @@ class Listed(NamedTuple):
         }
 
 
-def listed_by(
-    frozen: Frozen, stored: Callable[[str], bytes], place: str, settings: object
-) -> Iterator[Listed]:
-    """If its code lists at all: the folders that it names, and those from which it reads.
+class Surroundings:
+    """Of the plug-in at `place`. `stored` gives a file by its hash."""
 
-    `stored` gives a file by its hash.
-    """
-    if not any(map(LISTS.search, modules := _modules(frozen, stored, place))):
-        return
-    words, starts = _words(modules, settings), {str(Path(place).parent), frozen.folder}
-    read = frozen.used_by(place).difference(imported := frozen.imported[place])
-    with_modules, with_read = starts.union(map(os.path.dirname, imported)), {*map(os.path.dirname, read)}
-    for folder in (each for each, kind in sorted(frozen.folders.items()) if kind == "listed"):
-        if folder in with_modules:
-            kinds = (f"*{Path(each).suffix}" for each in read if str(Path(each).parent) == folder)
-            yield Listed(folder, tuple(filter(PATTERN.fullmatch, words.union(kinds))))
-        elif folder in with_read or any(
-            words.issuperset(os.path.relpath(folder, it).split("/")) for it in starts
-        ):
-            yield Listed(folder)
+    def __init__(self, frozen: Frozen, stored: Callable[[str], bytes], place: str, settings: object) -> None:
+        self._frozen, self._place, self._imported = frozen, place, frozen.imported.get(place, [])
+        modules = tuple(stored(frozen.files[each]) for each in self._imported if each in frozen.files)
+        self._reach = reach_of(modules, frozenset(strings_in(settings)))
+        self._is_unwatched = frozen.is_ordered and place not in frozen.listed  # as in most submissions
+        self._modules = modules
+        self._words = {part for text in self._reach.texts for part in text.split("/")}
+        self._read = self.used.difference(*frozen.imported.values())  # others may share its process
 
+    def names(self, place: str) -> bool:
+        return not self._words.isdisjoint({Path(place).name, Path(place).stem})
 
-def spare_for(frozen: Frozen, stored: Callable[[str], bytes], place: str, settings: object) -> set[str]:
-    """What a job holds only for others of its submission: its plug-in neither opened nor names these."""
-    unopened = frozen.used_by(place).intersection(frozen.unopened)
-    words = _words(_modules(frozen, stored, place), settings) if unopened else set()
-    return {each for each in unopened if words.isdisjoint({Path(each).name, Path(each).stem})}
+    def leads_to(self, place: str) -> bool:
+        """Whether it imports that, or names each part of the way from its own folder or the spec's."""
+        ways = (
+            os.path.relpath(place, it).split("/") for it in (Path(self._place).parent, self._frozen.folder)
+        )
+        return place in self._imported or any(map(self._words.issuperset, ways))
 
+    @cached_property
+    def used(self) -> set[str]:
+        """Not what a job holds only for others of its submission."""
+        unopened = set(self._frozen.unopened)
+        return {it for it in self._frozen.used_by(self._place) if it not in unopened or self.names(it)}
 
-def _modules(frozen: Frozen, stored: Callable[[str], bytes], place: str) -> list[bytes]:
-    return [stored(frozen.files[each]) for each in frozen.imported.get(place, ()) if each in frozen.files]
+    @cached_property
+    def listed(self) -> list[Listed]:
+        found: list[Listed] = []
+        for each in self._folders():
+            if not any(it.patterns is None and each.folder.startswith(f"{it.folder}/") for it in found):
+                found.append(each)
+        return found
 
+    @property
+    def answers(self) -> dict[str, str]:
+        """The links and unread files that it names, and that a check saw it find."""
+        sought = filter(self.names, {*self._frozen.sought.get(self._place, ())} - {*self._frozen.written})
+        answers = {each: self._frozen.answer(each) or "" for each in sought}
+        return {
+            each: answer
+            for each, answer in answers.items()
+            if answer.startswith("link") or (answer == "file" and each not in self.used)
+        }
 
-def _words(modules: list[bytes], settings: object) -> set[str]:
-    texts = [*strings_in(settings), *(text for module in modules for text in texts_of(module))]
-    return {part for text in texts for part in text.split("/")}
+    @property
+    def by_date(self) -> list[str]:
+        """What it reads or finds, oldest first, if it asks for dates."""
+        if DATES.isdisjoint(self._reach.names):
+            return []
+        listed = (f"{each.folder}/{name}" for each in self.listed for name in each.entries(self._frozen))
+        dates = self._frozen.dates
+        return sorted(dates.keys() & {*self._read, *self.answers, *listed}, key=lambda it: (dates[it], it))
+
+    def _folders(self) -> Iterator[Listed]:
+        frozen, lists = self._frozen, not LISTS.isdisjoint(self._reach.names)
+        starts, seen = {str(Path(self._place).parent), frozen.folder}, frozen.listed.get(self._place, ())
+        with_modules = starts.union(map(os.path.dirname, self.used - self._read))
+        with_read = {*map(os.path.dirname, self._read)}
+        may_list = lists or (self._is_unwatched and has_other_libraries(self._modules, self._imported))
+        for folder in (each for each, kind in sorted(frozen.folders.items()) if kind == "listed"):
+            if folder not in with_modules:
+                if folder in seen or (may_list and (folder in with_read or self.leads_to(folder))):
+                    yield Listed(folder)
+            elif lists:
+                kinds = (f"*{Path(each).suffix}" for each in self._read if str(Path(each).parent) == folder)
+                yield Listed(folder, tuple(filter(PATTERN.fullmatch, self._words.union(kinds))))
 
 
 def stored_in(bundle: Path, digest: str) -> bytes:

@@ -16,8 +16,6 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from turncoat.bundle.identity import by_name
-from turncoat.bundle.listings import listed_by
 from turncoat.bundle.watching import UPLOADED
 from turncoat.defenses.tables import stage_tables
 from turncoat.queue.snapshot import files_of, leave_hubs_out, take_snapshot
@@ -170,30 +168,14 @@ def identity(body: bytes, with_helpers: bool = True) -> str:
             for name in [*submission.files]
             if name.startswith(f"{UPLOADED}/")
         }
-        frozen = _index_in(stored)
+        frozen = index_in(stored)
         places = set[str]().union(*frozen.named.values(), *frozen.imported.values()) - {*frozen.imported}
         hashes = "".join(frozen.files.get(place, "") for place in sorted(places)) if with_helpers else ""
         return blake3(msgspec.json.encode(submission) + hashes.encode()).hexdigest()
     return blake3(body).hexdigest()
 
 
-def files_identity(body: bytes) -> tuple[str, bool]:
-    """The hash of the files and listings that its plug-ins use, and whether a check could add any."""
-    with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
-        submission = msgspec.json.decode(body, type=Submission)
-        frozen, parts = _index_in(submission.files), []
-        for name, place in sorted(frozen.plugins.items()):
-            used = (frozen.used_by(place) - {place}).union(*frozen.named.values())
-            listed = listed_by(
-                frozen, lambda it: submission.files.get(f"{UPLOADED}/{it}", b""), place, submission.specs
-            )
-            listings = [sorted(found) for each in listed if (found := each.entries(frozen))]
-            parts.append([name, by_name({each: frozen.files.get(each, "") for each in used}), listings])
-        return blake3(msgspec.json.encode(parts)).hexdigest(), not frozen.is_checked
-    return "", False
-
-
-def _index_in(files: Mapping[str, bytes]) -> Frozen:
+def index_in(files: Mapping[str, bytes]) -> Frozen:
     """Raises StopIteration if there is none."""
     name = next(name for name in files if name.startswith(f"{UPLOADED}/") and name.endswith(".json"))
     return msgspec.json.decode(files[name], type=Frozen)

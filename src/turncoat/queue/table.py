@@ -89,7 +89,7 @@ class Receipt(Struct, frozen=True):
     count: int
     package: str
     time: float
-    files: str | None = None  # the hash of those that its plug-ins use. None up to release 0.6.0
+    parts: dict[str, str] | None = None  # their hashes (queue/parts.py). None up to release 0.6.0
 
 
 class Sighting(Struct, frozen=True):
@@ -245,7 +245,7 @@ class QueueTable:
         store: Callable[[], None] = lambda: None,
         sent: str = "",
         date: float = 0.0,
-        files: str | None = None,
+        parts: dict[str, str] | None = None,
     ) -> Receipt:
         """Add the jobs, numbered from the next free id, unless the key has a receipt already.
 
@@ -271,7 +271,7 @@ class QueueTable:
                     )
                 kept_from = max(date, jobs[0].submitted)
                 receipt = Receipt(
-                    FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, kept_from, files
+                    FORMAT, int(jobs[0].id), len(jobs), sent or jobs[0].package, kept_from, parts
                 )
                 writes = writes_of({JOBS + job.id: job for job in jobs})
                 writes += [etcd.put(_receipt_key(owner, key), encode(receipt))]

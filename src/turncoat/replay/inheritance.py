@@ -6,7 +6,6 @@ What a running branch must know of this is in its `Origin`, and the rest in its 
 """
 
 import dataclasses
-import os
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -15,7 +14,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from turncoat.bundle.bundle import plugin_files
-from turncoat.bundle.held import changed_file, held_by_table
+from turncoat.bundle.changes import Changes
 from turncoat.bundle.identity import differences
 from turncoat.defenses import RULES, STAGES
 from turncoat.defenses.defense import RootSet, assumed_by
@@ -24,7 +23,6 @@ from turncoat.lab.attacks.encoded import zero_input
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, SpecError, build, choose
 from turncoat.spec.flaws import flaws_of
-from turncoat.spec.frozen.index import FOLDER, HUBS, digest_of, read_index
 from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.spec.memory import fixed_rows, memory_of, next_state
 from turncoat.spec.schema import DataSpec, Origin
@@ -41,11 +39,7 @@ class Inheritance:
     def __init__(self, spec: Spec, base: Path, theirs: Spec, bundle: Path) -> None:
         self._spec, self._theirs, self._bundle = spec.or_encoding(theirs.exchange.encoding), theirs, bundle
         others = {*_other_parts(theirs, bundle, spec, base)}
-        self._changed = {
-            where.partition(".")[0]: changed
-            for where, file in plugin_files(spec).items()
-            if (changed := _changed_source(bundle, base, where, file))
-        }
+        self._changed = Changes(theirs, bundle, spec, base).by_part()
         self.kept = set(PARTS).difference(others, self._changed)
 
     def check(self, run: Path) -> None:
@@ -137,21 +131,6 @@ class Inheritance:
         start = next_state(rows, {name: part for name, part in memory.items() if name.startswith("defense")})
         start[: len(rows)] = rows
         return start
-
-
-def _changed_source(bundle: Path, base: Path, where: str, file: str) -> str | None:
-    """A file that the origin's plug-in of that table imported or read, and that `file` finds otherwise."""
-    frozen = read_index(bundle / FOLDER)
-    if frozen is None:
-        return changed_file(bundle, base, where)
-    folders = {Path(name).parent.name: Path(place).parent for name, place in frozen.plugins.items()}
-    for place, digest in sorted(held_by_table(bundle).get(where, {}).items()):
-        beside = (base / file).parent / os.path.relpath(place, folders[where])  # it may lie in a new folder
-        has_moved = Path(place).is_relative_to(folders[where]) and beside.exists()
-        now = beside if has_moved else os.path.normpath(base.resolve() / frozen.shown(place))
-        if not place.startswith(f"{HUBS}/") and digest_of(now) not in (digest, None):
-            return str(now)
-    return None
 
 
 def _other_parts(theirs: Spec, bundle: Path, spec: Spec, base: Path) -> Iterator[str]:

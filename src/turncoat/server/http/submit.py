@@ -7,6 +7,8 @@ it and queues nothing.
 
 import secrets
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -14,11 +16,12 @@ from aiohttp import web
 
 from turncoat.faults.script import machines_needed
 from turncoat.queue import submission
-from turncoat.queue.access import Grant
+from turncoat.queue.access import Grant, hash_of_text
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.machine.bundle_builder import Checked
 from turncoat.queue.machine.places import Asker
+from turncoat.queue.parts import EXAMPLES, FOUND, Parts
 from turncoat.queue.policy.demand import Demand, demand_of, most_memory, widths_for
 from turncoat.queue.policy.disks import Disks
 from turncoat.queue.policy.widths import Widths, kind_of
@@ -27,6 +30,7 @@ from turncoat.queue.table import Receipt
 from turncoat.server.http.checking import TURNS, asker_of, check
 from turncoat.server.http.context import CALLER, CONTEXT, GRANT, Context
 from turncoat.server.http.wire import answer, off_loop, receive
+from turncoat.spec import PluginError, SpecError
 from turncoat.spec.flaws import EDITION, FLAWS
 from turncoat.spec.frozen.index import ADVICE
 
@@ -55,12 +59,13 @@ def _accept(
 ) -> tuple[Receipt, str]:
     """With a note on the disk that a new sweep needs."""
     name, note = submission.identity(package.read_bytes()), ""
-    receipt = context.table.receipt(owner, key)
-    files, may_lack_some = submission.files_identity(package.read_bytes())
+    receipt, sent = context.table.receipt(owner, key), Parts(package.read_bytes())
+    parts = sent.digests()
     if receipt and receipt.package != name and _may_be_before_0_6(context, receipt):
         name = submission.earlier_identity(package.read_bytes())
     if receipt is None:
         checked = check(context, asker, package)
+        parts |= _far_examples(sent, checked)
         disks = Disks(context.cluster, context.table.healths, context.table.live_jobs())
         widths = Widths(context.table.jobs.values())
         demands = [disks.fit(each, partial(_demand, context, widths, each)) for each in checked]
@@ -100,23 +105,41 @@ def _accept(
             ]
 
         date = latest_time(context.cluster, context.table)
-        receipt = context.table.submit(owner, key, jobs_from, by, store, name, date, files)
+        receipt = context.table.submit(owner, key, jobs_from, by, store, name, date, parts)
     used = f"the key {key!r} was used for another submission, which became job {receipt.first}"
-    if receipt.package != name:
+    if receipt.parts is not None:
+        _refuse_if_other(used, receipt.parts, parts, sent, partial(check, context, asker, package))
+    elif receipt.package != name:
         raise WrongState(used)
-    if receipt.files not in (None, files):
-        if may_lack_some:  # on this advice a client sends all that its own check reads
-            raise BadRequest(
-                f"{used}, unless this one lacks files that its plug-ins read. Add those {ADVICE}"
-            )
-        raise WrongState(f"{used}: its plug-ins had other files")
     return receipt, note
+
+
+def _refuse_if_other(
+    used: str, then: dict[str, str], now: dict[str, str], sent: Parts, checked: Callable[[], list[Checked]]
+) -> None:
+    others = [name for name in now | then if name != EXAMPLES and now.get(name) != then.get(name)]
+    if others and sent.may_lack_files and all(name.startswith(FOUND) for name in others):
+        # On this advice a client sends all that its own check reads.
+        raise BadRequest(f"{used}, unless this one lacks files that its plug-ins read. Add those {ADVICE}")
+    if not others and then.get(EXAMPLES) not in (None, now.get(EXAMPLES)):
+        # Data that is gone has not changed, and nor has what a plug-in never gives twice.
+        with suppress(SpecError, PluginError, BadRequest):
+            today = _far_examples(sent, checked())
+            if today != {EXAMPLES: then[EXAMPLES]} and today == _far_examples(sent, checked()):
+                others = [EXAMPLES]
+    if others:
+        raise WrongState(f"{used}. They differ in: {', '.join(others)}")
+
+
+def _far_examples(sent: Parts, checked: list[Checked]) -> dict[str, str]:
+    hashes = "".join(checked[at].examples for at in sent.with_far_data)
+    return {EXAMPLES: hash_of_text(hashes)} if hashes else {}
 
 
 def _may_be_before_0_6(context: Context, receipt: Receipt) -> bool:
     jobs = (context.table.jobs.get(str(receipt.first + index)) for index in range(receipt.count))
     mended = (flaw.name for job in jobs if job for flaw in FLAWS[: job.edition])
-    return receipt.files is None and "term_sums" not in mended
+    return receipt.parts is None and "term_sums" not in mended
 
 
 def _demand(context: Context, widths: Widths, job: Checked, machines: int | None) -> Demand:
