@@ -17,7 +17,7 @@ from turncoat.bundle.bundle import check_sources
 from turncoat.bundle.changes import Changes
 from turncoat.bundle.identity import differences
 from turncoat.replay.branching import Fork, with_origin
-from turncoat.report.compare import metric_measures
+from turncoat.report.compare import baseline_of, make_grids, metric_measures
 from turncoat.report.runs import read_run
 from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError
@@ -220,7 +220,8 @@ def test_all_else_that_a_plug_in_learns_of_its_folder_counts(tmp_path, found, ch
     assert len(set(places([tmp_path / "1", tmp_path / "2"]))) == 2
 
 
-def test_a_file_that_only_the_spec_names_changes_the_part_that_may_read_it(tmp_path):
+@pytest.mark.parametrize("name", ["1", "new"])
+def test_a_file_that_only_the_spec_names_changes_the_part_that_may_read_it(tmp_path, name):
     [far] = make(tmp_path, {"far/weights/1": "1"})
     (base := tmp_path / "deep/project").mkdir(parents=True)
     defense = "def defend(rows, step, at): return float(open(f'{at}/{step}').read()) * rows.mean(0)"
@@ -232,6 +233,23 @@ def test_a_file_that_only_the_spec_names_changes_the_part_that_may_read_it(tmp_p
         },
     }
     run, _ = simulated(base, "run", 1, **tables)
-    far.write_text("2")
+    far.with_name(name).write_text("2")
     origin = with_origin(small_spec(base, **tables), base, Fork(run, 1), base / "branch").origin
     assert (origin.updates_before, origin.defenses_before) == (1, 0)
+
+
+def test_an_encoding_that_auto_took_is_no_second_difference(tmp_path):
+    own = {"worker": {"file": write(tmp_path, "w", "def send(gradient, slots): return gradient")}}
+    named = {"optimizer": {"rate": 0.1}, "exchange": {"encoding": "float32"}}
+    runs = [simulated(tmp_path, str(at), 1, **TINY, **it)[0] for at, it in enumerate(({}, own, named))]
+    for other, is_paired in ((runs[1], True), (runs[2], False)):
+        grids = make_grids([read_run(runs[0]), read_run(other)], places([runs[0], other]))
+        assert (baseline_of(grids[1], grids) is grids[0]) == is_paired
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check makes a defense's calls")
+def test_a_folder_counts_whose_name_a_step_computes(tmp_path):
+    make(tmp_path, {"ok/1": ""})
+    finished(tmp_path, source := IN_A_STEP.format("len(os.listdir('OK'.lower()))"), "1")
+    make(tmp_path, {"ok/2": ""})
+    assert "is read by a plug-in" in str(outcome(tmp_path, source, "1"))

@@ -6,7 +6,7 @@ A file that is gone has not changed: the run has its own copy.
 import os
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 
 from turncoat.bundle.code import Code
@@ -44,7 +44,7 @@ class Changes:
         """Each with the table of a plug-in on which it may bear."""
         then = self._then
         absent = dict.fromkeys(filter(then.is_beside, then.absent), "") if then else {}
-        for holder, held in [*held_by_table(self._bundle).items(), ("", absent)]:
+        for holder, held in chain(held_by_table(self._bundle).items(), [("", absent)]):
             for place in sorted(each for each in held if not each.startswith(f"{HUBS}/")):
                 for where, now in self._whereabouts(place, holder):
                     if digest_of(as_loaded(now)) not in (held[place], None):
@@ -136,9 +136,9 @@ class Changes:
         return [str(beside)] if is_its_own else [str(beside), by_spec]
 
 
-def _newly_named(then: Frozen, today: Frozen) -> Iterator[str]:
+def _newly_named(then: Frozen, today: Frozen) -> Iterator[tuple[str, str]]:
+    """Each new file in a folder that `files` names: where it would have lain, and where it lies."""
     for name in filter(then.named.__contains__, today.named):
-        old, new = (each.folder / Path(name).expanduser() for each in (then, today))
-        known = {os.path.relpath(place, old) for place in then.named[name]}
-        if os.path.normpath(old) in then.folders:
-            yield from (place for place in today.named[name] if os.path.relpath(place, new) not in known)
+        old, new = (os.path.normpath(each.folder / Path(name).expanduser()) for each in (then, today))
+        places = {old + file.removeprefix(new): file for file in today.named[name] if old in then.folders}
+        yield from ((place, places[place]) for place in sorted(places.keys() - then.named[name]))

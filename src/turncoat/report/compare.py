@@ -8,6 +8,7 @@ cell in which only some runs have a figure. A cell with a diverged or wrecked mo
 """
 
 import math
+import re
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -280,6 +281,15 @@ class Grid:
     def _runs(self) -> list[StoredRun]:
         return [run for group in self.groups.values() for run in group.runs]
 
+    @cached_property
+    def chose_encoding(self) -> bool:
+        """Whether "auto" did, which leaves a remark if it takes float32."""
+        return all(
+            not each.names_encoding
+            and (each.spec.exchange.encoding == "int8" or "exchange.encoding" in each.conventions)
+            for each in (run.manifest for run in self._runs)
+        )
+
     def measured(self) -> list[Measure]:
         """Those to lay out. The headline always, so that there is a table to say which runs are missing."""
         drawn = {None, *(each for run in self._runs for each in drawn_columns(run.columns))}
@@ -365,6 +375,11 @@ def make_grids(runs: Sequence[StoredRun], places: Sequence[Place], to_read: bool
 
 
 def baseline_of(grid: Grid, grids: Sequence[Grid]) -> Grid | None:
-    """The first grid before this one that differs from it in a single key."""
-    earlier = grids[: grids.index(grid)]
-    return next((other for other in earlier if len(set(other.variant) - set(grid.variant)) == 1), None)
+    """The first grid before this one that differs from it in a single key of those that were written."""
+
+    def keys(other: Grid) -> set[str]:
+        found = {re.sub(r"\.file$", ".name", key) for key, _ in set(other.variant) - set(grid.variant)}
+        is_chosen = len(found) > 1 and grid.chose_encoding and other.chose_encoding
+        return found - {"exchange.encoding"} if is_chosen else found
+
+    return next((other for other in grids[: grids.index(grid)] if len(keys(other)) == 1), None)
