@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec
-from tests.plugins.files import write
+from tests.plugins.files import SOURCES, write
 from tests.plugins.test_frozen_folder import IN_A_STEP
 from tests.service.test_authors_task import OF_MACHINE, check
 from tests.test_known_issues import holds, known
@@ -72,3 +72,20 @@ def test_a_nodes_check_changes_no_temporary_file_of_others(tmp_path, flag):
     builder = BundleBuilder(lambda folder, _: for_a_job(disk.with_name("cluster.toml"), disk, folder))
     assert builder.check(project / "package", disk / "job")
     holds(flag.read_text() == "precious")
+
+
+@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
+def test_a_nodes_check_lets_a_load_unpack_and_copy_with_modes_and_dates(tmp_path, flag):
+    (project := tmp_path / "project").mkdir(), (disk := tmp_path / "lab/disk").mkdir(parents=True)
+    lines = f"""
+import os, shutil
+for folder in ("raw", "{flag}"):
+    os.makedirs(f"{{folder}}/d", exist_ok=True)
+    assert not os.system(f"cd {{folder}} && touch -d @7 d/k && chmod 751 d/k && tar cf t d && tar xpf t")
+    found = os.stat(shutil.copy2(f"{{folder}}/d/k", f"{{folder}}/copy"))
+    assert (found.st_mode & 0o777, found.st_mtime) == (0o751, 7)
+"""
+    spec = small_spec(project, data={"file": write(project, "e", SOURCES["data"], lines)})
+    (project / "package").write_bytes(pack([spec], project))
+    builder = BundleBuilder(lambda folder, _: for_a_job(disk.with_name("cluster.toml"), disk, folder))
+    assert builder.check(project / "package", disk / "job") and not flag.exists()

@@ -16,6 +16,7 @@ from turncoat.faults.strikes import Strikes
 from turncoat.system import sandbox
 from turncoat.system.family import is_paused
 from turncoat.system.labels import with_library
+from turncoat.system.processes import PROCESSES_FILE, read_processes
 from turncoat.system.sandbox import landlock_version
 
 NODE = """
@@ -134,6 +135,11 @@ def test_a_job_changes_nothing_of_its_node_or_of_another_job(way, who):
 def test_a_node_knows_what_its_kernel_lacks(monkeypatch, version, words):
     monkeypatch.setattr(sandbox, "landlock_version", lambda: version)
     assert words in sandbox.what_is_missing() and bool(words) == bool(sandbox.what_is_missing())
+
+
+def test_a_node_outlives_what_a_job_puts_in_the_place_of_its_hosts_files(tmp_path):
+    (tmp_path / STRIKES_FILE / "k").mkdir(parents=True), (tmp_path / PROCESSES_FILE).mkdir()
+    assert Strikes(tmp_path).read_new() == read_processes(tmp_path) == []
 
 
 def test_a_node_strikes_nothing_beyond_a_job_whatever_its_log_says(tmp_path):

@@ -40,12 +40,11 @@ class Strikes:
     def read_new(self) -> list[Strike]:
         try:
             size = (self._folder / STRIKES_FILE).stat().st_size
-        except FileNotFoundError:
-            return []
-        if size == self._size or (self._folder / STRIKES_FILE).is_dir():
+            logged = read_strikes(self._folder) if size != self._size else []
+        except OSError:
             return []
         self._size = size
-        recent = (strike for strike in read_strikes(self._folder) if strike.time >= self._since)
+        recent = (strike for strike in logged if strike.time >= self._since)
         recent = (strike for strike in recent if not (self._jobs_host and _is_shared(strike)))
         new = [strike for strike in recent if (strike.index, strike.step) not in self._known]
         for strike in new:

@@ -1,6 +1,6 @@
 /* The calls that name a file, and how the one that waits for its answer is read and answered. */
 
-enum { READ = 'r', LOOK = 'l', LIST = 'd', FOLDER = 'f', FOLLOW = 'h', AMEND = 'a', WRITE = 'w', OPEN, STAT, STATX, ACCESS, TEXT };
+enum { READ = 'r', LOOK = 'l', LIST = 'd', FOLDER = 'f', FOLLOW = 'h', AMEND = 'a', WRITE = 'w', OPEN, STAT, STATX, ACCESS, ATTRIBUTES, TEXT };
 /* These change what they name. Landlock governs all but the last two: a mode, and an owner, date or attribute. */
 enum { MAKE = 128, REMOVE, MOVE, LINK, SYMLINK, CUT, MODE, LABEL };
 enum { NONE = -1, GO_ON = 1, ANSWERED = 2 }; /* any other answer is the call's result: 0, or minus an errno */
@@ -25,6 +25,8 @@ static const Call CALLS[] = {
     {SYS_faccessat, ACCESS, {0, 1}},
     {SYS_faccessat2, ACCESS, {0, 1}},
     {SYS_readlinkat, TEXT, {0, 1}},
+    {SYS_listxattr, ATTRIBUTES, {NONE, 0}},
+    {SYS_llistxattr, ATTRIBUTES, {NONE, 0}},
     {SYS_execve, READ, {NONE, 0}},
     {SYS_getdents64, LIST, {0, NONE}},
     {SYS_mkdirat, MAKE, {0, 1}},

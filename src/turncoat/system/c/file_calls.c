@@ -153,6 +153,7 @@ static int answer_asked(void) {
     Path path, kept;
     char root[PATH_MAX + 3] = "";
     if (!get_path(call, call->name, path)) return *shadow && kind >= MODE ? -EPERM : GO_ON;
+    if (kind == ATTRIBUTES) return is_in_shadow(path, kept, &(struct stat){0}) ? 0 : GO_ON; /* as for `shutil.copy2` */
     int notes = kind < MODE ? open_notes(root) : -1;
     const char *of_fork = root + strlen(root) + 1, *sorter = of_fork + strlen(of_fork) + 1;
     if (kind == TEXT) return notes < 0 || (close(notes), !*sorter) ? GO_ON : answer_link(call, path, root);

@@ -28,8 +28,8 @@ def write_processes(folder: Path, entries: Iterable[ProcessEntry]) -> None:
 
 
 def read_processes(folder: Path) -> list[ProcessEntry]:
-    """The entries of a folder's processes.json: none if it is missing, or a power loss emptied it."""
+    """The entries of a folder's processes.json: none if it cannot be read, or a power loss emptied it."""
     try:
         return msgspec.json.decode((folder / PROCESSES_FILE).read_bytes(), type=list[ProcessEntry])
-    except (FileNotFoundError, msgspec.DecodeError):
+    except (OSError, msgspec.DecodeError):
         return []
