@@ -6,5 +6,4 @@
 - **Cause:** That client sends 0.0 whether or not it was written, and the node took it for a default.
 - **Fix:** A new submission of that kind is refused if the plug-in takes `momentum`. A job that already waits runs as it was submitted.
 - **Test:** `test_a_submitted_momentum_of_zero_is_told_from_an_earlier_clients_default` in tests/spec/test_keys.py.
-- **Left as it is:** What such a client got wrong in a sweep or a linked folder reaches the node as a sound submission. The changelog
-  says to upgrade it.
+- **Replaced:** What such a client got wrong in a sweep or a linked folder still passed. [All earlier clients are now refused](old-clients-job-takes-oldest-file.md).

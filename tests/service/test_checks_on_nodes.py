@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import SOURCES, write
@@ -16,7 +15,6 @@ from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.submission import CHECKED_FILE, pack
 from turncoat.spec import SpecError
-from turncoat.spec.frozen.index import encode_index
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.system.sandbox import landlock_version
 
@@ -53,12 +51,10 @@ def test_bytes_that_do_not_fit_their_hash_are_the_submissions_fault(tmp_path):
         check(tmp_path)
 
 
-def test_a_plug_in_that_asks_for_dates_is_refused_from_a_client_that_sends_none(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        "turncoat.queue.submission.encode_index", lambda it: encode_index(replace(it, dates={}))
-    )
-    defense = write(tmp_path, "d", IN_A_STEP.format("os.path.getmtime(__file__)"))
-    (tmp_path / "package").write_bytes(pack([small_spec(tmp_path, defense={"file": defense})], tmp_path))
+def test_a_client_of_an_earlier_release_is_refused(tmp_path):
+    submission = json.loads(pack([small_spec(tmp_path)], tmp_path))
+    del submission["trials"]
+    (tmp_path / "package").write_text(json.dumps(submission))
     with pytest.raises(SpecError, match="Upgrade Turncoat where you submit"):
         check(tmp_path)
 

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
+import numpy as np
 import pytest
 
 from tests.command import COMMAND
@@ -295,3 +296,11 @@ def test_a_planned_job_that_has_been_deleted_is_no_longer_called_running(tmp_pat
     )
     client.write_planned("1", tmp_path)
     assert [run.state for run in read_planned(tmp_path / "planned.json")] == ["deleted", "failed"]
+
+
+def test_a_key_may_be_a_number_and_machines_numpys():
+    client = Client("127.0.0.1:1", "token")
+    client._connection = Mock()
+    Experiment(workers=8, steps=1).submit(client, key=0, machines=np.int64(2))
+    _, path, _, body, _ = client._connection.ask.call_args.args
+    assert (path, json.loads(body)["machines"]) == ("/api/submissions/0", 2)

@@ -122,8 +122,9 @@ def test_a_submitted_momentum_of_zero_is_told_from_an_earlier_clients_default(ba
 
     tables["optimizer"]["momentum"] = 0.0
     assert _spec_within(tables, base / "files").optimizer.settings == {}  # as in a job that waited
+    del package["trials"]
     (base / "package").write_bytes(msgspec.json.encode(package))
-    with pytest.raises(SpecError, match=r"optimizer\.momentum: .* Upgrade"):
+    with pytest.raises(SpecError, match="Upgrade Turncoat where you submit"):
         BundleBuilder().check(base / "package", base / "again")
 
 

@@ -104,7 +104,7 @@ class Client:
         self, specs: Sequence[Spec], base: Path = Path(), key: str | None = None, machines: int | None = None
     ) -> list[str]:
         """Queue several specs, whose files lie relative to `base`, as one submission."""
-        path = f"/api/submissions/{quote(key or secrets.token_hex(16), safe='')}"
+        path = f"/api/submissions/{quote(secrets.token_hex(16) if key in (None, '') else str(key), safe='')}"
         package, trials, seen = pack(specs, base, machines), list[Trial](), None
         if any(map(may_differ, specs)):
             # It may crash, as for want of memory that the nodes have. Their check decides.

@@ -18,7 +18,6 @@ from turncoat.spec.frozen.index import HUBS, Frozen, in_hubs_cache
 
 TRIED = ("data", "model", "loss")  # the tables whose outcome a node compares with the author's
 OF_A_COMPUTER = re.compile(r"USER|LOGNAME|HOST|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|KEY|TOKEN|SECRET|PASSW")
-ASKS_FOR_DATES = re.compile(rb"getmtime|st_mtime")
 
 
 def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Frozen | None:
@@ -68,10 +67,6 @@ def check_snapshot(stored: Mapping[str, bytes]) -> None:
     for name in (name for name, digest in frozen.variables.items() if digest != _hash_of(name)):
         said = f"this cluster and your computer differ in the variable {name}, which a plug-in reads."
         raise SpecError("", f"{said} Pass it as a setting, or unset it where you submit.")
-    for place, digest in frozen.files.items():
-        if not frozen.dates and place.endswith(".py") and ASKS_FOR_DATES.search(stored[digest]):
-            said = f"{place} asks for the dates of files, which a client of 0.6.0 does not send."
-            raise SpecError("files", f"{said} Upgrade Turncoat where you submit.")
 
 
 def _hash_of(variable: str) -> str:

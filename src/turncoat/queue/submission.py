@@ -5,6 +5,7 @@ absolute path is read from the keepers' own disks. A packed file is named by its
 submission, so no name that a user chose can lead out of the folder that it is unpacked into.
 """
 
+import operator
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
@@ -32,6 +33,7 @@ MAX_JOBS = 1000
 MAX_FILES = 1000
 MAX_NAME_BYTES = 255
 MAX_PATH_PARTS = 16
+FILLED_IN = {"name", "seed", "model", "data", "optimizer", "audit", "exchange", "storage", "attack", "fault"}
 CHECKED_FILE = "checked.json"  # the one file that a node adds: the hash of each spec's examples
 
 
@@ -52,6 +54,12 @@ class Submission(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         msgspec.UNSET
     )  # empty ones
     trials: Annotated[list[Trial], Meta(max_length=MAX_JOBS)] | msgspec.UnsetType = msgspec.UNSET
+
+    def check_its_client(self) -> None:
+        """Turncoat's client fills in every table. Up to 0.6.0 it sent no `trials`, and misread some specs."""
+        if self.trials is msgspec.UNSET and self.specs[0].keys() >= FILLED_IN:
+            advice = 'Upgrade Turncoat where you submit. A program of your own adds "trials": [].'
+            raise SpecError("submission", f"is from a client of 0.6.0 or before. {advice}")
 
     def trial_of(self, at: int) -> Trial | None:
         return next((trial for trial in self.trials or () if at in trial.specs), None)
@@ -106,9 +114,9 @@ def pack(
             format=FORMAT,
             specs=tables,
             files=contents,
-            machines=msgspec.UNSET if machines is None else machines,
+            machines=msgspec.UNSET if machines is None else operator.index(machines),
             folders=[name for name in found if name not in contents] or msgspec.UNSET,
-            trials=list(trials) or msgspec.UNSET,
+            trials=list(trials),
         )
     )
 
@@ -161,7 +169,7 @@ def identity(body: bytes, with_helpers: bool = True) -> str:
     """Its hash, without what merely lay beside its plug-ins or was found by a check."""
     with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError, StopIteration):
         submission = msgspec.json.decode(body, type=Submission)
-        if submission.trials:
+        if submission.trials is not msgspec.UNSET:
             body = msgspec.json.encode(submission := replace(submission, trials=msgspec.UNSET))
         stored = {
             name: submission.files.pop(name)

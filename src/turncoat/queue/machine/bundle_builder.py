@@ -38,7 +38,6 @@ from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
-from turncoat.spec.signatures import settings_in
 from turncoat.spec.task import task_of
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.data.sources import fetch_examples
@@ -68,6 +67,7 @@ class BundleBuilder:
     def check(self, package: Path, base: Path, asker: Asker = NOBODY) -> list[Checked]:
         """Unpack a submission into `base` and check each of its specs. Raises SpecError."""
         submission = unpack(package, base)
+        submission.check_its_client()
         at_top = {name.split("/")[0] for name in (*submission.files, *(submission.folders or ()))}
         if len(submission.files) > MAX_FILES or at_top & {CHECKED_FILE, SUBMITTED_FILE}:
             raise SpecError(
@@ -79,8 +79,7 @@ class BundleBuilder:
         )
         specs = [_spec_within(tables, base) for tables in submission.specs]
         plugins = [any(key == "file" for _, key in file_settings(spec_to_dict(spec))) for spec in specs]
-        for spec, tables in zip(specs, submission.specs, strict=True):
-            _check_momentum(spec, tables, base)
+        for spec in specs:
             fetch_examples(spec.data)
         sandbox, trials = self._sandbox(base, EDITION), submission.trials or []
         costs = self._call(asker, any(plugins), sandbox, check_all, specs, base, trials)
@@ -253,18 +252,11 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
 
 
 def _without_filled_in_momentum(tables: dict[str, Any]) -> dict[str, Any]:
-    """Clients up to 0.4.0 send every default, also a momentum of 0.0 that was never meant for a plug-in."""
+    """A job that has waited since 0.4.0 has every default, also a momentum never meant for a plug-in."""
     match tables.get("optimizer"):
         case {"momentum": float(0.0), **rest} if {"file", "name", "warmup", "worker_momentum"} <= rest.keys():
             return tables | {"optimizer": rest}
     return tables
-
-
-def _check_momentum(spec: Spec, tables: dict[str, Any], base: Path) -> None:
-    file = spec.optimizer.file if _without_filled_in_momentum(tables) != tables else None
-    if file and "momentum" in settings_in(base / file, "update", base):
-        reason = "is 0 from a client of 0.4.0, also if it was left out, and the plug-in takes it"
-        raise SpecError("optimizer.momentum", f"{reason}. Upgrade Turncoat where you submit.")
 
 
 def _spec_within(tables: dict[str, Any], base: Path) -> Spec:
