@@ -20,7 +20,6 @@ from pathlib import Path
 
 from turncoat.device.server import NO_ROOM, DeviceServer
 from turncoat.spec.errors import PluginError, SpecError, as_reason
-from turncoat.system.family import is_paused
 from turncoat.system.gpus import gpu_names
 from turncoat.system.processes import fork, raise_open_files_limit
 from turncoat.system.processes.programs import PAUSE_S, take_handed
@@ -109,7 +108,7 @@ class Supervisor:
         has_ended, status = os.waitpid(child.pid, os.WNOHANG)
         if not has_ended:
             child.vigil.look(child.pid)
-            child.paused_s = child.paused_s + passed_s if is_paused(child.pid) else 0.0
+            child.paused_s = child.paused_s + passed_s if _is_stopped(child.pid) else 0.0
             if child.paused_s > PAUSE_S or child.vigil.verdict:
                 os.kill(child.pid, signal.SIGKILL)
             return
@@ -130,6 +129,12 @@ class Supervisor:
             pids = [b"%d" % child.pid for _, child in sorted(self._children.items(), reverse=True)]
             with contextlib.suppress(OSError):
                 os.write(self._setup.listener, b" ".join([PIDS, *pids]))
+
+
+def _is_stopped(child: int) -> bool:
+    """It opens no file. A thread of the parent may answer such calls, and goes first when that is killed."""
+    found = os.waitid(os.P_PID, child, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    return found is not None and found.si_code == os.CLD_STOPPED
 
 
 if __name__ == "__main__":
