@@ -43,7 +43,7 @@ from turncoat.results.events import Event
 from turncoat.spec.flaws import EDITION
 from turncoat.system.disk import require_working
 from turncoat.system.family import await_death, family, is_paused
-from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync, write_atomically
+from turncoat.system.files import PARTIAL_SUFFIX, make_folder, remove_folder, sync, write_atomically
 from turncoat.system.processes import ProcessEntry, Role, read_processes
 from turncoat.system.processes.programs import module_command
 from turncoat.system.room import memory_kills
@@ -180,7 +180,12 @@ class Machine:
             host.child.join()
             with self._lock:
                 self._hosts.pop(run_id, None)
-        shutil.rmtree(self.host_folder(run_id), ignore_errors=True)
+        folder = self.host_folder(run_id)
+        with suppress(OSError):  # the bundle goes last, as it shows that the folder is a job's
+            for path in [path for path in folder.iterdir() if path.stem != "bundle"]:
+                shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
+            remove_folder(folder / "bundle")
+        shutil.rmtree(folder, ignore_errors=True)
 
     def host_state(self, run_id: str) -> HostState:
         host = self._hosts.get(run_id)
