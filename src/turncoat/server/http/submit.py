@@ -143,7 +143,9 @@ def _may_be_before_0_6(context: Context, receipt: Receipt) -> bool:
 
 
 def _demand(context: Context, widths: Widths, job: Checked, machines: int | None) -> Demand:
-    demand_on = partial(demand_of, job.spec, job.size, job.gradient_s, context.cluster)
+    demand_on = partial(
+        demand_of, job.spec, job.size, job.gradient_s, context.cluster, activation_bytes=job.activation_bytes
+    )
     kind, allowed = kind_of(job.spec, job.size), widths_for(job.spec, context.cluster)
     fewest = machines_needed(job.spec)
     return demand_on(machines or max(fewest, widths.choose(kind, demand_on(None).width, allowed)))
