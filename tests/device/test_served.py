@@ -176,6 +176,18 @@ def test_a_plugins_scores_share_a_supervisor_and_no_device_process(tmp_path, mon
     assert [len(set(column)) for column in np.loadtxt(seen).T] == [1, 3]
 
 
+def test_a_machine_without_the_device_scores_a_plugin_by_itself(tmp_path, monkeypatch):
+    (tmp_path / "failing.py").write_text(FAILING)
+    monkeypatch.setenv("ORDER", str(tmp_path / "order"))
+
+    def work():
+        task, _ = served_task(tmp_path / "task", "cpu-process", model={"file": tmp_path / "failing.py"})
+        task.device.why_not_here = "it has none"
+        assert np.isfinite(task.evaluate(task.initial_model)).all()
+
+    in_fork(work)
+
+
 @needs_gpu
 def test_cuda_refuses_an_operation_without_a_repeatable_kernel_by_name(tmp_path):
     (tmp_path / "pooling.py").write_text(

@@ -292,8 +292,13 @@ class Task:
         return self._apart(overflows, bool) if self._description.model.file else overflows()
 
     def _apart(self, score: Callable[[], T], kind: Any) -> T:
-        with self.device.for_one_score() if self.device else nullcontext():
+        with self._scoring_device.for_one_score() if self._scoring_device else nullcontext():
             return in_fork(score, kind)
+
+    @property
+    def _scoring_device(self) -> Served | None:
+        is_used = self.device and not (self._description.scores_here or self.device.why_not_here)
+        return self.device if is_used else None
 
     def probe(self) -> bytes:
         """A hash of this process's arithmetic: one gradient in full precision, and two inputs in a row."""
@@ -343,8 +348,8 @@ class Task:
     def _evaluating(self, model: Floats) -> Iterator[None]:
         self._network.bind(model)
         seed = self._seed("evaluation", 0, 0)
-        if self.device and not (self._description.scores_here or self.device.why_not_here):
-            self._network.elsewhere = self.device.forward(model, seed)  # a score may differ by rounding
+        if device := self._scoring_device:
+            self._network.elsewhere = device.forward(model, seed)  # a score may differ by rounding
         with seeded(seed), self._calling(), plugin_errors(), self._network.evaluating():
             yield
 
