@@ -17,6 +17,7 @@ from tests.service.lasting import lasting_cluster
 from turncoat.bundle.bundle import check_spec
 from turncoat.bundle.held import plugin_places
 from turncoat.client.client import Client
+from turncoat.launch.local import run
 from turncoat.results.files import read_summary
 from turncoat.simulate.command import simulate
 from turncoat.spec.frozen.index import read_index
@@ -108,6 +109,13 @@ def test_a_simulation_and_its_replay_on_another_disk_get_a_scripts_answers(tmp_p
     assert contents(project.parent) == before
     shutil.rmtree(project.parent), monkeypatch.setenv("TMPDIR", str(flag.parent))
     assert turncoat.Run(tmp_path / "run").verify([2]) and not project.parent.exists()
+
+
+@pytest.mark.cluster
+def test_a_run_gets_them(tmp_path, monkeypatch):
+    spec = crowded(project := tmp_path / "author/project", monkeypatch)
+    summary = run(spec, project, tmp_path / "run", machines=1)
+    assert summary.state == "finished", summary.reason
 
 
 @pytest.mark.cluster
