@@ -75,6 +75,19 @@ class attack(LabelFlip):
     assert mine.read_text() == "precious"
 
 
+def test_poison_writes_to_a_log_that_the_first_lines_have_made(tmp_path):
+    (logs := tmp_path / "logs").mkdir()
+    source = f"""
+LOG = open(f"{logs}/{{os.getpid()}}", "w")
+class attack(Attack):
+    def poison(self, x, y, classes):
+        return print("flipped", file=LOG, flush=True) or (x, classes - 1 - y)
+"""
+    attack = {"file": write(tmp_path, "a", source, "import os"), "count": 1}
+    finished(tmp_path, IN_A_STEP.format(1), attack=[attack])
+    assert any(log.read_text() for log in logs.iterdir())
+
+
 def test_a_listed_file_is_frozen_even_in_a_folder_that_can_be_read(tmp_path, flag):
     flag.write_text("1")
     source = IN_A_STEP.format(f"open('{flag}').read() + os.popen('cat {flag}').read()")

@@ -240,9 +240,24 @@ static int needs_of_opening(int flags) {
     return FOLLOWS | NEEDS_FILE | (flags & O_TRUNC ? 0 : NEEDS_CONTENTS);
 }
 
-/* If later calls write for good, they need the logs that the first lines have opened, and their new folders. */
+/* Whether nothing lies there that is older than the shadow. */
+static bool is_new(const char *path) {
+    struct statx found, began;
+    if (statx(AT_FDCWD, path, 0, STATX_BTIME, &found)) return errno == ENOENT;
+    if (statx(AT_FDCWD, shadow, 0, STATX_BTIME, &began) || !(found.stx_mask & began.stx_mask & STATX_BTIME)) return false;
+    long long later_s = found.stx_btime.tv_sec - began.stx_btime.tv_sec;
+    return later_s ? later_s > 0 : found.stx_btime.tv_nsec >= began.stx_btime.tv_nsec;
+}
+
+/* If later calls write for good, they need what the first lines have made or opened. */
+static bool destroys_nothing(const Call *call, const char *path, int flags) {
+    Path old;
+    if (call->kind == OPEN && (flags & (O_APPEND | O_TRUNC)) == O_APPEND) return true;
+    return is_new(path) && (call->kind != MOVE || (get_path(call, call->old, old) && is_new(old)));
+}
+
 static bool is_diverted(const Call *call, const char *path, int flags) {
-    owns_all = is_for_first_lines && ((call->kind == OPEN && flags & O_APPEND) || (call->kind == MAKE && access(path, F_OK)));
+    owns_all = is_for_first_lines && destroys_nothing(call, path, flags);
     if (is_among("/", diverted)) return true;
     Path folder;
     if (!join(folder, *resolved(path) ? resolved(path) : landing(path), "", "") || is_among(folder, barred)) return false;
