@@ -1,5 +1,6 @@
 """A job has its files and its data as they were when it was submitted, or it fails and says so."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,6 +11,7 @@ from tests.service.lasting import lasting_cluster
 from tests.spec.test_flaws import prepared_from_package
 from turncoat.bundle.held import contents_held
 from turncoat.bundle.identity import parts_of
+from turncoat.bundle.watching import UPLOADED
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.errors import BadRequest, WrongState
 from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
@@ -18,6 +20,7 @@ from turncoat.queue.submission import add_examples, pack
 from turncoat.results.files import read_summary
 from turncoat.spec import SpecError
 from turncoat.spec.flaws import EDITION
+from turncoat.spec.frozen.index import Frozen, encode_index
 
 LOAD = """
 def load():
@@ -134,6 +137,13 @@ def test_a_key_knows_a_spec_that_was_only_rewritten(tmp_path):
     named, in_order = "def defend(rows, a, b): ...", "def defend(rows, **steps): return [*steps]"
     assert sent(named, a=1, b=2) == sent(named, b=2, a=1) != sent(named, a=True, b=2)
     assert sent(in_order, a=1, b=2) != sent(in_order, b=2, a=1)
+
+
+def test_a_frozen_folder_with_places_that_are_none_is_refused():
+    name, index = encode_index(Frozen(folder="/", named={"k": ["/a/k", "b/k"]}))
+    body = msgspec.json.encode({"format": 1, "specs": [{}], "files": {f"{UPLOADED}/{name}": index}})
+    with pytest.raises(SpecError, match="cannot be read"):
+        Parts(body).digests()
 
 
 @pytest.mark.cluster

@@ -15,6 +15,7 @@ from blake3 import blake3
 from turncoat.bundle.identity import by_name, part_of
 from turncoat.bundle.watching import UPLOADED
 from turncoat.queue.submission import Submission, index_in
+from turncoat.spec import SpecError
 from turncoat.spec.frozen.index import Frozen
 from turncoat.spec.own_settings import FUNCTIONS
 from turncoat.spec.signatures import IN_ORDER, Sources
@@ -44,6 +45,12 @@ class Parts:
 
     def digests(self) -> dict[str, str]:
         """By each part's name."""
+        try:
+            return self._digests()
+        except (ValueError, RecursionError) as error:  # as for places that are no absolute paths
+            raise SpecError("submission", f"cannot be read: {error}.") from error
+
+    def _digests(self) -> dict[str, str]:
         submission, frozen = self._submission, self._frozen
         parts, plugins = defaultdict[str, list[Any]](list), defaultdict[str, set[str]](set)
         for at, spec in enumerate(submission.specs):
