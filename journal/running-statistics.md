@@ -27,7 +27,7 @@ each copy of an input holds them as float32, five times an 8-bit input for one s
 A layer moves by the mean of the changes of those who passed it. Up to 0.6.0 it was the median, which loses whatever under half of the batches hold: a rare feature's variance, or a whole layer.
 
 A poisoned shard and an odd honest client look alike, so no one rule is both PyTorch's and robust. The rule therefore knows how many attackers the spec has, though not who they are.
-No defense learns that, and BatchNorm's gradient does not read these statistics. Each input without a report accounts for one attacker, and the rest are *suspects*. With none, the mean is plain. Otherwise:
+No defense learns that, and BatchNorm's gradient does not read these statistics. Each input without a report accounts for one attacker, and the rest are *suspects*. With none, or while no attack changes examples, the mean is plain. Otherwise:
 
 | Rule | Why |
 | --- | --- |

@@ -49,9 +49,7 @@ def test_a_crops_border_is_black_however_the_pictures_were_centred(tmp_path, nor
     assert np.allclose(examples.handling.black, examples.train_x[0, :, 0, 0])
 
 
-@pytest.mark.parametrize(
-    ("channels", "factor"), [(3, 1), (3, 1.0), (1, 1), (1, 1 / 255), (1, 1.0), (1, 16.0)]
-)
+@pytest.mark.parametrize(("channels", "factor"), [(3, 1), (3, 1.0), (1, 1), (1, 1 / 255)])
 def test_pictures_with_dark_bars_are_standardised_by_colour(tmp_path, channels, factor):
     x, y = pictures(20, channels, 24, 32)
     x[:, :, :6] %= 3
@@ -127,3 +125,19 @@ def test_cifars_archive_is_found_below_the_folder(tmp_path):
                 member.size = len(records)
                 archive.addfile(member, io.BytesIO(records))
     assert all(np.array_equal(load(tmp_path, name).test_x, x) for name in ("cifar-10", "cifar-100"))
+
+
+@pytest.mark.parametrize(
+    ("dark", "is_picture"), [([0, 1, 2, 21, 22, 23], True), ([22, 23], False), ([0, 23], False)]
+)
+def test_grey_floats_are_pictures_only_between_two_bars(tmp_path, dark, is_picture):
+    x, y = pictures(20, 24, 32)
+    x[:, dark] %= 3
+    axes = None if is_picture else (0, 2)
+    expected = (x - x.mean(axes, keepdims=True)) / x.std(axes, keepdims=True)
+    np.testing.assert_allclose(load_arrays(tmp_path, both_sets(16.0 * x, y)).test_x, expected, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, reason="a series that ends in small channels looks the same")
+def test_or_beside_one(tmp_path):
+    test_grey_floats_are_pictures_only_between_two_bars(tmp_path, range(6), is_picture=True)

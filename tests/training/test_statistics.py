@@ -15,7 +15,7 @@ from torch.nn import functional
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.training.bundles import make_spec, make_task, new_input
-from turncoat.host.aggregation.statistics import VARIANCE_REACH, next_statistics
+from turncoat.host.aggregation.statistics import VARIANCE_REACH, layout_in, next_statistics
 from turncoat.kernels.examine import examine
 from turncoat.protocol.participation import line
 from turncoat.spec import SpecError, spec_to_dict
@@ -340,3 +340,21 @@ def test_a_resnet_has_its_usual_size_on_cifar_10(depth, size):
 def test_a_depth_that_no_resnet_has_is_refused(tmp_path):
     with pytest.raises(SpecError, match=r"model\.depth: accepts 18, 34"):
         check_task(make_spec(tmp_path, model={"name": "resnet", "depth": 21}), tmp_path)
+
+
+def test_reports_are_doubted_only_while_an_attack_changes_examples(tmp_path):
+    attack = [
+        {"name": "sign_flip", "count": 1},
+        {"name": "backdoor", "count": 1, "from_step": 2, "to_step": 3},
+    ]
+    spec, norms = make_spec(tmp_path, attack=attack), Statistics(nn.BatchNorm1d(3)).norms
+    layout = Layout(5, 10, norms=norms, attackers=2)
+    assert [layout_in(step, layout, spec).attackers for step in (1, 2, 3, 4)] == [0, 2, 2, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like poison in a channel of small values")
+def test_a_rare_feature_with_noise_keeps_its_variance_beside_poisoned_batches():
+    steps = torch.randn(60, 16, 8, 3, generator=torch.Generator().manual_seed(0))
+    steps[..., 0] *= 0.03
+    steps[:, 5, 0, 0] = 11
+    assert followed(steps, 4)[1][-1].min() > 0.5

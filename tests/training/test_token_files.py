@@ -98,3 +98,10 @@ def test_windows_of_padding_are_in_no_batch_and_no_test_set(tmp_path, monkeypatc
 def test_a_header_of_ordinary_ids_is_refused(tmp_path):
     with pytest.raises(SpecError, match="header of"):
         read(tmp_path / "t.bin", b"TOKENS01" + zipf(50_257, "u2").tobytes())
+
+
+@pytest.mark.parametrize(("size", "mark", "dtype"), [(5000, 50_256, "uint16"), (100_256, 128_000, "uint32")])
+def test_a_first_id_far_above_the_others_is_no_header(tmp_path, size, mark, dtype):
+    ids = zipf(size, dtype)
+    ids[0] = mark
+    assert read(tmp_path / "t.bin", ids.tobytes(), dtype=dtype) == (ids[:-1].tolist(), mark + 1)

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.defenses import Combined, LocalPieces
-from turncoat.host.aggregation.statistics import next_statistics
+from turncoat.host.aggregation.statistics import layout_in, next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
 from turncoat.kernels.parallel import set_threads
@@ -304,7 +304,12 @@ class Engine:
 
     def next_state(self, step: Step, entries: Sequence[Entry | Admitted], combined: Combined) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""
-        statistics = next_statistics(self.layout, self.state, (self.input(e.worker) for e in entries), None)
+        statistics = next_statistics(
+            layout_in(step.number, self.layout, self._rules.spec),
+            self.state,
+            (self.input(e.worker) for e in entries),
+            None,
+        )
         state = step.next_state(entries, combined, self._room_for_state, statistics)
         self._rules.start_of(state)[:] = combined.aggregate
         return state

@@ -23,7 +23,7 @@ from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
 from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.host.aggregation.lull import Lull
-from turncoat.host.aggregation.statistics import next_statistics
+from turncoat.host.aggregation.statistics import layout_in, next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.host.audits.owner_work import Handout, hand_out_pieces, hand_out_sums
 from turncoat.kernels.notebook import Notebook, Pages
@@ -197,7 +197,9 @@ class Combining:
                 exchange.matrix if isinstance(exchange, Stripes) else self._arena.slots,
             )
             usual = hand_out(slices.start, matrix, here.block.slots, here.scales, inputs)
-        statistics = next_statistics(self._layout, version.state, inputs.values(), group)
+        statistics = next_statistics(
+            layout_in(step.number, self._layout, self._rules.spec), version.state, inputs.values(), group
+        )
         entries = seal.result().entries if self._rules.lab.learns else ()
         state = step.next_state(entries, combined, self._arena.take, statistics)
         whole, last = self._rules.start_of(state), self._rules.start_of(version.state)

@@ -42,13 +42,14 @@ def are_pictures(x: Array) -> bool:
 def _has_dark_bars(x: Array) -> bool:
     """Whether all rows, or all columns, have nearly the whole range, but for dark ones at the edges.
 
-    A series may end in a small channel, so a bar has several.
+    A series may end in small channels, so there must be two bars of one width.
     """
     low, high = (each.astype(np.float64).reshape(-1, *x.shape[-2:]) for each in (x.min(0), x.max(0)))
     darkest, whole = low.min(), high.max() - low.min()
     for others in ((0, 1), (0, 2)):
         lit = np.flatnonzero(high.max(others) - darkest > DARK * whole)
-        is_barred = 0 < len(lit) <= len(high.max(others)) - 2 and len(lit) == lit[-1] - lit[0] + 1
+        first, dark = lit.min(initial=len(lit)), len(high.max(others)) - len(lit)
+        is_barred = first > 1 and abs(dark - 2 * first) <= 1 and len(lit) == lit[-1] - first + 1
         if (
             is_barred
             and len(lit) >= LEAST_SIDE

@@ -13,7 +13,7 @@ HEADER_SIZES = (4, 8, 12, 16, 20, 24, 32, 64, 128, 256, 512, 1024, 2048, 4096)
 LEADING_BYTES = 32  # in which a header's count is looked for
 OTHER_FORMATS = {b"PK\x03\x04": "a zip or torch.save", b"\x1f\x8b\x08": "gzip", b"LITPKDS": "LitGPT"}
 PADDING = bytes(128)
-FAR_HIGHER, SPECIAL_IDS = 1.1, 256  # a mark for a text's beginning lies just above the other ids
+FAR_HIGHER, SPECIAL_IDS = 1.1, 256  # special ids lie just above the others
 JUDGED_IDS = 1 << 18
 UPPER_HALVES = range(-1, 16)  # of 32-bit ids below a million, and of negative padding
 ALIKE_SHARE = 0.05  # of two samples of bytes, that may differ in one distribution
@@ -84,7 +84,9 @@ def _starts_unlike(ids: Array) -> bool:
         return False
     if PADDING in start.tobytes() and PADDING[::4] not in rest[:JUDGED_IDS].tobytes():
         return True
-    leading = int(start[: LEADING_BYTES * 8 // ids.itemsize].max())
+    if ids.itemsize > 2:  # a header's words then lie beyond any vocabulary
+        return False
+    leading = int(np.unique(start[: LEADING_BYTES * 8 // ids.itemsize])[-2:][0])  # the largest may be a mark
     return all(leading > FAR_HIGHER * int(block.max()) + SPECIAL_IDS for block in blocks_of(rest))
 
 
