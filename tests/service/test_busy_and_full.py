@@ -4,6 +4,7 @@ import asyncio
 import errno
 import io
 import threading
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -72,6 +73,6 @@ def test_an_answer_of_503_says_when_disks_are_full(monkeypatch, error):
     monkeypatch.setattr(health, "survey", lambda _: reports)
     monkeypatch.setattr(away_keepers, "WAIT_S", None)
     away = away_keepers.AwayKeepers(SimpleNamespace(keepers=[0, 1, 2]))
-    app = {CONTEXT: SimpleNamespace(index=0), away_keepers.AWAY_KEEPERS: away}
+    app = {CONTEXT: SimpleNamespace(index=0, folder=Path("node")), away_keepers.AWAY_KEEPERS: away}
     answer = asyncio.run(answer_errors(make_mocked_request("GET", "/api/jobs", app=app), handler))
     assert answer.status == 503 and b"disk is full" in answer.body and b"/a/path" not in answer.body
