@@ -18,7 +18,10 @@ class Code:
     """Its methods take a table's dotted key."""
 
     def __init__(self, spec: Spec, bundle: Path) -> None:
-        self._frozen = frozen = read_index(bundle / FOLDER) or Frozen(folder="/")
+        frozen = Frozen(folder="/")
+        with suppress(OSError):  # the search for rot names the file, and says what to do
+            frozen = read_index(bundle / FOLDER) or frozen
+        self._frozen = frozen
         self._copies = {Path(place): bundle / FOLDER / digest for place, digest in frozen.files.items()}
         self._places = {}
         for where, file in files_of(spec).items():
