@@ -164,3 +164,10 @@ def test_a_resume_notices_labels_that_keep_their_order_and_not_their_ids(lab):
     run = lab.arrays({"x": X, "y": Y + 1}, classes=5)
     np.savez(lab.base / "d.npz", x=X, y=Y)
     assert data_has_changed(lab.spec({"name": "arrays", "path": "d.npz", "classes": 5}), lab.base, run)
+
+
+def test_tiny_targets_in_other_units_are_other_data(lab):
+    folder = lab.arrays({"x": X, "y": 1e-9 * X[:, 0]}, task="regression")
+    np.savez(lab.base / "d.npz", x=X, y=1e-8 * X[:, 0])
+    spec = lab.spec({"name": "arrays", "path": "d.npz", "task": "regression"})
+    assert data_has_changed(spec, lab.base, folder)

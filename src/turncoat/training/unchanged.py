@@ -62,7 +62,8 @@ def are_stored(examples: Examples, bundle: Path, part: str | tuple[str, ...] = "
     """Whether the bundle has these numbers, in the arrays whose names begin with `part`."""
     description = read_description(bundle)
     scales = [(each.target_mean, each.target_deviation) for each in (examples.handling, description.handling)]
-    if not _is_same(np.array(scales[0]), np.array(scales[1])):
+    ours, theirs = map(np.array, scales)
+    if ours.shape != theirs.shape or not _is_same(ours / theirs[1], theirs / theirs[1]):  # in deviations
         return False
     now = {name: array for name, array in examples.to_store.items() if name.startswith(part)}
     stored = {name: map_array(bundle, name) for name in now}
