@@ -40,6 +40,7 @@ def answers(order=list):
         "size and date": lambda it: [it.stat().st_size, it.stat().st_mtime],
         "absence": lambda it: it.with_name("none").exists(),
         "listing": lambda it: order(os.listdir(it.parent)),
+        "listed links": lambda it: [each.name for each in os.scandir(it.parent) if each.is_symlink()],
         "glob": lambda it: order(map(os.path.basename, glob.glob(f"{it.parent}/*"))),
         "link": lambda it: [it.is_symlink(), os.path.islink(it.parent), *it.resolve().parts[-2:]],
         "beside the target": lambda it: it.resolve().with_suffix(".json").read_text(),

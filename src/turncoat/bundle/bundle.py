@@ -23,6 +23,7 @@ from turncoat.bundle.identity import (
     mended_since_0_6,
     shown,
 )
+from turncoat.bundle.rot import refuse_rotten
 from turncoat.bundle.survey import carried_paths
 from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
@@ -46,6 +47,7 @@ from turncoat.results.files import TAKEN_NAMES
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import PLUGINS
+from turncoat.spec.frozen.index import FOLDER
 from turncoat.spec.frozen.pinned import pin_as_submitted
 from turncoat.spec.layout import stripes_for
 from turncoat.spec.schema import (
@@ -153,6 +155,8 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     if not folder.exists():
         return None
     manifest, _ = read_manifest(folder)
+    index = (name for name in manifest.files if name.startswith(f"{FOLDER}/") and name.endswith(".json"))
+    refuse_rotten(folder, manifest, names=tuple(index))
     spec = replace(spec, steps=min(spec.steps, manifest.spec.steps))
     stored_scope, scope = manifest.spec.defense.scope, spec.defense.scope
     if stored_scope and not scope:

@@ -39,7 +39,7 @@ def _repeated(function: Callable[..., Any], /, *arguments: Any, **named: Any) ->
             return function(*arguments, **named)
 
 
-class _Entries(Iterator[os.DirEntry[Any]]):
+class Entries(Iterator[os.DirEntry[Any]]):
     """Stands for what `os.scandir` returns."""
 
     def __init__(self, entries: list[os.DirEntry[Any]]) -> None:
@@ -66,9 +66,9 @@ def sort_listings(around: Callable[[], AbstractContextManager[None]]) -> None:
         with around():
             return sorted(listdir(path), key=os.fsencode)
 
-    def entries(path: Any = ".") -> _Entries:
+    def entries(path: Any = ".") -> Entries:
         with around(), scandir(path) as found:
-            return _Entries(sorted(found, key=lambda entry: os.fsencode(entry.name)))
+            return Entries(sorted(found, key=lambda entry: os.fsencode(entry.name)))
 
     replace_in_os("listdir", names)
     replace_in_os("scandir", entries)

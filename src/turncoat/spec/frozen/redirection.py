@@ -16,7 +16,7 @@ from functools import partial
 from importlib.util import source_from_cache
 from typing import Any
 
-from turncoat.system.os_calls import replace_in_os
+from turncoat.system.os_calls import Entries, replace_in_os
 
 Redirect = Callable[[str, bool], str]  # from a path, and whether it is opened or only looked at
 
@@ -83,6 +83,31 @@ def redirect_reads(redirect: Redirect) -> None:
     replace_in_os("open", partial(opening_plainly))
 
 
+class _Entry:
+    """Stands for one of `os.scandir` that is a link only in the copy, or only for the researcher."""
+
+    def __init__(self, entry: os.DirEntry[Any]) -> None:
+        self._entry = entry
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._entry, name)
+
+    def __fspath__(self) -> Any:
+        return self._entry.path
+
+    def is_symlink(self) -> bool:
+        return os.path.islink(self)
+
+    def is_dir(self, *, follow_symlinks: bool = True) -> bool:
+        return follow_symlinks and self._entry.is_dir()
+
+    def is_file(self, *, follow_symlinks: bool = True) -> bool:
+        return (follow_symlinks or not self.is_symlink()) and self._entry.is_file()
+
+    def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
+        return os.stat(self, follow_symlinks=follow_symlinks)
+
+
 def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None:
     """For good. Python finds a link wherever one has a text, and in no other place that is redirected."""
 
@@ -106,6 +131,15 @@ def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None
             raise OSError(errno.EINVAL, os.strerror(errno.EINVAL), name)
         return function(path, **named)
 
+    def scanning(function: Callable[..., Any], /, path: Any = ".") -> Any:
+        if isinstance(path, int):
+            return function(path)
+        found: list[Any] = [
+            _Entry(it) if it.is_symlink() or text_of(os.fsdecode(it)) else it for it in function(path)
+        ]
+        return Entries(found)
+
     replace_in_os("stat", partial(looking, os.stat, True))
     replace_in_os("lstat", partial(looking, os.lstat, False))
+    replace_in_os("scandir", partial(scanning, os.scandir))
     replace_in_os("readlink", partial(reading, os.readlink))
