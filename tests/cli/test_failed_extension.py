@@ -87,3 +87,16 @@ def test_falling_back_is_completed_after_a_crash_at_any_rename(tmp_path, monkeyp
         failed = {f"failed-extension-1/{name}": "failed" for name in (*names, "bundle/extensions.json")}
         assert files(out) == dict.fromkeys(names, "finished") | failed
     assert crash_at > 10
+
+
+@pytest.mark.parametrize("linked", ["machines", "machines/0"])
+def test_the_run_comes_back_also_if_its_store_lies_behind_a_link(tmp_path, linked):
+    out, elsewhere = tmp_path / "run", tmp_path / "larger disk"
+    for folder in (out / "bundle", (out / linked).parent, elsewhere):
+        folder.mkdir(parents=True, exist_ok=True)
+    (out / linked).symlink_to(elsewhere)
+    (elsewhere / "head").write_text("finished")
+    keep_fallback(out)
+    (elsewhere / "head").write_text("extended")
+    failed = fall_back(out)
+    assert [(run / linked / "head").read_text() for run in (out, failed)] == ["finished", "extended"]

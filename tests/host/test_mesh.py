@@ -228,18 +228,21 @@ def test_a_changed_frame_is_not_delivered_and_its_sender_is_told_and_reconnects(
     assert receiver.frame() == (0, b"sound", bytes(size))
 
 
-def test_neither_a_lane_nor_a_visit_stands_on_a_link_that_drops_large_packets(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("is_caller", "kind"), [(True, mesh.MAIN), (False, mesh.BACKGROUND)])
+def test_neither_a_lane_nor_a_visit_stands_on_a_link_that_drops_large_packets(
+    tmp_path, monkeypatch, is_caller, kind
+):
     caller, other = start(tmp_path, 2)
     steps = [(BPF_LENGTH, 0, 0, 0), (BPF_IF_ABOVE, 0, 1, 1400), (BPF_RETURN, 0, 0, 0), (BPF_RETURN, 0, 0, -1)]
-    program, connect = np.array(steps, "u2, u1, u1, i4"), socket.create_connection
+    program, begin = np.array(steps, "u2, u1, u1, i4"), mesh.Channel.__init__
 
-    def narrow(where, timeout_s):
-        sock = connect(where, timeout_s)
-        sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, program.ctypes.data))
-        return sock
+    def narrow(channel, sock, *arguments, caller):
+        if caller == is_caller:
+            sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, program.ctypes.data))
+        begin(channel, sock, *arguments, caller=caller)
 
-    monkeypatch.setattr(socket, "create_connection", narrow)
+    monkeypatch.setattr(mesh.Channel, "__init__", narrow)
     with pytest.raises(TimeoutError):
-        caller.mesh._call(1, mesh.MAIN, 7, 1)
+        caller.mesh._call(1, kind, 7, 1)
     with pytest.raises(TimeoutError):
         mesh.visit(caller.mesh._cluster, other.mesh.directory([]), 1, 1.0)

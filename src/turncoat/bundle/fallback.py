@@ -39,7 +39,7 @@ NEVER_WRITTEN_OVER = re.compile(rf"(.*/)?{BUNDLE}/.*|.*/steps/.*\.(record|lab|in
 def keep_fallback(out: Path) -> None:
     def copy(source: Path) -> None:
         target = draft / (name := source.relative_to(out))
-        if source.is_symlink():
+        if source.is_symlink() and BUNDLE in name.parts:  # behind any other link the extension writes too
             target.symlink_to(source.readlink())
         elif source.is_dir():
             target.mkdir()
