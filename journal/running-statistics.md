@@ -90,3 +90,9 @@ The same step is beyond the breakdown point of every defense, so what it does to
 - The first test compared a ResNet's float32 gradient with a float64 one, and was off by 2%. In float64 both agree to 10⁻¹⁴, and plain float32 PyTorch is off by 1.6% on that batch,
   presumably since rounding flips a ReLU. The test is now in float64.
 - `encode_input`, which attack plug-ins call, at first left the extras as they were, so its bytes could depend on the outbox's past. It now clears them.
+
+## The wall
+
+The first version read the attack tables in `host/`, which tests/test_walls.py forbids. That reading now lies in spec/layout.py, and a host gets one number for each step.
+The move changes where the knowledge is derived, and not what is known: this rule still depends on how many attack and when, which no real server would know.
+No defense, audit or choice of inputs gets that number. The two rules without it each gave a wrong score, one for clean runs and one under a single attacker.

@@ -15,11 +15,11 @@ from torch.nn import functional
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.training.bundles import make_spec, make_task, new_input
-from turncoat.host.aggregation.statistics import VARIANCE_REACH, layout_in, next_statistics
+from turncoat.host.aggregation.statistics import VARIANCE_REACH, next_statistics
 from turncoat.kernels.examine import examine
 from turncoat.protocol.participation import line
 from turncoat.spec import SpecError, spec_to_dict
-from turncoat.spec.layout import Layout
+from turncoat.spec.layout import Layout, layout_in
 from turncoat.spec.schema import ModelSpec
 from turncoat.training.models import build_model, built_in_size
 from turncoat.training.prepare import check_task

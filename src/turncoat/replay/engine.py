@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.defenses import Combined, LocalPieces
-from turncoat.host.aggregation.statistics import layout_in, next_statistics
+from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
 from turncoat.kernels.parallel import set_threads
@@ -35,7 +35,7 @@ from turncoat.protocol.manifest import SIMULATION, Manifest
 from turncoat.protocol.record import Admitted, Entry
 from turncoat.replay.unprobed import lacks_probes, was_made_elsewhere
 from turncoat.spec import PluginError, SpecError
-from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.layout import Bytes, Floats, layout_in
 from turncoat.spec.memory import Buffer, most_extra_rows, state_from_log
 from turncoat.system.floats import make_usual
 from turncoat.training.arithmetic import VERSION, unlike

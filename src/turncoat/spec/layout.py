@@ -6,7 +6,7 @@ Its digest covers the extras, and no defense sees them.
 """
 
 from collections.abc import Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
 
@@ -133,3 +133,10 @@ def layout_of(
     others = sum(table.count or int((table.share or 0) * spec.workers + 0.5) for table in spec.attack)
     slots, attackers = spec.worker.slots, len(named) + others
     return Layout(spec.workers, size, encoding, most_stripes, statistics, group, slots, norms, attackers)
+
+
+def layout_in(step: int, layout: Layout, spec: Spec) -> Layout:
+    """For `next_statistics`. No report is doubted in a step in which no attack changes examples."""
+    tables = (each for each in spec.attack if each.file or each.name in ("label_flip", "backdoor"))
+    is_poisoned = any(each.from_step <= step <= (each.to_step or step) for each in tables)
+    return layout if is_poisoned or not layout.norms else replace(layout, attackers=0)

@@ -23,7 +23,7 @@ from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
 from turncoat.exchange.sums import SpreadPieces, Sums
 from turncoat.host.aggregation.lull import Lull
-from turncoat.host.aggregation.statistics import layout_in, next_statistics
+from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.host.audits.owner_work import Handout, hand_out_pieces, hand_out_sums
 from turncoat.kernels.notebook import Notebook, Pages
@@ -32,7 +32,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.ports import Built, Version
 from turncoat.protocol.record import Admitted, Entry
-from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.layout import Bytes, Floats, layout_in
 from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Lab, Seen, Sent
 

@@ -2,11 +2,10 @@
 
 A layer moves by the mean of the changes of the workers who passed it, as it would in PyTorch. No figure
 tells an odd client from a poisoned one, so reports are doubted only as far as the spec has attackers: how
-many, never who. An input that was made without a pass reports nothing, and accounts for one of them.
+many and when, never who. An input that was made without a pass reports nothing, and accounts for one.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -15,7 +14,6 @@ import numpy as np
 from turncoat.host.aggregation.far_reports import RARE_REACH, Changes, credible
 from turncoat.spec.layout import Bytes, Floats, Layout, Norm
 from turncoat.spec.memory import Memory
-from turncoat.spec.schema import Spec
 from turncoat.training.state import MODEL_ROW, STATISTICS
 
 if TYPE_CHECKING:
@@ -23,13 +21,6 @@ if TYPE_CHECKING:
 
 VARIANCE_REACH = RARE_REACH  # in spreads of a layer's reports, each taken to be at least 1
 MEAN_REACH = VARIANCE_REACH**0.5
-
-
-def layout_in(step: int, layout: Layout, spec: Spec) -> Layout:
-    """For `next_statistics`. No report is doubted in a step in which no attack changes examples."""
-    tables = (each for each in spec.attack if each.file or each.name in ("label_flip", "backdoor"))
-    is_poisoned = any(each.from_step <= step <= (each.to_step or step) for each in tables)
-    return layout if is_poisoned or not layout.norms else replace(layout, attackers=0)
 
 
 def next_statistics(layout: Layout, state: Floats, inputs: Iterable[Bytes], group: "Group | None") -> Memory:
