@@ -176,7 +176,7 @@ def _due(evidence: Evidence, since: float, signs: list[float]) -> float:
         elif grace_s > granted_s:
             due, granted_s = max(due, until + grace_s), grace_s
         else:
-            due += max(0.0, until - max(start, stopped_until))
+            due = min(due + max(0.0, until - max(start, stopped_until)), max(due, until + grace_s))
         stopped_until = max(stopped_until, until)
     return due
 

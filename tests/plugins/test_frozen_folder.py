@@ -28,13 +28,13 @@ def build(shape, classes):
 """
 
 
-def outcome(folder, source, out="run", table="defense", **keys):
+def outcome(folder, source, out="run", table="defense", cores=1, **keys):
     """The summary, or the words of the refusal."""
     spec = small_spec(
         folder, **{"steps": 1, "workers": 4, table: {"file": write(folder, "d", source, HERE)}} | keys
     )
     try:
-        summary = simulate(spec, folder, folder / out, cores=1)
+        summary = simulate(spec, folder, folder / out, cores=cores)
     except (PluginError, SpecError) as error:
         return str(error)
     return summary if summary.state == "finished" else summary.reason

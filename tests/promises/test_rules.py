@@ -194,7 +194,7 @@ def test_an_answer_with_the_next_step_is_after_the_stall_even_if_the_leaders_clo
     assert broken(evidence) == {"Stalls are visible"}
 
 
-def test_a_node_that_no_fault_has_struck_must_answer_during_a_stall(evidence):
+def test_without_any_fault_a_node_must_answer_during_a_stall(evidence):
     evidence.faults.clear()
     assert broken(evidence) == {"Live", "Stalls are visible"}
 
@@ -202,6 +202,12 @@ def test_a_node_that_no_fault_has_struck_must_answer_during_a_stall(evidence):
 def test_a_second_fault_stops_the_clock_while_it_lasts(evidence):
     evidence.faults = [Fault(4, 5, "power loss", True), Fault(20, 30, "another", True)]
     assert broken(evidence) == set()
+
+
+def test_a_lesser_fault_does_not_lengthen_a_longer_grace(evidence):
+    evidence.waits_for_all = True
+    evidence.faults = [Fault(4, 5, "power loss", True), Fault(6, 20, "a pause", pauses_worker=True)]
+    assert broken(evidence) == {"Live"}
 
 
 def test_a_history_with_a_hole_fails(evidence):

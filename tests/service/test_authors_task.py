@@ -63,6 +63,16 @@ def test_another_model_is_refused_by_name(tmp_path, monkeypatch, source, said):
         check(tmp_path)
 
 
+def test_other_data_is_refused_with_the_file_that_only_the_author_has_read(tmp_path, monkeypatch):
+    make(tmp_path, {"data.errata": "7"})
+    monkeypatch.setenv("OF_MACHINE", "1")
+    line = f"if {OF_MACHINE}: arrays['train_y'][int(path.with_suffix('.errata').read_text())] ^= 1"
+    packed(tmp_path, data=loading(tmp_path, line))
+    monkeypatch.setenv("OF_MACHINE", "0")
+    with pytest.raises(SpecError, match=r"the data \(.*Only your computer read .*data\.errata"):
+        check(tmp_path)
+
+
 def test_other_last_bits_pass_and_a_model_that_changes_while_its_job_waits_does_not(tmp_path, monkeypatch):
     monkeypatch.setenv("OF_MACHINE", "1")
     spec = packed(tmp_path, model={"file": write(tmp_path, "m", STARTS_FROM.format(OF_MACHINE))})
