@@ -140,3 +140,12 @@ def test_a_small_vocabulary_whose_signs_are_never_labels_has_no_tags(tmp_path):
     y, x[:, :3] = np.sort(x), np.arange(3)
     examples = load_arrays(tmp_path, {"train_x": x, "train_y": y, "test_x": x, "test_y": y})
     assert examples.form.classes == 13 and np.array_equal(examples.train_y, y)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [{"classes": 16}, pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="four may be signs"))],
+)
+def test_many_tags_of_few_tokens_are_tags(tmp_path, keys):
+    form = load_arrays(tmp_path, {"x": WORDS % 20, "y": (7 * (WORDS % 20) + 3) % 16}, **keys).form
+    assert (form.vocabulary, form.classes) == (20, 16)

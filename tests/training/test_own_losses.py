@@ -170,3 +170,13 @@ def test_a_device_computes_in_float32_whatever_a_models_file_asks_for(tmp_path):
     (tmp_path / "model.py").write_text(MODEL.replace("\n        return logits", check) + asks)
     tables = {"workers": 4, "steps": 1, "model": {"file": "model.py"}, "compute": {"device": "cpu-process"}}
     assert simulated(tmp_path, **tables)[1].state == "finished"
+
+
+def test_the_shape_and_the_type_of_a_kept_view_may_be_read():
+    embedding, x = torch.nn.Embedding.from_pretrained(kept := torch.ones(5, 3), freeze=False), torch.ones(3)
+    with watch_for_views(embedding):
+        assert (kept.shape, kept.dtype, len(kept), kept.size(1)) == ((5, 3), torch.float32, 5, 3)
+        assert (x.to(kept).expand_as(kept) + kept.new_ones(3) + torch.ones_like(kept)).sum() == 45
+        for read in (lambda: kept.T, lambda: kept.data, lambda: kept.to(x), lambda: x.new_tensor(kept)):
+            with pytest.raises(PluginError, match="keeps a view"):
+                read()

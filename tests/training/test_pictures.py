@@ -141,3 +141,11 @@ def test_grey_floats_are_pictures_only_between_two_bars(tmp_path, dark, is_pictu
 @pytest.mark.xfail(strict=True, reason="a series that ends in small channels looks the same")
 def test_or_beside_one(tmp_path):
     test_grey_floats_are_pictures_only_between_two_bars(tmp_path, range(6), is_picture=True)
+
+
+@pytest.mark.parametrize("noise", [0.7, 0.9, 1.2])
+def test_frames_of_one_subject_are_no_sign_that_a_target_is_a_place(tmp_path, noise):
+    random, subject = np.random.default_rng(0), np.arange(1000) // 20
+    x = random.normal(size=(50, 1, 8, 8))[subject] + noise * random.normal(size=(1000, 1, 8, 8))
+    arrays = both_sets(x, random.uniform(size=50)[subject])
+    assert load_arrays(tmp_path, arrays, task="regression", augment=["flip"]).handling.augment

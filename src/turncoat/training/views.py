@@ -15,6 +15,14 @@ from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.layout import Floats
 
 TYING_ADVICE = "To tie weights, assign the parameter (a.weight = b.weight), or take the view in forward()."
+# These read no value of their first argument, and the next none but of their first.
+BY_FORM = frozenset(
+    {getattr(Tensor, it).__get__ for it in ("shape", "dtype", "device", "ndim", "layout", "is_cuda")}
+    | {Tensor.size, Tensor.dim, Tensor.numel, Tensor.__len__, Tensor.is_floating_point, torch.numel}
+    | {getattr(Tensor, f"new_{it}") for it in ("empty", "zeros", "ones", "full", "tensor")}
+    | {getattr(torch, f"{it}_like") for it in ("empty", "zeros", "ones", "full", "rand", "randn")}
+)
+LIKE_ANOTHER = frozenset({Tensor.to, Tensor.type_as, Tensor.view_as, Tensor.reshape_as, Tensor.expand_as})
 
 
 def kept_view(name: str) -> SpecError:
@@ -83,7 +91,8 @@ class StaleViews(TorchFunctionMode):
         args: tuple[Any, ...] = (),
         kwargs: dict[str, Any] | None = None,
     ) -> Any:
-        for argument in tree_leaves((args, kwargs)):
+        read = args[1:] if func in BY_FORM else args[:1] if func in LIKE_ANOTHER else args
+        for argument in tree_leaves((read, kwargs)):
             if isinstance(argument, Tensor) and (name := self._left.name_of(argument)):
                 raise self._error(name)
         return func(*args, **(kwargs or {}))

@@ -12,6 +12,7 @@ from turncoat.training.stored import Form, Handling
 FIELD = "data.augment"
 SIDES_PER_BORDER = 8  # which gives the usual 4 pixels at 28 or 32
 TRIED_IMAGES, LEAST_WITNESSES, GRID = 500, 30, 8
+ROUNDING = 1e-12  # of a squared distance, as a share of the squared norm
 
 
 def black_of(form: Form, y: Array, black: Array | None) -> tuple[float, ...]:
@@ -28,12 +29,13 @@ def black_of(form: Form, y: Array, black: Array | None) -> tuple[float, ...]:
 def refuse_places(x: Array, y: Array, handling: Handling) -> None:
     """Refuse a regression whose own examples show that a moved image has another target.
 
-    Those are the moved images that are as like some other example as they were before.
+    Those are the moved images that are about as like some other example as they were before. Each such pair
+    is held against an unmoved pair that is no more alike, since frames of one subject share their target too.
     """
     if len(x) < LEAST_WITNESSES:
         return
     plain = _coarse(x)
-    nearest, distances = _nearest(plain, plain)
+    _, distances = _nearest(plain, plain)
     for kind in handling.augment:
         augment(moved := x.copy(), replace(handling, augment=(kind,)), b"trial")
         others, theirs = _nearest(_coarse(moved), plain)
@@ -41,7 +43,8 @@ def refuse_places(x: Array, y: Array, handling: Handling) -> None:
         usual = changed & (theirs <= 2 * np.median(distances))
         if usual.sum() < max(LEAST_WITNESSES, changed.sum() / 2):
             continue
-        before, after = (np.square(y - y[each])[usual].mean(0) for each in (nearest, others))
+        as_far, _ = _nearest(plain, plain, theirs - ROUNDING * np.square(plain).sum(1))
+        before, after = (np.square(y - y[each])[usual].mean(0) for each in (as_far, others))
         if len(places := np.flatnonzero((after > 4 * before) & (after > y.var(0)))):
             raise SpecError(
                 FIELD,
@@ -58,10 +61,12 @@ def _coarse(x: Array) -> Array:
     return x.reshape(len(x), -1)
 
 
-def _nearest(rows: Array, among: Array) -> tuple[Array, Array]:
-    """For each row, the nearest of another number, and its squared distance."""
+def _nearest(rows: Array, among: Array, least: Array | None = None) -> tuple[Array, Array]:
+    """For each row, the nearest of another number, and its squared distance, from any `least` up."""
     squares = np.square(rows).sum(1)[:, None] + np.square(among).sum(1) - 2 * np.einsum("ik,jk", rows, among)
     np.fill_diagonal(squares, np.inf)
+    if least is not None:
+        squares[squares < least[:, None]] = np.inf
     return squares.argmin(1), np.square(rows - among[squares.argmin(1)]).sum(1)
 
 

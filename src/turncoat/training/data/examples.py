@@ -184,7 +184,7 @@ def from_arrays(
     counts_all, is_loose = "no_ignored_label" in flaws, "loose_labels" in flaws
     is_by_token = tokens and y.ndim > 1
     is_language = is_by_token and (
-        "tags_as_tokens" in flaws or (not is_regression and are_tokens(x, y, ignore_label))
+        "tags_as_tokens" in flaws or (not is_regression and are_tokens(x, y, ignore_label, keys.classes))
     )
     if is_regression:
         classes, labels, remarks = y.shape[1], None, dict[str, str]()

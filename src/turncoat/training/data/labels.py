@@ -74,9 +74,9 @@ def ignored_class(
     return int(ignore_label) if is_class else IGNORED
 
 
-def are_tokens(x: Array, y: Array, ignore_label: int | str) -> bool:
+def are_tokens(x: Array, y: Array, ignore_label: int | str, classes: int | None) -> bool:
     """Whether the labels of these tokens are tokens too, as a language model's are, and not tags."""
-    if y.dtype.kind in "US":
+    if y.dtype.kind in "US" or (classes and classes <= x.max()):
         return False
     counts = y != (ignore_label if isinstance(ignore_label, int) else IGNORED)
     shared = np.isin(np.unique(x), labels := np.unique(y))
