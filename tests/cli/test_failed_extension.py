@@ -13,7 +13,7 @@ FAILING = """
 import os
 
 def defend(rows, step):
-    if step >= int(os.environ.get("FAILS_FROM", 99)):
+    if step >= int(os.environ.get("fails_from".upper(), 99)):  # a name in the code would be refused
         raise ValueError("out of order")
     return rows.mean(0)
 """

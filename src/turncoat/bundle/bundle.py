@@ -5,6 +5,7 @@ on any machine with the same arithmetic, but for the manifest's word on where it
 built beside its place and renamed into it.
 """
 
+import os
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager
@@ -14,7 +15,7 @@ from typing import TYPE_CHECKING, TypeVar
 from blake3 import blake3
 from msgspec.structs import replace
 
-from turncoat.bundle.changes import Changes
+from turncoat.bundle.changes import VARIABLE, Changes
 from turncoat.bundle.disk import with_storage_of, with_storage_that_fits
 from turncoat.bundle.identity import (
     details_of,
@@ -180,11 +181,18 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     for field, stored, given in differences(manifest.spec, folder, _bundled(spec)):
         if field in {f"{where}.name" for where in plugin_files(spec).keys() & plugin_files(manifest.spec)}:
             continue  # a plug-in is known by its code
+        if field == "data.path" and _data_place(spec, base) == _data_place(manifest.spec, base):
+            continue
         raise SpecError(field, f"is {given}, but the run in {folder.parent} has {stored}. {advice}")
     for where, file in plugin_files(spec).items():
         if _hash_file(base / file) != manifest.files.get(_place(where, file)):
             raise SpecError(f"{where}.file", f"has changed since the run in {folder.parent} began. {advice}")
     return manifest
+
+
+def _data_place(spec: Spec, base: Path) -> object:
+    path = spec.data.settings.get("path")
+    return os.path.realpath(base / Path(path).expanduser()) if isinstance(path, str) else repr(path)
 
 
 def check_sources(spec: Spec, base: Path, folder: Path) -> None:
@@ -208,7 +216,8 @@ def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
                 field = "data.file" if spec.data.file else "data.path"
                 raise SpecError(field, f"has changed: it gives other examples {since} {advice}")
         if changed := Changes(manifest.spec, folder, spec, base).first():
-            advice = "Or restore it, or move it away if it is new."
+            undo = "unset it" if changed.startswith(VARIABLE) else "move it away"
+            advice = f"Or restore it, or {undo} if it is new."
             raise SpecError(changed, f"is read by a plug-in, and has other contents {since} {advice}")
         if model_has_changed(spec, folder):
             raise SpecError("model.file", f"builds another initial model {since}")

@@ -1,6 +1,6 @@
 """The files by which a spec's plug-ins would now have other `Part`s than a stored run's. No plug-in runs.
 
-A file that is gone has not changed: the run has its own copy.
+A file that is gone has not changed: the run has its own copy. A folder that has lost an entry has.
 """
 
 import os
@@ -11,13 +11,15 @@ from pathlib import Path
 
 from turncoat.bundle.code import Code
 from turncoat.bundle.held import held_by_table, plugin_places
-from turncoat.bundle.listings import Surroundings, stored_in
+from turncoat.bundle.listings import Listed, Surroundings, stored_in
 from turncoat.bundle.loaded import as_loaded
 from turncoat.bundle.survey import survey
+from turncoat.bundle.variables import value_of
 from turncoat.spec import Spec
 from turncoat.spec.frozen.index import FOLDER, HUBS, Frozen, digest_of, read_index
 from turncoat.spec.own_settings import files_of, settings_of
 
+VARIABLE = "the environment variable "  # before its name, in a file's stead
 IN_ONE_PROCESS = ("model", "loss", "worker")  # so a check puts all that they read down to the first
 
 
@@ -105,6 +107,10 @@ class Changes:
             for where, folder in self._whereabouts(listed.folder, holder):
                 more = listed._replace(folder=folder).entries(today) - listed.entries(then)
                 yield from ((where, f"{folder}/{name}") for name in sorted(more))
+            yield from self._lost_entries(then, listed, holder)
+        for name, digest in sorted(around.variables.items()):
+            if value_of(name) != digest:
+                yield holder, f"{VARIABLE}{name}"
         for place, answer in around.answers.items():
             for where, now in self._whereabouts(place, holder) if answer.startswith("link") else ():
                 if (link := today.answer(now) or "").startswith("link") and link != answer:
@@ -113,6 +119,16 @@ class Changes:
             found for it in around.by_date if (found := self._whereabouts(it, holder)[0])[1] in today.dates
         ]
         yield from (one for one, later in pairwise(dated) if today.dates[one[1]] > today.dates[later[1]])
+
+    def _lost_entries(self, then: Frozen, listed: Listed, holder: str) -> Iterator[tuple[str, str]]:
+        """Not those that it reads by name. If all beside its code are gone, only that was taken along."""
+        around, entries = self._around[holder], listed.entries(then)
+        folders = [each for each in self._whereabouts(listed.folder, holder) if Path(each[1]).is_dir()]
+        lost = {it for it in entries if not any(os.path.lexists(f"{now}/{it}") for _, now in folders)}
+        for name in sorted(lost) if listed.patterns is None or lost != entries else ():
+            place = f"{listed.folder}/{name}"
+            if place not in then.written and not (place in around.used and around.names(place)):
+                yield from ((where, f"{folder}/{name}") for where, folder in folders)
 
     def _places_now(self, place: str, where: str) -> list[str]:
         """Where that table's plug-in may now find it. What lay beside the plug-in has moved with that."""

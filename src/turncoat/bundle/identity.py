@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.code import Code
+from turncoat.bundle.defaults import written_defaults
 from turncoat.bundle.held import contents_held, held_by_table, plugin_places
 from turncoat.bundle.listings import Surroundings, stored_in
 from turncoat.bundle.mended import mended_in
@@ -54,6 +55,7 @@ class Part(NamedTuple):
     found_files: frozenset[str] = frozenset()  # those that it asks for, and where links lead
     dates: frozenset[str] = frozenset()  # the order of its files by age
     order: frozenset[str] = frozenset()  # of its keywords, and of the keys inside its settings
+    variables: frozenset[str] = frozenset()  # of the environment
 
 
 def _orders(stored: Spec, bundle: Path, given: Spec | None = None) -> dict[str, dict[str, str]]:
@@ -72,7 +74,10 @@ def _orders(stored: Spec, bundle: Path, given: Spec | None = None) -> dict[str, 
 
 def differences(stored: Spec, bundle: Path, given: Spec) -> Iterator[tuple[str, str, str]]:
     """Each key that differs, with words for its stored and its given value. It begins with its part."""
-    yield from _differences(with_types(spec_to_dict(stored)), with_types(spec_to_dict(given)))
+    unset = repr(None)
+    for key, then, now in _differences(with_types(spec_to_dict(stored)), with_types(spec_to_dict(given))):
+        if unset not in (then, now) or key not in written_defaults(given if then == unset else stored):
+            yield key, then, now
     for key, _, _ in _differences(_orders(stored, bundle), _orders(stored, bundle, given)):
         yield key.rstrip("."), "another", "a table with its keys in one order"
 
@@ -111,6 +116,7 @@ def part_of(frozen: Frozen, stored: Callable[[str], bytes], place: str, settings
         dates=_one(by_name({each: str(rank) for rank, each in enumerate(around.by_date)}))
         if frozen.dates
         else frozenset(),
+        variables=_one(around.variables) if around.variables else frozenset(),
     )
 
 

@@ -89,6 +89,11 @@ class Surroundings:
         }
 
     @property
+    def variables(self) -> dict[str, str]:
+        """The hashes of the environment variables that it names."""
+        return {name: digest for name, digest in self._frozen.variables.items() if name in self._reach.texts}
+
+    @property
     def by_date(self) -> list[str]:
         """What it reads or finds, oldest first, if it asks for dates."""
         if DATES.isdisjoint(self._reach.names):

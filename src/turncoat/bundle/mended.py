@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from turncoat.bundle.code import Code
@@ -17,7 +18,9 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.spec.exact_values import is_plain
 from turncoat.spec.flaws import FLAWS
 from turncoat.spec.memory import memory_of, state_from_log, unpack_state
-from turncoat.training.stored import MIN_NATIVE_WEIGHTS, read_description
+from turncoat.training.data.reading import Reading
+from turncoat.training.precedent import READING_FILE
+from turncoat.training.stored import MIN_NATIVE_WEIGHTS, map_array, read_description
 
 OF_GRADIENT = ("model", "loss", "worker")
 
@@ -61,9 +64,22 @@ def _needs_exact_state(part: str, manifest: Manifest, bundle: Path) -> bool:
     return not all(is_plain(unpack_state(memory.get(where, b""))) for where in tables)
 
 
+def _has_other_black(_: Manifest, bundle: Path) -> bool:
+    """Than what a stored 0 becomes."""
+    scale = msgspec.json.decode((bundle / READING_FILE).read_bytes(), type=Reading).scale
+    zero = -np.ravel(scale.mean) * np.ravel(scale.gain) if scale else 0
+    return not ((scale and scale.of_bytes) or np.array_equiv(read_description(bundle).handling.black, zero))
+
+
+def _has_a_client_each(manifest: Manifest, bundle: Path) -> bool:
+    return int(map_array(bundle, "train_group").max()) + 1 == manifest.spec.workers
+
+
 SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "shared_factors": _may_write_into_factors,
     "tags_as_tokens": lambda _, bundle: bool(read_description(bundle).form.vocabulary),
+    "zero_as_black": _has_other_black,
+    "redealt_clients": _has_a_client_each,
     "median_statistics": lambda manifest, _: bool(manifest.statistics),
     "loose_statistics": _writes_own_inputs,
     "loose_defense_state": partial(_needs_exact_state, "defense"),

@@ -27,6 +27,7 @@ from turncoat.bundle.loaded import (
 )
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, survey
+from turncoat.bundle.variables import values_in
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
 from turncoat.spec.frozen.index import (
@@ -275,7 +276,9 @@ class Watcher:
         check_limits(sources.values())
         (store := bundle / FOLDER).mkdir()
         stored = {place: store_file(source, store) for place, source in sources.items()}
-        name, index = encode_index(replace(self.frozen, plugins=places, files=stored))
+        used = set[str]().union(*map(self.frozen.used_by, places.values()))
+        variables = values_in(store / stored[each] for each in used & stored.keys() if each.endswith(".py"))
+        name, index = encode_index(replace(self.frozen, plugins=places, files=stored, variables=variables))
         (store / name).write_bytes(index)
         if sandbox.MARK not in os.environ:
             self._keep_output(

@@ -1,10 +1,7 @@
 """The frozen folder of a submission: how its author's computer takes it, and what a node demands of it."""
 
-import ast
 import os
-import re
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -13,11 +10,11 @@ from blake3 import blake3
 from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import carried_paths, survey
+from turncoat.bundle.variables import OF_A_COMPUTER, variables_in
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.index import HUBS, Frozen, in_hubs_cache
 
 TRIED = ("data", "model", "loss")  # the tables whose outcome a node compares with the author's
-OF_A_COMPUTER = re.compile(r"USER|LOGNAME|HOST|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|KEY|TOKEN|SECRET|PASSW")
 
 
 def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Frozen | None:
@@ -35,7 +32,7 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
         hold_mentioned(frozen, spec)
     untried = {file for spec in specs for where, file in plugin_files(spec).items() if where not in TRIED}
     modules = {module for file in untried for module in frozen.imported[frozen.plugins[file]]}
-    names = {name for module in modules for name in _variables_in(module) if not OF_A_COMPUTER.search(name)}
+    names = variables_in(modules)
     frozen.variables = {name: _hash_of(name) for name in names if "/" not in os.environ.get(name, "/")}
     return frozen
 
@@ -73,16 +70,3 @@ def _hash_of(variable: str) -> str:
     """Empty for one that is unset, or is no submitter's business."""
     value = None if OF_A_COMPUTER.search(variable) else os.environ.get(variable)
     return "" if value is None else blake3(os.fsencode(value)).hexdigest()
-
-
-def _variables_in(module: str) -> Iterator[str]:
-    with suppress(OSError, SyntaxError, ValueError, RecursionError):  # loading it will tell
-        for node in ast.walk(ast.parse(Path(module).read_bytes())):
-            match node:
-                case (
-                    ast.Subscript(of, ast.Constant(str(name)), ast.Load())
-                    | ast.Call(of, [ast.Constant(str(name)), *_])
-                    | ast.Compare(ast.Constant(str(name)), _, [of])
-                ):
-                    if ast.unparse(of).endswith(("environ", "environ.get", "getenv")):
-                        yield name

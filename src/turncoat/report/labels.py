@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from turncoat.bundle.defaults import written_defaults
 from turncoat.bundle.identity import (
     Part,
     bearing_tables,
@@ -53,6 +54,8 @@ class Place:
 def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     flaws = _mended_in_some(runs)
     attacks, defenses, others = zip(*(_split(run, flaws) for run in runs), strict=True)
+    _share_defaults(runs, list(zip(attacks, defenses, others, strict=True)))
+    _share_paths(runs, others)
     if _scope_is_an_axis(defenses):
         for run, defense, other in zip(runs, defenses, others, strict=True):
             other["defense.scope"] = defense.pop("scope", None) or _unwritten_scope(run)
@@ -147,6 +150,42 @@ def _split(run: StoredRun, flaws: set[str]) -> tuple[list[Settings], Settings, S
             table["name"] += " plug-in"
     attacks, defense = [flatten(table) for table in tables.pop("attack")], flatten(tables.pop("defense"))
     return attacks, defense, flatten(tables)
+
+
+def _share_defaults(
+    runs: Sequence[StoredRun], splits: Sequence[tuple[list[Settings], Settings, Settings]]
+) -> None:
+    """Give a default that some run has written out to all tables of that name."""
+    written: dict[tuple[str | None, ...], Settings] = defaultdict(dict)
+    tables = []
+    for run, (attacks, defense, other) in zip(runs, splits, strict=True):
+        usual = [key.rpartition(".") for key in sorted(written_defaults(run.spec))]
+        own = {"model": other, "data": other, "defense": defense}
+        for where, table in (own | {f"attack.{at}": it for at, it in enumerate(attacks)}).items():
+            start = f"{where}." * (table is other)
+            its = written[where.partition(".")[0], table.get(f"{start}name"), table.get(f"{start}file")]
+            keys = (start + key for place, _, key in usual if place == where)
+            its |= {key: table[key] for key in keys if key in table}
+            tables.append((table, its))
+    for table, its in tables:
+        table |= {key: value for key, value in its.items() if key not in table}
+
+
+def _share_paths(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:
+    """Give the shortest `data.path` to all runs that had the same examples from files of one name."""
+    alike, renamed = defaultdict(list), {}
+    for run, other in zip(runs, others, strict=True):
+        if "data.path" in other and not run.planned:
+            contents = run.manifest.examples or stored_contents(run.manifest)
+            alike[Path(other["data.path"]).name, contents].append(other)
+    for group in alike.values():
+        path = min(sorted(other["data.path"] for other in group), key=len)
+        for other in group:
+            renamed[other["data.path"]] = path
+            other["data.path"] = path
+    for run, other in zip(runs, others, strict=True):
+        if run.planned and other.get("data.path") in renamed:
+            other["data.path"] = renamed[other["data.path"]]
 
 
 def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:

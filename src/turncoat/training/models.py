@@ -3,43 +3,32 @@
 import math
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Literal
 
 import torch
-from msgspec import Meta
 from torch import Tensor, nn
 from torch.nn import functional
 
 from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.plugins import module_of
-from turncoat.spec.schema import Decay, ModelSpec, Table
+from turncoat.spec.schema import ModelSpec
 from turncoat.spec.settings import build
+from turncoat.training.model_keys import CnnKeys, MlpKeys, ResnetKeys, TransformerKeys
 from turncoat.training.plugins import call_plugin
 from turncoat.training.randomness import undrawn
 from turncoat.training.resnet import FOUR_STAGES, NORMS, make_resnet, plan_for
 from turncoat.training.stored import Form
 
 EMBEDDING_DEVIATION = 0.2  # at PyTorch's 1, SGD hardly moves them
-MAX_DEPTH = 256
 MAX_PARAMETERS = 2_000_000_000
-Width = Annotated[int, Meta(ge=1, le=1 << 20)]
-Widths = Annotated[tuple[Width, ...], Meta(max_length=MAX_DEPTH)]
 
 
-class Mlp(Table, frozen=True, kw_only=True):
-    hidden: Widths = (1024, 1024, 128)
-    dropout: Decay = 0.0
-
+class Mlp(MlpKeys, frozen=True, kw_only=True):
     def make(self, form: Form) -> nn.Module:
         _require(not form.tokens, "mlp takes numbers, and this data is tokens. Use transformer.")
         return nn.Sequential(*_classifier(math.prod(form.shape), self.hidden, form.classes, self.dropout))
 
 
-class Cnn(Table, frozen=True, kw_only=True):
-    channels: Widths = (32, 64)
-    hidden: Widths = (576,)
-    dropout: Decay = 0.0
-
+class Cnn(CnnKeys, frozen=True, kw_only=True):
     def make(self, form: Form) -> nn.Module:
         colours, height, width = _image_shape("cnn", form)
         shrink = 2 ** len(self.channels)
@@ -53,10 +42,7 @@ class Cnn(Table, frozen=True, kw_only=True):
         return nn.Sequential(*layers, *_classifier(features, self.hidden, form.classes, self.dropout))
 
 
-class Resnet(Table, frozen=True, kw_only=True):
-    depth: Annotated[int, Meta(ge=8, le=MAX_DEPTH)] = 20
-    norm: Literal["batch", "group"] = "batch"
-
+class Resnet(ResnetKeys, frozen=True, kw_only=True):
     def make(self, form: Form) -> nn.Module:
         colours, height, width = shape = _image_shape("resnet", form)
         if (plan := plan_for(self.depth)) is None:
@@ -85,12 +71,7 @@ class ChannelsLast(nn.Module):
         return x.reshape(-1, *self.shape).clone(memory_format=torch.channels_last)
 
 
-class Transformer(Table, frozen=True, kw_only=True):
-    width: Width = 192
-    layers: Annotated[int, Meta(ge=1, le=MAX_DEPTH)] = 4
-    heads: Width = 4
-    dropout: Decay = 0.0
-
+class Transformer(TransformerKeys, frozen=True, kw_only=True):
     def make(self, form: Form) -> nn.Module:
         _require(
             form.tokens and len(form.shape) == 1, 'transformer takes tokens, such as data.name = "text".'

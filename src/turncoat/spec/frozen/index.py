@@ -62,7 +62,7 @@ class Frozen(Struct, kw_only=True):
     absent: list[str] = []  # what a check saw them seek in vain
     written: list[str] = []  # and write by an absolute path
     unmade: list[str] = []  # what those that write nothing name elsewhere, and was not there
-    variables: dict[str, str] = {}  # a submission's: hashes of what its author's environment has
+    variables: dict[str, str] = {}  # hashes of those that plug-ins name, as a run's or an author's were
     is_checked: bool = False  # whether a submission has these from its author's disk
 
     def roots(self, place: str) -> list[str]:
