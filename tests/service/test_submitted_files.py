@@ -1,5 +1,7 @@
 """A job has its files and its data as they were when it was submitted, or it fails and says so."""
 
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -14,10 +16,13 @@ from turncoat.bundle.identity import parts_of
 from turncoat.bundle.watching import UPLOADED
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.errors import BadRequest, WrongState
+from turncoat.queue.files.blobs import name_of
 from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
 from turncoat.queue.parts import Parts
-from turncoat.queue.submission import add_examples, pack
+from turncoat.queue.submission import add_examples, identity, pack
+from turncoat.queue.table import Receipt
 from turncoat.results.files import read_summary
+from turncoat.server.http import submit
 from turncoat.spec import SpecError
 from turncoat.spec.flaws import EDITION
 from turncoat.spec.frozen.index import Frozen, encode_index
@@ -160,3 +165,28 @@ def test_a_key_covers_data_at_an_absolute_path_until_that_is_gone(tmp_path, tmp_
             cluster.admin.submit(cluster.spec, sets, key="far")
         path.unlink()
         assert cluster.admin.submit(cluster.spec, sets, key="far") == jobs
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_key_without_parts_covers_far_data_by_its_jobs_files(tmp_path, monkeypatch, has_begun):
+    path, package, y = tmp_path / "far.npz", tmp_path / "package", np.arange(60) % 2
+    np.savez(path, x=np.eye(2)[y], y=y)
+    spec = small_spec(tmp_path, workers=4, steps=1, data={"name": "arrays", "path": str(path)})
+    (sent := tmp_path / "sent").write_bytes(body := pack([spec], tmp_path))
+    package.write_bytes(body)
+    checked = BundleBuilder().check(sent, tmp_path / "first")
+    add_examples(package, [checked[0].examples])
+    bundle = prepared_from_package(tmp_path, spec, edition=EDITION) if has_begun else None
+    blobs = {name_of(each): each for each in tmp_path.rglob("*") if each.is_file()}
+    names = {"package": name_of(package), "bundle": bundle and name_of(bundle / "manifest.json")}
+    table = SimpleNamespace(
+        jobs={"1": SimpleNamespace(id="1", submission="1", edition=EDITION, **names)},
+        receipt=lambda *_: Receipt(1, 1, 1, identity(body), 0.0),
+    )
+    context = SimpleNamespace(table=table, job_files=SimpleNamespace(need=blobs.get))
+    monkeypatch.setattr(submit, "check", lambda *_: checked)
+    assert submit._accept(context, "", None, "key", sent, None)[0].first == 1
+    np.savez(path, x=np.eye(2)[y], y=1 - y)
+    checked = BundleBuilder().check(sent, tmp_path / "second")
+    with pytest.raises(WrongState, match=r"differ in: the examples at data\.path"):
+        submit._accept(context, "", None, "key", sent, None)

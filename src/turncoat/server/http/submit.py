@@ -18,6 +18,7 @@ from turncoat.faults.script import machines_needed
 from turncoat.queue import submission
 from turncoat.queue.access import Grant, hash_of_text
 from turncoat.queue.errors import BadRequest, WrongState
+from turncoat.queue.files.old_examples import examples_of
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.machine.bundle_builder import Checked
 from turncoat.queue.machine.places import Asker
@@ -111,7 +112,17 @@ def _accept(
         _refuse_if_other(used, receipt.parts, parts, sent, partial(check, context, asker, package))
     elif receipt.package != name:
         raise WrongState(used)
+    elif then := _examples_of_0_6(context, receipt, sent):
+        _refuse_if_other(used, then, {}, sent, partial(check, context, asker, package))
     return receipt, note
+
+
+def _examples_of_0_6(context: Context, receipt: Receipt, sent: Parts) -> dict[str, str]:
+    """What its receipt would have today. Nothing is known of a job that was deleted."""
+    jobs = [job for at in sent.with_far_data if (job := context.table.jobs.get(str(receipt.first + at)))]
+    if not jobs or len(jobs) < len(sent.with_far_data) or _may_be_before_0_6(context, receipt):
+        return {}
+    return {EXAMPLES: hash_of_text("".join(examples_of(jobs, context.job_files)))}
 
 
 def _refuse_if_other(
