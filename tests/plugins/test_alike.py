@@ -11,7 +11,7 @@ from tests.plugins.test_files_by_seed import places
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
 from tests.service.made_runs import make_run
 from turncoat.bundle.changes import Changes
-from turncoat.bundle.identity import differences
+from turncoat.bundle.identity import differences, experiment_of
 from turncoat.bundle.mended import mended_in
 from turncoat.bundle.variables import values_in
 from turncoat.report.runs import read_run
@@ -115,6 +115,12 @@ def test_a_default_may_be_written_out(tmp_path, part, table, key, default, other
         for given in runs:
             found = any(differences(read_run(stored).spec, stored, read_run(given).spec))
             assert found == ((stored == runs[2]) != (given == runs[2]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored branches have a hash of the text")
+def test_so_may_one_of_a_branchs_origin(tmp_path):
+    runs = [make_run(tmp_path / "unset", model={}), make_run(tmp_path / "written", model={"dropout": 0})]
+    assert len({experiment_of(read_run(run).manifest, run / "bundle") for run in runs}) == 1
 
 
 @pytest.mark.parametrize(("shift", "bears"), [(0, False), (0.5, False), (-128.0, True)])
