@@ -201,12 +201,13 @@ def test_a_listing_that_nothing_reaches_does_not_count(tmp_path):
     [
         ("len(__import__('filecmp').dircmp('ok', 'ok').left_list)", lambda ok: (ok / "3").touch()),
         ("max(Path('ok').glob('?'), key=os.path.getmtime).name", lambda ok: os.utime(ok / "1", (9, 9))),
+        ("max(Path('ok').glob('?'), key=os.path.getctime).name", lambda ok: (ok / "1").chmod(0o600)),
         (
             "Path('ok/last').resolve().name",
             lambda ok: ((ok / "last").unlink(), (ok / "last").symlink_to("2")),
         ),
     ],
-    ids=["listed by a library", "dates", "link"],
+    ids=["listed by a library", "dates", "times of change", "link"],
 )
 def test_all_else_that_a_plug_in_learns_of_its_folder_counts(tmp_path, found, change):
     for date, file in enumerate(make(tmp_path, {"ok/1": "", "ok/2": ""}), 1):

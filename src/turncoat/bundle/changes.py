@@ -115,10 +115,9 @@ class Changes:
             for where, now in self._whereabouts(place, holder) if answer.startswith("link") else ():
                 if (link := today.answer(now) or "").startswith("link") and link != answer:
                     yield where, now
-        dated = [
-            found for it in around.by_date if (found := self._whereabouts(it, holder)[0])[1] in today.dates
-        ]
-        yield from (one for one, later in pairwise(dated) if today.dates[one[1]] > today.dates[later[1]])
+        for order, dates in ((around.by_date, today.dates), (around.by_change, today.change_dates)):
+            dated = [found for it in order if (found := self._whereabouts(it, holder)[0])[1] in dates]
+            yield from (one for one, later in pairwise(dated) if dates[one[1]] > dates[later[1]])
 
     def _lost_entries(self, then: Frozen, listed: Listed, holder: str) -> Iterator[tuple[str, str]]:
         """Not those that it reads by name. If all beside its code are gone, only that was taken along."""

@@ -20,6 +20,7 @@ from turncoat.spec.frozen.index import FOLDER, Frozen
 
 LISTS = frozenset({"glob", "iglob", "rglob", "listdir", "scandir", "iterdir", "walk", "fwalk"})
 DATES = frozenset({"getmtime", "st_mtime", "st_mtime_ns"})
+CHANGE_DATES = frozenset({"getctime", "st_ctime", "st_ctime_ns"})
 PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w|\w[\w.-]*\*")
 
 
@@ -96,10 +97,16 @@ class Surroundings:
     @property
     def by_date(self) -> list[str]:
         """What it reads or finds, oldest first, if it asks for dates."""
-        if DATES.isdisjoint(self._reach.names):
-            return []
+        return [] if DATES.isdisjoint(self._reach.names) else self._ordered_by(self._frozen.dates)
+
+    @property
+    def by_change(self) -> list[str]:
+        """Likewise, if it asks for times of change."""
+        asks = not CHANGE_DATES.isdisjoint(self._reach.names)
+        return self._ordered_by(self._frozen.change_dates) if asks else []
+
+    def _ordered_by(self, dates: dict[str, int]) -> list[str]:
         listed = (f"{each.folder}/{name}" for each in self.listed for name in each.entries(self._frozen))
-        dates = self._frozen.dates
         return sorted(dates.keys() & {*self._read, *self.answers, *listed}, key=lambda it: (dates[it], it))
 
     def _folders(self) -> Iterator[Listed]:

@@ -24,6 +24,7 @@ OF_RUNS, OF_A_DRAFT = ("bundle/manifest.json", "planned.json"), ".bundle.partial
 MARKS = (*OF_RUNS, OF_A_DRAFT, "cluster.toml", "machine.json")  # of Turncoat's own folders
 IN_RUNS = ("bundle", "machines", "scratch", "keys", "node")
 OF_TOOLS = ("__pycache__", ".git", ".hg", ".svn", ".ipynb_checkpoints", ".tox", ".cache", ".ssh")
+CACHES = (".cache", ".ipynb_checkpoints")  # of those, the ones that may have the researcher's data
 WITH_KEYS = ("manifest.json", "planned.json", "submission.json", "keys", "machines", "node", "admin.token")
 
 
@@ -78,14 +79,28 @@ def survey(base: Path, plugins: Iterable[str], named: Iterable[str], data: Itera
         if os.path.isdir(git := str(above / ".git")) and git not in frozen.folders:
             frozen.folders[git], frozen.shut = "left out", [*frozen.shut, git]
     _follow_links(frozen)
+    frozen.caches = sorted({*filter(_is_cache, frozen.shut)})
     known = sorted({*frozen.others}.union(*frozen.named.values(), modules))
-    known = sorted({*known, *map(frozen.real, known)})
+    known = sorted({*known}.union(*map(frozen.ways_to, known)))
     frozen.programs = [each for each in known if os.access(each, os.X_OK)]
-    for each in known:
-        with suppress(OSError):
-            frozen.dates[each] = os.stat(each).st_mtime_ns
+    keep_dates(frozen, [*known, *(it for it in frozen.folders if not it.endswith("/__pycache__"))])
     frozen.secrets = [*filter(is_secret, frozen.others)]
     return frozen
+
+
+def keep_dates(frozen: Frozen, places: Iterable[str]) -> None:
+    for each in places:
+        with suppress(OSError):
+            found = os.stat(each)
+            frozen.dates.setdefault(each, found.st_mtime_ns)
+            frozen.change_dates.setdefault(each, found.st_ctime_ns)
+
+
+def keep_links(frozen: Frozen, places: set[str]) -> None:
+    frozen.targets |= {each: os.path.realpath(each) for each in sorted(places) if _is_link(each)}
+    ways = {way for each in frozen.targets for way in frozen.ways_to(each)}
+    frozen.targets |= {each: os.path.realpath(each) for each in sorted(ways) if _is_link(each)}
+    frozen.absolute = [it for it in filter(_is_link, frozen.targets) if Path(it).readlink().is_absolute()]
 
 
 def carried_paths(specs: Iterable[Spec]) -> list[str]:
@@ -147,10 +162,10 @@ def _follow_links(frozen: Frozen) -> None:
     """What lies behind one is known by its real place too."""
     places = {*frozen.others, *frozen.folders}.union(*frozen.named.values(), *frozen.imported.values())
     places |= {str(above) for each in {*map(os.path.dirname, places)} for above in Path(each, "_").parents}
-    frozen.targets = {each: os.path.realpath(each) for each in sorted(places) if _is_link(each)}
-    frozen.others |= {frozen.real(each): size for each, size in frozen.others.items()}
+    keep_links(frozen, places)
+    frozen.others |= {way: size for each, size in frozen.others.items() for way in frozen.ways_to(each)}
     for each, kind in [*frozen.folders.items()]:
-        if (real := frozen.real(each)) not in frozen.folders:
+        for real in sorted(frozen.ways_to(each).difference(frozen.folders)):
             frozen.folders[real] = kind
             frozen.shut += [real] * (each in frozen.shut)
             frozen.runs += [real] * (each in frozen.runs)
@@ -187,6 +202,13 @@ def _list(frozen: Frozen, roots: list[str], room: int) -> None:
 def _is_left_out(folder: os.DirEntry[str]) -> bool:
     is_a_tools = any(os.access(f"{folder.path}/{mark}", os.F_OK) for mark in ("pyvenv.cfg", "CACHEDIR.TAG"))
     return folder.name in OF_TOOLS or _is_loop(Path(folder)) or is_a_tools or _is_ours(folder.path)
+
+
+def _is_cache(folder: str) -> bool:
+    """Of one that is left out."""
+    name = os.path.basename(folder)
+    is_tagged = os.path.exists(f"{folder}/CACHEDIR.TAG") and not os.path.exists(f"{folder}/pyvenv.cfg")
+    return name in CACHES or (is_tagged and not name.startswith("."))
 
 
 def _is_loop(folder: Path) -> bool:

@@ -26,7 +26,7 @@ from turncoat.bundle.loaded import (
     written_in_shadow,
 )
 from turncoat.bundle.mentioned import hold_mentioned
-from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, survey
+from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, keep_dates, keep_links, survey
 from turncoat.bundle.variables import values_in
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
@@ -62,9 +62,7 @@ class Watcher:
         self._folder, self._began = folder, folder.stat().st_ctime_ns
         self._written: set[str] = set()  # by absolute paths, which a check keeps from the disk
         self._loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
-        self._covered: dict[
-            str, tuple[int | None, int | None]
-        ] = {}  # sizes and dates that a job's has replaced
+        self._covered: dict[str, list[int | None]] = {}  # sizes and dates that a job's has replaced
         self._once_loaded: set[str] = set()
         self._is_check = False  # whether a data plug-in's calls are only trials
         uploaded = read_index(base / UPLOADED)
@@ -136,9 +134,12 @@ class Watcher:
         """But not what has been read."""
         self.learn()
         for place, known in self._covered.items():
-            for table, value in zip((self.frozen.others, self.frozen.dates), known, strict=True):
+            for table, value in zip(self._tables(), known, strict=True):
                 table.pop(place) if value is None else table.update({place: value})
         self._loaded, self._covered = {}, {}
+
+    def _tables(self) -> list[dict[str, int]]:
+        return [self.frozen.others, self.frozen.dates, self.frozen.change_dates]
 
     def use_shadow(self) -> None:
         """A sweep is checked in several blocks, of which only one may load the data."""
@@ -149,9 +150,10 @@ class Watcher:
     def _take(self, written: Mapping[str, str]) -> None:
         frozen = self.frozen
         for place in sorted(written, key=lambda each: (each.count("/"), each))[:MAX_LISTED]:
-            self._covered[place] = frozen.others.get(place), frozen.dates.get(place)
+            self._covered[place] = [table.get(place) for table in self._tables()]
             found = os.stat(written[place])
             frozen.others[place], frozen.dates[place] = found.st_size, found.st_mtime_ns
+            frozen.change_dates[place] = found.st_ctime_ns
         frozen.absent = [each for each in frozen.absent if each not in written]
         self._loaded = {place: written[place] for place in self._covered}
         if sandbox.MARK in os.environ:  # a job may make no links
@@ -194,6 +196,7 @@ class Watcher:
         frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
         frozen.programs, frozen.secrets, frozen.dates = now.programs, now.secrets, now.dates
         frozen.targets, frozen.shut, frozen.runs = now.targets, now.shut, now.runs
+        frozen.absolute, frozen.caches, frozen.change_dates = now.absolute, now.caches, now.change_dates
         self._folder.touch()
         self._began = self._folder.stat().st_ctime_ns
         return [place for place, stamp in self._stamps().items() if stamp != before.get(place)]
@@ -252,6 +255,9 @@ class Watcher:
         frozen.others |= {each: os.path.getsize(each) for each in asked if os.path.isfile(each)}
         for folder in filter(os.path.isdir, asked):
             frozen.folders.setdefault(folder, "unlisted")
+        if not self._store and (found := {*filter(os.path.exists, asked)}):
+            keep_links(frozen, found)
+            keep_dates(frozen, found)
         sought = {each[1:] for each in read if each.startswith(SOUGHT)}
         far = {each for each in sought if not (frozen.answer(each) or self._store)}
         asked |= {*filter(frozen.is_beside, read), *far} - self._written

@@ -36,7 +36,7 @@ from turncoat.spec.frozen.index import (
     read_index,
 )
 from turncoat.spec.frozen.pinned import Pinned
-from turncoat.spec.frozen.redirection import real_path, redirect_reads, show_links
+from turncoat.spec.frozen.redirection import real_path, redirect_reads, show_entries, show_links
 from turncoat.spec.frozen.savers import make_savers_folders
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.load import KEYED_VARIABLE
@@ -187,7 +187,7 @@ def _view_in_check(watch: Watch, path: Path, role: Role) -> FrozenCopy:
     lock(folder := Path(os.environ[WATCH_VARIABLE]))
     root = new_scratch(Path(watch.scratch))[0] if watch.scratch else Path(tempfile.mkdtemp(dir=folder))
     store = Path(watch.store) if watch.store else None
-    view = FrozenCopy(watch.frozen, root, store, watch.offered, watch.loaded)
+    view = FrozenCopy(watch.frozen, root, store, watch.offered, watch.loaded, role == "data")
     if role == "data":
         (folder / LOADER_FILE).write_bytes(os.fsencode(view.root))
     view.notes = folder / f"{root.name}.notes"
@@ -243,6 +243,7 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     redirect_reads(view.redirect)
     if frozen.is_ordered:
         show_links(view.link_text, view.redirect)
+        show_entries(view.status, view.skipped_in)
 
 
 def _start(watch: Callable[[], FileCalls], may_attack: bool) -> FileCalls:

@@ -8,7 +8,7 @@ import errno
 import hashlib
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
@@ -50,13 +50,16 @@ class Frozen(Struct, kw_only=True):
     sought: dict[str, list[str]] = {}  # and the paths that it saw it ask for
     unopened: list[str] = []  # those of a submission's that the preparation of this job did not read
     others: dict[str, int] = {}  # the sizes of the files beside them, and of any that a check saw them find
-    dates: dict[str, int] = {}  # when each file was last written, in nanoseconds. Up to 0.6.0 all were 0
+    dates: dict[str, int] = {}  # `st_mtime_ns` of each file and folder. Up to 0.6.0 a file's was 0
+    change_dates: dict[str, int] = {}  # and `st_ctime_ns`
     folders: dict[str, Listing] = {}
     programs: list[str] = []  # the files that can be executed
     secrets: list[str] = []  # the others that can never be held
     links: list[str] = []  # the folders that are symbolic links, which the copy's are not
     targets: dict[str, str] = {}  # where each link led, to a file or a folder
+    absolute: list[str] = []  # the links whose text is an absolute path
     shut: list[str] = []  # the folders that are left out, but are found among their parents' entries
+    caches: list[str] = []  # those of them that may have the researcher's data
     runs: list[str] = []  # the folders of runs and sweeps
     is_ordered: bool = False  # whether plug-ins get each listing sorted, which 0.6.0 did not do
     absent: list[str] = []  # what a check saw them seek in vain
@@ -83,18 +86,51 @@ class Frozen(Struct, kw_only=True):
                 return os.path.normpath(self.targets[link] + place.removeprefix(link))
         return place
 
+    def ways_to(self, place: str) -> set[str]:
+        """What resolving it, or any folder above it, makes of that place."""
+        ways, link = set(), place
+        while link and self.targets:
+            if link in self.targets:
+                ways.add(os.path.normpath(self.targets[link] + place.removeprefix(link)))
+            link = link.rpartition("/")[0]
+        return ways
+
     def other_places(self) -> dict[str, str]:
         """By which a plug-in may ask for a held file too: behind its links, or from this user's home."""
-        home, places = os.path.expanduser("~"), {self.real(each): each for each in self.files}
-        if self.home and os.path.isabs(home):
-            at_home = (each for each in self.files if each.startswith(f"{self.home}/"))
-            places |= {os.path.join(home, os.path.relpath(each, self.home)): each for each in at_home}
+        places = {way: each for each in self.files for way in self.ways_to(each)}
+        places |= {new: places.get(old, old) for new, old in self._at_home([*self.files, *places]).items()}
         return {other: each for other, each in places.items() if other not in self.files}
 
+    def answer_at_home(self) -> None:
+        """What is known of the researcher's home folder then holds for this user's."""
+        tables: list[dict[str, Any]] = [
+            self.others,
+            self.folders,
+            self.dates,
+            self.change_dates,
+            self.targets,
+        ]
+        known = {*self.files, *self.others, *(it for it, kind in self.folders.items() if kind == "listed")}
+        for table in tables:
+            table |= {new: table[old] for new, old in self._at_home(table).items() if new not in known}
+        lists = self.absent, self.written, self.unmade, self.programs, self.absolute, self.shut, self.caches
+        for places in lists:
+            places += [new for new in self._at_home(places) if new not in known]
+
+    def _at_home(self, places: Iterable[str]) -> dict[str, str]:
+        """Those in the researcher's home folder, by their places in this user's."""
+        home = os.path.expanduser("~")
+        if self.home in ("", home) or not os.path.isabs(home):
+            return {}
+        inside = (each for each in places if f"{each}/".startswith(f"{self.home}/"))
+        moved = {os.path.normpath(os.path.join(home, os.path.relpath(it, self.home))): it for it in inside}
+        return {new: old for new, old in moved.items() if not f"{self.folder}/".startswith(f"{new}/")}
+
     def link_text(self, place: str) -> str | None:
-        """Relative, so that it holds in a copy too."""
-        target = self.targets.get(place)
-        return target and os.path.relpath(target, self.real(os.path.dirname(place)))
+        """It names the last target of a chain."""
+        if not (target := self.targets.get(place)) or place in self.absolute:
+            return target
+        return os.path.relpath(target, self.real(os.path.dirname(place)))
 
     def entries(self, folder: str) -> list[str] | None:
         """The researcher's own, so no run, spec or tool's folder. None if they are unknown."""

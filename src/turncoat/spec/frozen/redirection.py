@@ -84,16 +84,28 @@ def redirect_reads(redirect: Redirect) -> None:
 
 
 class _Entry:
-    """Stands for one of `os.scandir` that is a link only in the copy, or only for the researcher."""
+    """Stands for one of `os.scandir` and answers as `os.stat` does."""
 
-    def __init__(self, entry: os.DirEntry[Any]) -> None:
-        self._entry = entry
+    __class__ = os.DirEntry  # type: ignore[assignment]
+
+    def __init__(self, entry: os.DirEntry[Any], folder: int | None) -> None:
+        self._entry, self._folder, self.name, self.path = entry, folder, entry.name, entry.path
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._entry, name)
 
+    def __repr__(self) -> str:
+        return repr(self._entry)
+
     def __fspath__(self) -> Any:
-        return self._entry.path
+        return self.path
+
+    def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
+        return os.stat(self.path, dir_fd=self._folder, follow_symlinks=follow_symlinks)
+
+
+class _Link(_Entry):
+    """One that is a link only in the copy, or only for the researcher."""
 
     def is_symlink(self) -> bool:
         return os.path.islink(self)
@@ -104,8 +116,11 @@ class _Entry:
     def is_file(self, *, follow_symlinks: bool = True) -> bool:
         return (follow_symlinks or not self.is_symlink()) and self._entry.is_file()
 
-    def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
-        return os.stat(self, follow_symlinks=follow_symlinks)
+
+def amended(found: os.stat_result, by_position: dict[int, int], **by_name: float) -> os.stat_result:
+    made_from: Any = found.__reduce__()[1]
+    fields, more = made_from
+    return os.stat_result([by_position.get(at, each) for at, each in enumerate(fields)], more | by_name)
 
 
 def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None:
@@ -118,9 +133,7 @@ def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None
     def looking(function: Callable[..., Any], follows: bool, /, path: Any, **named: Any) -> Any:
         if named.get("follow_symlinks", follows) or not text_of(name_of(path, named) or "/"):
             return function(path, **named)
-        made_from: Any = os.stat(path).__reduce__()[1]
-        (_, *fields), more = made_from
-        return os.stat_result((stat.S_IFLNK | 0o777, *fields), more)
+        return amended(os.stat(path), {stat.ST_MODE: stat.S_IFLNK | 0o777})
 
     def reading(function: Callable[..., Any], /, path: Any, **named: Any) -> Any:
         if not (name := name_of(path, named)) or name.startswith("/proc/"):
@@ -132,14 +145,31 @@ def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None
         return function(path, **named)
 
     def scanning(function: Callable[..., Any], /, path: Any = ".") -> Any:
-        if isinstance(path, int):
-            return function(path)
-        found: list[Any] = [
-            _Entry(it) if it.is_symlink() or text_of(os.fsdecode(it)) else it for it in function(path)
-        ]
+        folder = path if isinstance(path, int) else None
+        found: list[Any] = []
+        for entry in function(path):
+            is_link = folder is None and (entry.is_symlink() or text_of(os.fsdecode(entry)))
+            found.append((_Link if is_link else _Entry)(entry, folder))
         return Entries(found)
 
     replace_in_os("stat", partial(looking, os.stat, True))
     replace_in_os("lstat", partial(looking, os.lstat, False))
     replace_in_os("scandir", partial(scanning, os.scandir))
     replace_in_os("readlink", partial(reading, os.readlink))
+
+
+def show_entries(
+    status: Callable[[os.stat_result], os.stat_result], skipped_in: Callable[[str], set[str]]
+) -> None:
+    """For good. Python gets each file's `status`, and scans a folder without the names that are skipped."""
+
+    def looking(function: Callable[..., Any], /, *arguments: Any, **named: Any) -> os.stat_result:
+        return status(function(*arguments, **named))
+
+    def scanning(function: Callable[..., Any], /, path: Any = ".") -> Entries:
+        skipped = () if isinstance(path, int) else skipped_in(os.fsdecode(path or "."))
+        return Entries([each for each in function(path) if os.fsdecode(each.name) not in skipped])
+
+    for name in ("stat", "lstat", "fstat"):
+        replace_in_os(name, partial(looking, getattr(os, name)))
+    replace_in_os("scandir", partial(scanning, os.scandir))

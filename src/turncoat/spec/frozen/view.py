@@ -22,7 +22,8 @@ from typing import Any
 import msgspec
 
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, hugging_face_home, rotten
-from turncoat.spec.frozen.redirection import UNSEEN, real_path, real_stat, source_name
+from turncoat.spec.frozen.redirection import UNSEEN, amended, real_path, real_stat, source_name
+from turncoat.spec.frozen.walks import Walks, is_recursing
 from turncoat.system import sandbox
 from turncoat.system.file_calls import (
     AMEND,
@@ -63,13 +64,17 @@ class FrozenCopy:
         store: Path | None,
         offered: Collection[str] = (),
         loaded: Mapping[str, str] | None = None,
+        is_for_data: bool = False,
     ) -> None:
         """Without a `store`, the files are linked to where they are. Raises OSError if one has rotted.
 
-        Those that are `loaded` come from other paths.
+        Those that are `loaded` come from other paths. A job's data plug-in must walk what a local one does.
         """
         self._twins = twins = frozen.other_places()
         frozen.files |= {other: frozen.files[each] for other, each in twins.items()}
+        frozen.answer_at_home()
+        self._walks = None if is_for_data else Walks(frozen)
+        self._places: dict[tuple[int, int], str] = {}  # by device and inode
         self.frozen, self.root, self._store = frozen, str(root.resolve()), store
         self._listed: set[str] = set()  # the folders that the plug-in has listed
         self._sought: set[str] = set()
@@ -103,6 +108,9 @@ class FrozenCopy:
             for place in frozen.targets:
                 for each in mark_link(self.root, place, frozen.link_text(place) or ""):
                     record(each)
+        for folder in folders if frozen.is_ordered else ():
+            os.utime(self.root + folder, ns=(UNREAD, frozen.dates.get(folder, 0)))
+            self._know(folder, os.lstat(self.root + folder))
 
     def watch(self, readable: tuple[str, ...], is_replay: bool, shadow: Shadow | None) -> FileCalls:
         """Once the process has been shut in."""
@@ -156,7 +164,26 @@ class FrozenCopy:
         os.utime(copy, ns=(UNREAD, self.frozen.dates.get(place, 0)), follow_symlinks=False)
         if not stat.S_ISLNK((found := os.lstat(copy)).st_mode):
             os.chmod(copy, mode)
-        self._dates[place] = found.st_mtime_ns
+        self._know(place, found)
+
+    def _know(self, place: str, found: os.stat_result) -> None:
+        self._dates[place], self._places[found.st_dev, found.st_ino] = found.st_mtime_ns, place
+
+    def status(self, found: os.stat_result) -> os.stat_result:
+        """With what no copy can be given: its time of change, and one inode for a link and its target."""
+        place = self._places.get((found.st_dev, found.st_ino))
+        if not place or found.st_mtime_ns != self._dates[place]:
+            return found
+        changed_ns, first = self.frozen.change_dates.get(place, found.st_mtime_ns), found
+        if (real := self.frozen.real(place)) != place:
+            with suppress(OSError):  # following a check's link would count as a read
+                first = real_stat(real if real in self._links and self._is_link(real) else self.root + real)
+        fields = {stat.ST_INO: first.st_ino, stat.ST_DEV: first.st_dev, stat.ST_CTIME: changed_ns // 10**9}
+        changed_s = changed_ns // 10**9 + changed_ns % 10**9 * 1e-9
+        return amended(found, fields, st_ctime=changed_s, st_ctime_ns=changed_ns)
+
+    def _is_link(self, place: str) -> bool:
+        return bool((found := _found(self.root + place)) and stat.S_ISLNK(found.st_mode))
 
     def is_as_put(self, place: str) -> bool:
         """Not once the plug-in has written over it."""
@@ -194,7 +221,15 @@ class FrozenCopy:
         """If the researcher has a link there. The copy has none, since a job may make none."""
         if not self.frozen.targets or name.endswith(("/", "/.")):
             return None
-        return self.frozen.link_text(os.path.abspath(name).removeprefix(self.root))
+        text = self.frozen.link_text(place := (path := os.path.abspath(name)).removeprefix(self.root))
+        return self.root + text if text and place != path and os.path.isabs(text) else text
+
+    def skipped_in(self, name: str) -> set[str]:
+        """The entries of that folder that a walk does not get."""
+        if not (self._walks and (self.frozen.caches or self.frozen.runs)):
+            return set()
+        skipped = self._walks.skipped_in(folder := os.path.abspath(name).removeprefix(self.root))
+        return {entry for above, entry in map(os.path.split, skipped) if above == folder}
 
     def note_carried(self, place: str) -> None:
         self._note(CARRIED + place, always=True)
@@ -207,8 +242,11 @@ class FrozenCopy:
             if place and not (OPTIONAL.search(place) or place.startswith(f"{HUBS}/")):
                 self._note(SOUGHT + place, always=True)
 
-    def _list(self, place: str, name: str) -> None:
-        if self.is_unknown(place) and not self._is_walked(place):
+    def _list(self, place: str, name: str, may_walk: bool) -> None:
+        may_walk |= place.endswith("/.ipynb_checkpoints")  # which nobody seeks
+        if place in self.frozen.caches and self.is_unknown(place) and not (self._walks and may_walk):
+            self.refuse(place)
+        elif self.is_unknown(place) and not self._is_walked(place):
             self._miss(place, name)
         elif place not in self._listed:
             self._listed.add(place)
@@ -242,7 +280,7 @@ class FrozenCopy:
         place = path.removeprefix(self.root)
         if event != "open":
             if place != path and not _is_for_imports():
-                self._list(place, name)
+                self._list(place, name, place in self.frozen.caches and is_recursing())
         elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND * (place == path)):
             self._write(path, place, arguments[2])
         elif place != path:
@@ -286,7 +324,7 @@ class FrozenCopy:
             self.refuse(place)
 
     def _unlink_from_original(self, path: str, place: str) -> None:
-        if place in self._links and (found := _found(path)) and stat.S_ISLNK(found.st_mode):
+        if place in self._links and self._is_link(place):
             os.unlink(path)
             shutil.copy(UNSEEN + place, UNSEEN + path)
 
@@ -323,7 +361,7 @@ class FrozenCopy:
         frozen = self.frozen
         if self.is_unknown(place) and not place.startswith(f"{HUBS}/"):
             is_probe = os.path.basename(place).startswith(".")  # libraries seek these in every folder above
-            is_probe |= self._is_walked(os.path.dirname(place))
+            is_probe |= self._is_walked(above := os.path.dirname(place)) and above not in frozen.caches
             if _found(place) or (self._is_job and not is_probe):
                 self.refuse(place)
         elif frozen.command_folder != frozen.folder and not os.path.isabs(name):
@@ -381,7 +419,7 @@ class FrozenCopy:
             elif use == READ_LINKED or (use == READ and self.is_as_put(place)):
                 self._note(place, always=True)
             elif use == LIST:
-                self._list(place, name)
+                self._list(place, name, os.path.dirname(place) in self._listed)
             elif not (is_there or _found(path) or (use == LOOK and place in self._written)):
                 self._seek(path)
                 self._miss(place, name)

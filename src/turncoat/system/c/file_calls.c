@@ -129,6 +129,16 @@ static int judge(const Call *call, int use, int flags, char *path, const char *r
     return judge_outside(use, path, notes);
 }
 
+/* Libraries save through a new file that they open for reading too. Landlock would make it, and then deny that. */
+static int answer_new_file(const Call *call, const char *path, int flags) {
+    Path folder;
+    if ((flags & (O_ACCMODE | O_CREAT | O_EXCL | O_PATH)) != (O_RDWR | O_CREAT | O_EXCL)) return GO_ON;
+    join(folder, path, "", "");
+    char *last = strrchr(folder, '/');
+    if (!last || is_among(path, unwatched) || (last[1] = 0, is_among(resolved(folder), unwatched))) return GO_ON;
+    return hand_over(path, (flags & ~O_ACCMODE) | O_WRONLY, asked.data.args[call->name.path + 2]);
+}
+
 /* Of a lock or a seek. */
 static int answer_of_descriptor(void) {
     char link[64], root[PATH_MAX + 3] = "";
@@ -171,6 +181,7 @@ static int answer_asked(void) {
     bool changes = use == WRITE || (kind == OPEN && use == READ && flags & CHANGING);
     if (answer == GO_ON && kind == OPEN && use == READ && !changes && marks_in(root) & SEES_NO_PROCESSES && is_within(path, "/proc"))
         answer = answer_of_process(path, flags);
+    if (answer == GO_ON && !*shadow && notes >= 0 && kind == OPEN) return answer_new_file(call, path, flags);
     if (answer != GO_ON || !*shadow) return answer;
     if ((owns_all = is_for_first_lines && !is_in_first_lines())) return changes ? divert(call, path) : GO_ON;
     bool has_left = leave_shadow(path);

@@ -14,8 +14,11 @@ static int answer_link(const Call *call, const char *path, const char *root) {
         return is_plain && (is_copy || !is_among(path, unwatched) || access(path, F_OK)) ? -EINVAL : GO_ON;
     }
     size_t room = (unsigned)asked.data.args[call->name.path + 2];
-    ssize_t length = read(mark, text, room < sizeof text ? room : sizeof text);
+    ssize_t length = read(mark, text, sizeof text - 1);
     close(mark);
+    text[length < 0 ? 0 : length] = 0;
+    if (is_copy && *text == '/' && !join(text, root, text, "")) return -ENAMETOOLONG; /* it stays in the copy */
+    length = strnlen(text, room);
     int answer = length > 0 ? put_result(call->name.path + 1, text, length) : -EINVAL;
     return answer ?: (give_count(length), ANSWERED);
 }

@@ -1,0 +1,145 @@
+"""Links, dates and walks in the frozen copy answer as the researcher's disk did, or refuse by name."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+import turncoat
+from tests.lab.small_runs import small_spec
+from tests.plugins.test_frozen_folder import IN_A_STEP, finished, make, outcome
+from tests.service.test_authors_task import check, loading, packed
+from turncoat.queue.submission import pack
+from turncoat.spec import PluginError, SpecError
+
+MEAN = IN_A_STEP.format(1)
+
+
+def test_links_lead_where_they_led(tmp_path):
+    make(tmp_path, {"blobs/b": "2", "snapshot/any": "", "project/near/k": "3", "project/near/unread": ""})
+    project = tmp_path / "project"
+    links = {
+        "snapshot/k": "../blobs/b",
+        "project/current": tmp_path / "snapshot",
+        "project/near/latest": project / "near/k",
+        "project/near/other": "unread",
+        "thesis": project,
+    }
+    for name, text in links.items():
+        (tmp_path / name).symlink_to(text)
+    source = f"""
+import shutil, tempfile
+behind = (HERE / "current").resolve()
+assert os.listdir(behind) == ["any", "k"] and (behind / "k").read_text() == "2"
+assert (behind / "k").resolve().name == "b"
+assert open(shutil.copy("near/latest", tempfile.mkdtemp(), follow_symlinks=False)).read() == "3"
+assert os.popen("readlink near/latest").read().strip() == os.readlink("near/latest") == str(HERE / "near/k")
+assert os.path.samefile("near/latest", "near/k") and os.path.samefile("current", behind)
+assert not os.path.samefile("near/latest", "current/k")
+assert Path({str(tmp_path / "thesis/near/k")!r}).resolve().read_text() == "3"
+def defend(rows):
+    assert os.path.samefile("near/" + "OTHER".lower(), "near/" + "UNREAD".lower())
+    return rows.mean(0)
+"""
+    finished(project, source, files=["current"])
+    (tmp_path / "thesis").unlink(), shutil.rmtree(tmp_path / "snapshot")
+    assert turncoat.Run(project / "run").verify([1])
+
+
+def test_files_and_folders_have_both_of_their_dates(tmp_path):
+    names = ["saved/9", "saved/9/k", "saved/10", "saved/10/k", f"{tmp_path}/far", f"{tmp_path}/far/k"]
+    make(project := tmp_path / "project", dict.fromkeys(names[1::2], ""))
+    for at, name in enumerate(names):
+        os.utime(project / name, (1e9 + at, 1e9 + at))
+    dates = [(it.st_mtime, it.st_ctime, it.st_ctime_ns) for it in ((project / it).stat() for it in names)]
+    source = f"""
+def dates(found): return [(it.st_mtime, it.st_ctime, it.st_ctime_ns) for it in found]
+assert dates(map(os.stat, {names})) == {dates}, dates(map(os.stat, {names}))
+assert dates(it.stat() for it in os.scandir("saved")) == {[dates[2], dates[0]]}
+"""
+    finished(project, source + MEAN)
+
+
+@pytest.mark.parametrize("cache", [".cache", "tagged"])
+def test_a_cache_never_looks_empty(tmp_path, cache):
+    make(tmp_path, {f"{cache}/k": "", "tagged/CACHEDIR.TAG": ""})
+    source = f"assert not [*HERE.glob('k*')] and [*(HERE / {cache!r}).glob('k*')]\n" + MEAN
+    assert f'Add "{cache}"' in outcome(tmp_path, source)
+    finished(tmp_path, "assert [*HERE.rglob('k*')]\n" + source, out="named", files=[cache])
+
+
+def test_only_a_search_of_the_whole_project_skips_runs(tmp_path, tmp_path_factory, monkeypatch):
+    monkeypatch.setattr("turncoat.bundle.survey.MAX_IN_RUNS", 8)
+    runs = ["runs/a/bundle/manifest.json", "runs/a/k.json", "big/bundle/manifest.json"]
+    make(
+        tmp_path,
+        dict.fromkeys(
+            [*runs, "k.json", ".cache/k.json", "tables/.cache/k", *(f"big/x/{n}" for n in range(9))], ""
+        ),
+    )
+    source = """
+import glob, shutil, tempfile
+assert not [*Path("tables").glob("*/k")] and shutil.copytree("tables", f"{tempfile.mkdtemp()}/copy")
+assert [*HERE.rglob("*.json")] == [*HERE.rglob("k.json")] == [HERE / "k.json"]
+assert glob.glob("**/*.json", recursive=True) == ["k.json"]
+assert (walked := [folder for folder, _, files in os.walk(".") if files]) == ["."], walked
+assert [*map(str, Path("runs").rglob("*.json"))] == glob.glob("runs/*/*.json") == ["runs/a/k.json"]
+"""
+    finished(tmp_path, source + MEAN, out=tmp_path_factory.mktemp("elsewhere") / "run")
+
+
+def test_what_was_asked_of_the_home_folder_holds_for_another(tmp_path, monkeypatch):
+    make(tmp_path, {"mine/flag": "", "mine/tables/a": "", "theirs/none": "", "mine/project/any": ""})
+    monkeypatch.setenv("HOME", str(tmp_path / "mine"))
+    source = """
+assert (Path.home() / "flag").exists() and not (Path.home() / "none").exists()
+assert [each.name for each in (Path.home() / "tables").glob("*")] == ["a"]
+"""
+    finished(tmp_path / "mine/project", source + MEAN, files=["~/tables"])
+    monkeypatch.setenv("HOME", str(tmp_path / "theirs"))
+    assert turncoat.Run(tmp_path / "mine/project/run").verify([1])
+
+
+def test_a_step_saves_through_a_temporary_file(tmp_path):
+    make(tmp_path, {"saved/old": "", "project/any": ""})
+    save = f"save_file({{'k': rows[0].copy()}}, {str(tmp_path / 'saved/new')!r}) or 1"
+    finished(tmp_path / "project", "from safetensors.numpy import save_file\n" + IN_A_STEP.format(save))
+    assert sorted(each.name for each in (tmp_path / "saved").iterdir()) == ["new", "old"]
+    assert turncoat.Run(tmp_path / "project/run").verify([1])
+
+
+def test_a_jobs_load_skips_no_cache_that_a_local_one_walks(tmp_path):
+    make(tmp_path, {"raw/v1/k": "", "raw/v2/k": "", "raw/v2/CACHEDIR.TAG": ""})
+    data = loading(tmp_path, "assert len([*Path('raw').rglob('k*')]) == 2")
+    spec = small_spec(tmp_path, data=data)
+    (tmp_path / "package").write_bytes(pack([spec], tmp_path))
+    with pytest.raises((PluginError, SpecError), match='Add "raw/v2"'):
+        check(tmp_path)
+    shutil.rmtree(tmp_path / "checked")
+    packed(tmp_path, data=data, files=["raw/v2"]), check(tmp_path)
+
+
+@pytest.mark.xfail(reason="native code gets the copy's own times of change")
+def test_a_program_gets_the_time_of_change(tmp_path):
+    [file] = make(tmp_path, {"k": ""})
+    said = "os.popen('stat -Lc %.9Z k').read().replace('.', '')"
+    finished(tmp_path, f"assert int({said}) == {file.stat().st_ctime_ns}\n" + MEAN)
+
+
+SIGNALLED = """
+import os, posix, signal, sys
+from turncoat.system.file_calls import FileCalls
+natively = posix.listdir
+FileCalls(f"{sys.argv[1]}/copy", ["/"], [], False, is_ordered=True)
+signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(0, 0.001, 0.001)
+print({tuple(natively(sys.argv[1])) for _ in range(3000)})
+signal.setitimer(0, 0)
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="a signal can fail a native listing or cut it short, in a race")
+def test_signals_change_no_native_listing(tmp_path):
+    make(tmp_path, {"copy/k": ""})
+    assert subprocess.check_output([sys.executable, "-c", SIGNALLED, tmp_path]) == b"{('copy',)}\n"
