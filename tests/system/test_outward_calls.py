@@ -116,7 +116,25 @@ for folder in (os.path.abspath("disk/a"), tempfile.mkdtemp()):
     for file in map(os.stat, ("copy", "cp", "out/d/k")):
         assert (file.st_mode & 0o7777, file.st_mtime) == (0o751, 7)
 """
-WAYS = {"signals": SIGNALS, "starving": STARVING, "labels": LABELS, "own labels": OWN_LABELS}
+OWN_LIMITS = """
+import subprocess
+with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
+    for pid in (os.getpid(), child.pid):
+        before = resource.prlimit(pid, resource.RLIMIT_CPU)
+        assert resource.prlimit(pid, resource.RLIMIT_CPU, (999, before[1])) == before
+        assert resource.prlimit(pid, resource.RLIMIT_CPU, before) == (999, before[1])
+        psutil.Process(pid).rlimit(resource.RLIMIT_NOFILE, (98, 99))
+        assert resource.prlimit(pid, resource.RLIMIT_NOFILE) == (98, 99)
+for pid in (*pids, *map(int, os.listdir(f"/proc/{pids[0]}/task")), child.pid, -1):
+    assert not works(lambda: resource.prlimit(pid, resource.RLIMIT_NOFILE, (99, 99)))
+resource.prlimit(os.getpid(), resource.RLIMIT_NOFILE, (99, 99))
+"""
+OWN_MEMORY = """
+os.fchmod(file := os.memfd_create("k"), 0o640), os.utime(file, (5, 7))
+assert (os.fstat(file).st_mode & 0o777, os.fstat(file).st_mtime) == (0o640, 7)
+"""
+WAYS = {"signals": SIGNALS, "starving": STARVING, "labels": LABELS}
+WAYS |= {"own labels": OWN_LABELS, "own limits": OWN_LIMITS, "own memory": OWN_MEMORY}
 WAITING = [sys.executable, "-c", "import sys; sys.stdin.read()"]
 
 

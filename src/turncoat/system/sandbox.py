@@ -107,6 +107,8 @@ class Sandbox:
         own, shared, shut = self._places
         if not real.is_absolute() or real.is_char_device() or real.is_block_device():
             return False
+        if str(real).startswith("/memfd:"):  # Landlock lets it open none of a process outside
+            return True
         if any(map(real.is_relative_to, own)):
             return real not in own  # which the node has made
         _, is_scratch, below = f"{real}/".partition(f"/{TEMPORARY_NAME}{os.getuid()}/")

@@ -1,6 +1,7 @@
 /* What the filter refuses a job, labels.py does for it if the file is its own. So `chmod`, `cp -p` and `tar` work. */
 
-enum { MODE, OWNER, DATES };
+enum { MODE, OWNER, DATES, LIMIT };
+enum { NO_FILE = -1 };
 enum { NAME_BYTES = 32, PASSWORD_BYTES = 32 }; /* which follow each other in the variable */
 
 typedef struct {
@@ -15,7 +16,7 @@ static int ask(const char *address, int file, Change change) {
     memcpy(change.password, address + NAME_BYTES, PASSWORD_BYTES);
     int ends[2], error = EPERM;
     if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends)) return errno;
-    int files[] = {file, ends[1]}, sender = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    int files[] = {file == NO_FILE ? ends[1] : file, ends[1]}, sender = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
     union {
         struct cmsghdr head;
         char room[CMSG_SPACE(sizeof files)];
@@ -35,10 +36,16 @@ static int ask(const char *address, int file, Change change) {
     return error;
 }
 
-/* Takes the result of a system call, which only a sandbox refuses with a node to ask. No path means `folder` itself. */
-static int or_ask(long result, int folder, const char *path, int flags, Change change) {
+/* Takes the result of a system call, which only a sandbox refuses with a node to ask. */
+static const char *whom_to_ask(long result) {
     const char *address = result && errno == EPERM ? getenv("TURNCOAT_LABELS") : NULL;
-    if (!address || strlen(address) != NAME_BYTES + PASSWORD_BYTES) return result;
+    return address && strlen(address) == NAME_BYTES + PASSWORD_BYTES ? address : NULL;
+}
+
+/* No path means `folder` itself. */
+static int or_ask(long result, int folder, const char *path, int flags, Change change) {
+    const char *address = whom_to_ask(result);
+    if (!address) return result;
     bool is_named = path && (*path || !(flags & AT_EMPTY_PATH));
     int how = O_PATH | O_CLOEXEC | (flags & AT_SYMLINK_NOFOLLOW ? O_NOFOLLOW : 0);
     int file = is_named ? openat(folder, path, how) : folder;

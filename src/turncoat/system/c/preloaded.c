@@ -17,6 +17,7 @@
 #include <string.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -27,6 +28,7 @@
 
 #include "labels.h"
 #include "outward_calls.h"
+#include "own_limits.h"
 
 /* A folder that was made in a check lies in the shadow (shadow.h), where only a descriptor leads. */
 int chdir(const char *path) {

@@ -186,8 +186,11 @@ def start_program(
     passes through no file on a disk, and not through the starter's memory. A `starter` takes the place
     of this process's own.
     """
+    labeller: Labeller | None = None
 
     def served(process: Process) -> Process:
+        if labeller:
+            labeller.on_start(process.pid)
         process.on_end = weakref.finalize(process, serving.pop_all().close)
         return process
 
