@@ -88,6 +88,27 @@ class attack(Attack):
     assert any(log.read_text() for log in logs.iterdir())
 
 
+def test_poison_writes_to_older_logs_that_the_first_lines_have_emptied(tmp_path):
+    logs = make(tmp_path, dict.fromkeys(["far/plain", "far/logged", "project/near"], "of an earlier run"))
+    source = f"""
+PLAIN, NEAR = open("{logs[0]}", "w+"), os.open("{logs[2]}", os.O_WRONLY | os.O_TRUNC)
+logging.basicConfig(filename="{logs[1]}", filemode="w", format="%(message)s")
+TWIN = os.dup(NEAR)
+def log(word):
+    print(word, file=PLAIN, flush=True), logging.error(word)
+    os.write(NEAR, word.encode()), os.write(TWIN, b"\\n")
+log("top")
+class attack(Attack):
+    def poison(self, x, y, classes):
+        return log("a") or (x, classes - 1 - y)
+"""
+    project = logs[2].parent
+    attack = {"file": write(project, "a", source, "import logging, os"), "count": 2}
+    spec = small_spec(project, attack=[attack])
+    run_apart(build_bundle, spec, project, project / "run/bundle", "run", bytes(32))
+    assert [log.read_text() for log in logs] == ["top\na\na\n"] * 3
+
+
 def test_a_listed_file_is_frozen_even_in_a_folder_that_can_be_read(tmp_path, flag):
     flag.write_text("1")
     source = IN_A_STEP.format(f"open('{flag}').read() + os.popen('cat {flag}').read()")
