@@ -7,6 +7,7 @@ import pytest
 
 from tests.cli.test_run import ENDLESS
 from tests.support import eventually
+from tests.test_known_issues import holds, known
 
 
 def flip_last_row(experiment, name="arrays/train_x.npy"):
@@ -14,6 +15,14 @@ def flip_last_row(experiment, name="arrays/train_x.npy"):
     sound = path.read_bytes()
     path.write_bytes(sound[:-4] + bytes([sound[-4] ^ 1]) + sound[-3:])
     return path, sound
+
+
+def use_tokens(experiment):
+    experiment.spec.with_name("t.bin").write_bytes(20 * bytes(experiment.out))  # which no other run shares
+    experiment.spec.write_text(
+        'workers = 8\nsteps = 1\nmodel = {name = "transformer", width = 8, layers = 1}\n'
+        'data = {name = "tokens", path = "t.bin", dtype = "uint8", context = 8}'
+    )
 
 
 @pytest.mark.cluster
@@ -56,11 +65,7 @@ def test_a_host_does_not_start_again_on_rotten_data(experiment):
 
 @pytest.mark.cluster
 def test_tokens_that_rot_during_a_run_stall_it_and_convict_nobody(experiment):
-    experiment.spec.with_name("t.bin").write_bytes(20 * bytes(experiment.out))  # which no other run shares
-    experiment.spec.write_text(
-        'workers = 8\nsteps = 1\nmodel = {name = "transformer", width = 8, layers = 1}\n'
-        'data = {name = "tokens", path = "t.bin", dtype = "uint8", context = 8}'
-    )
+    use_tokens(experiment)
     experiment.launch(*ENDLESS, "--machines", 1)
     experiment.await_step(1)
     path, sound = flip_last_row(experiment)
@@ -69,3 +74,14 @@ def test_tokens_that_rot_during_a_run_stall_it_and_convict_nobody(experiment):
     path.write_bytes(sound)
     eventually(lambda: len(experiment.lines("metrics")) > step + 3)
     assert not any(line["convicted"] for line in experiment.lines("metrics"))
+
+
+@known("the process that finds the rot is killed, and no other copy is there")
+def test_a_simulation_names_tokens_that_rot(experiment):
+    use_tokens(experiment)
+    command = experiment.start("simulate", experiment.spec, "--out", experiment.out, *ENDLESS, "--cores=1")
+    experiment.await_step(1)
+    flip_last_row(experiment)
+    eventually(lambda: command.poll() is not None)
+    holds("signal 9" not in (reason := experiment.read("summary")["reason"]))
+    assert "train_x.npy has changed" in reason

@@ -5,13 +5,17 @@ import resource
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.plugins.files import SOURCES, write
 from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make
+from tests.plugins.test_shadow_folder import spec_with
 from tests.test_known_issues import holds, known
 from turncoat.bundle.bundle import build_bundle, check_spec
 from turncoat.process.clean_process import run_apart
@@ -49,6 +53,23 @@ try:
     print(summary.state, summary.reason)
 except (PluginError, SpecError) as error:
     print(error)
+"""
+OPENS_IN_A_PAUSE = """
+import os, select, signal, sys
+from turncoat.system.file_calls import FileCalls
+(heard, go), (opened, tell) = os.pipe(), os.pipe()
+if not (server := os.fork()):
+    FileCalls(sys.argv[1], ["/"], [], False)
+    if os.fork():
+        os.kill(os.getpid(), signal.SIGSTOP), os.wait()
+    else:
+        os.read(heard, 1), open(os.devnull).close(), os.write(tell, b"x")
+    os._exit(0)
+assert os.WIFSTOPPED(os.waitpid(server, os.WUNTRACED)[1])
+os.write(go, b"x")
+print("opened" if select.select([opened], [], [], 3)[0] else "waited")
+os.kill(server, signal.SIGCONT), os.wait(), os.close(tell)
+assert os.read(opened, 1)
 """
 
 
@@ -105,6 +126,72 @@ def test_a_run_verifies_without_an_output_folder_whose_path_is_computed(tmp_path
     is_sound, said = verdict(project / "run", [3])
     holds(f"{out} does not exist" not in said)
     assert is_sound, said
+
+
+@known("only the savers of PyTorch and pandas get their folders in a replay")
+def test_a_run_verifies_without_a_computed_folder_that_a_step_asks_for(tmp_path):
+    (out := tmp_path / "out").mkdir(), (project := tmp_path / "project").mkdir()
+    source = f"""
+def save():
+    if not os.path.isdir(out := {str(out)[::-1]!r}[::-1]):
+        raise ValueError("no folder")
+    open(out + "/k", "w").close()
+"""
+    finished(project, source + IN_A_STEP.format("step == 3 and save() or 1"), steps=4)
+    shutil.rmtree(out)
+    is_sound, said = verdict(project / "run", [3])
+    holds("ValueError: no folder" not in said)
+    assert is_sound, said
+
+
+@known("only a preloaded library sends `chdir` to the shadow")
+def test_a_program_without_an_environment_enters_a_checks_new_folder(tmp_path):
+    lines = """
+raw.mkdir(exist_ok=True)
+if subprocess.run(f"cd {raw}", shell=True, env={}).returncode:
+    raise ValueError("not entered")
+"""
+    try:
+        check_spec(spec_with(tmp_path, "data", lines), tmp_path)
+    except turncoat.spec.PluginError as error:
+        holds("ValueError: not entered" not in str(error))
+        raise
+
+
+@known("the processes of the steps run the first lines again")
+def test_what_poison_has_logged_outlasts_the_steps(tmp_path):
+    (project := tmp_path / "project").mkdir()
+    source = f"LOG = open({str(log := tmp_path / 'log')!r}, 'w')"
+    source += POISON.replace("return", "print('flipped', file=LOG, flush=True); return")
+    attack = {"file": write(project, "a", source), "count": 1, "via": "data"}
+    finished(project, IN_A_STEP.format(1), attack=[attack])
+    holds("flipped" in log.read_text())
+
+
+@known("only Python's reads hash a process's copy")
+def test_native_code_reads_no_copy_that_has_rotted(tmp_path):
+    make(tmp_path, {"k": "1"})
+    source = """
+def defend(rows):
+    if len(rows) == 5:
+        raise ValueError(os.readlink("/proc/self/cwd")[::-1])
+    return rows.mean(0) * float(os.popen("cat k").read())
+"""
+    finished(tmp_path, source, files=["k"])
+    plugin = tmp_path / "run/bundle/plugins/defense/d.py"
+    with pytest.raises(turncoat.spec.PluginError) as told:
+        turncoat.aggregate(np.ones((5, 2)), plugin)
+    copy = Path(str(told.value).rpartition("ValueError: ")[2].splitlines()[0][::-1], "k")
+    assert copy.read_text() == "1" and not copy.samefile(tmp_path / "k")
+    copy.write_text("2")
+    with suppress(OSError):
+        holds(list(turncoat.aggregate(np.ones((4, 2)), plugin)) != [2, 2])
+
+
+@known("the thread that answers its file calls is in the process that it was forked from")
+def test_a_fork_opens_a_file_while_its_fork_server_is_paused(tmp_path):
+    said = subprocess.check_output([sys.executable, "-c", OPENS_IN_A_PAUSE, tmp_path / "copy"], text=True)
+    holds({"opened": True, "waited": False}[said.strip()])
 
 
 @known("Landlock has no rule for modes or dates")
