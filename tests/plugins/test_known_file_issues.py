@@ -168,14 +168,28 @@ def test_what_poison_has_logged_outlasts_the_steps(tmp_path):
     holds("flipped" in log.read_text())
 
 
+@known("only the plug-in's own descriptors are led out of the shadow")
+def test_poison_writes_to_an_older_log_through_a_program_of_the_first_lines(tmp_path):
+    [log] = make(tmp_path, {"far/log": "old"})
+    (project := tmp_path / "project").mkdir()
+    source = f"import subprocess\nLOG = open({str(log)!r}, 'w')\n"
+    source += "COPY = 'read line; echo $line; echo >&2'\n"
+    source += "KEEPER = subprocess.Popen(COPY, 0, shell=True, stdin=-1, stdout=LOG, stderr=-1)"
+    source += POISON.replace("return", "KEEPER.stdin.write(b'flipped\\n'), KEEPER.stderr.read(1); return")
+    spec = small_spec(project, attack=[{"file": write(project, "a", source), "count": 1, "via": "data"}])
+    run_apart(build_bundle, spec, project, project / "run/bundle", "run", bytes(32))
+    holds("flipped" in log.read_text())
+
+
 @known("only Python's reads hash a process's copy")
-def test_native_code_reads_no_copy_that_has_rotted(tmp_path):
+def test_native_code_reads_no_copy_that_has_rotted(tmp_path, capfd):
     make(tmp_path, {"k": "1"})
     source = """
 def defend(rows):
     if len(rows) == 5:
         raise ValueError(os.readlink("/proc/self/cwd")[::-1])
-    return rows.mean(0) * float(os.popen("cat k").read())
+    os.system("echo found $(cat k) >&2")
+    return rows.mean(0)
 """
     finished(tmp_path, source, files=["k"])
     plugin = tmp_path / "run/bundle/plugins/defense/d.py"
@@ -185,7 +199,8 @@ def defend(rows):
     assert copy.read_text() == "1" and not copy.samefile(tmp_path / "k")
     copy.write_text("2")
     with suppress(OSError):
-        holds(list(turncoat.aggregate(np.ones((4, 2)), plugin)) != [2, 2])
+        turncoat.aggregate(np.ones((4, 2)), plugin)
+        holds("found 2" not in capfd.readouterr().err)
 
 
 @known("the thread that answers its file calls is in the process that it was forked from")
