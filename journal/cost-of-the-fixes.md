@@ -25,3 +25,13 @@ A model or loss plug-in now costs twice its gradients, which this job does not h
 | A model plug-in | 16.75, 14.99, 15.92 | 15.72, 15.34, 14.01 | 92, 107, 87 | 90, 98, 106 |
 
 Only the second row's loss, 6%, lies outside the spread. The fixes were not timed one by one.
+
+The same against 0eed2147, which also has the snapshot of files and the tighter sandbox. Its plug-in has 3x3 convolutions of 16 and 32 channels, each with ReLU and pooling, and a linear layer.
+
+| Case | Steps a second before | After | p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| One host | 5.68, 5.93, 5.95 | 5.51, 5.65, 5.70 | 229, 215, 207 | 239, 230, 223 |
+| `--machines 4` | 5.24, 5.24, 5.27 | 4.73, 4.99, 5.03 | 223, 222, 216 | 246, 234, 238 |
+| A model plug-in | 17.73, 17.76, 17.27 | 16.07, 15.20, 16.73 | 91, 78, 83 | 85, 102, 89 |
+
+The medians lose 5%, 5% and 9%. In the first row bare PyTorch was 4% slower too, so that loss may be noise. The plug-in's run takes 2.19 GB for 1.82.
