@@ -179,7 +179,7 @@ def locked():
         print(os.getpid(), file=lock, flush=True), print(os.getpid(), file=log, flush=True)
         return time.sleep(0.01) or print(os.getpid(), file=log) or 1
 """
-    finished(tmp_path, source + MODEL.format("locked()"), table="model")
+    finished(tmp_path, source + MODEL.format("locked()"), table="model", cores=2)
     logs = [log.read_text().split() for log in tmp_path.glob("run/scratch/**/locks")]
     assert max(len({*words}) for words in logs) > 1 and all(words[::2] == words[1::2] for words in logs)
 
