@@ -39,7 +39,7 @@ UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than
 UNSENT_BYTES = 1 << 19  # in the kernel, all of which the other twin may have to repeat
 SILENT_S = 30  # before the receiving end of a lane is given up
 MAX_STRANGERS = 512  # connections that have not yet proved that they hold the cluster's secret
-WELCOME = bytes(9000)  # goes each way, so that a link which passes only small packets counts as cut
+WELCOME = bytes(9000)  # fills a packet, so that a link which passes only small packets counts as cut
 VISIT = b"visit"  # the first frame of a connection that is no lane
 _GREETING = struct.Struct("<HHHQ")  # that of a lane: the caller's machine and port, its kind, and its name
 
@@ -72,7 +72,7 @@ def visit(cluster: Cluster, directory: Directory, machine: int, timeout_s: float
     channel = Channel.connect(address, directory.ports[machine], cluster.secret, purpose, timeout_s)
     with contextlib.ExitStack() as unless_welcome:
         unless_welcome.callback(channel.close)
-        channel.send(VISIT, WELCOME)
+        channel.send(VISIT)
         channel.receive()
         unless_welcome.pop_all()
     return channel
@@ -210,7 +210,9 @@ class Mesh:
             channel = Channel(sock, self._cluster.secret, _purpose(self._run, peer), caller=True)
             if kind == BACKGROUND:
                 channel.put_in_background()
-            channel.send(_GREETING.pack(self._machine, self.port, kind, name), WELCOME * (kind == BACKGROUND))
+            # Among more machines, a lane that keeps choking is what gets its link named and relieved.
+            is_large = kind == BACKGROUND and len(self._first_lanes) == 1
+            channel.send(_GREETING.pack(self._machine, self.port, kind, name), WELCOME * is_large)
             channel.receive()  # so that the peer's channel reads nothing that is meant for its lane
             unless_greeted.pop_all()
         return channel
