@@ -143,3 +143,22 @@ signal.setitimer(0, 0)
 def test_signals_change_no_native_listing(tmp_path):
     make(tmp_path, {"copy/k": ""})
     assert subprocess.check_output([sys.executable, "-c", SIGNALLED, tmp_path]) == b"{('copy',)}\n"
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "__import__('shutil').rmtree(HERE / 'plots')",
+        "[it] = os.scandir('plots')\nn = it.stat().st_size\nos.unlink(it)\nassert it.stat().st_size == n",
+    ],
+    ids=["clears a folder", "keeps an entry's status"],
+)
+def test_a_plug_in_prunes_its_own_output(tmp_path, lines):
+    make(tmp_path, {"plots/old.png": "1"})
+    finished(tmp_path, f"{lines}\n{MEAN}")
+
+
+def test_a_walk_enters_a_run_that_has_a_named_file(tmp_path):
+    finished(tmp_path, MEAN, "runs/pilot")
+    make(tmp_path, {"runs/pilot/tuned.txt": "1"})
+    finished(tmp_path, f"assert list(Path().rglob('tuned.*'))\n{MEAN}", files=["runs/pilot/tuned.txt"])

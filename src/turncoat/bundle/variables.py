@@ -11,10 +11,13 @@ from blake3 import blake3
 
 from turncoat.system.plugin_process import first_surroundings
 
-OF_A_COMPUTER = re.compile(r"USER|LOGNAME|HOST|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|KEY|TOKEN|SECRET|PASSW")
+OF_A_COMPUTER = re.compile(
+    r"LOGNAME|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|SECRET|PASSW|TOKEN(_|$)"
+    r"|(^|_)((USER|HOST)(NAME)?|(API|ACCESS|PRIVATE|AUDIT)?KEYS?)(_|$)"
+)
 # A scheduler sets the first anew for each command, and Turncoat sets the others for its own processes.
 OF_A_PROCESS = re.compile(
-    r"JOB_?ID|NODE_?(NAME|LIST)|PATH$|VISIBLE_DEVICES"
+    r"JOB_?ID|RESTART_COUNT|CPUS_PER_TASK|NODE_?(NAME|LIST)|PATH$|VISIBLE_DEVICES"
     r"|^(TURNCOAT_|PYTHON|LD_|MALLOC_|GLIBC_|ATEN_|ONEDNN_|MKL_|NPY_|OPENBLAS_|HF_)"
 )
 

@@ -90,6 +90,7 @@ class _Entry:
 
     def __init__(self, entry: os.DirEntry[Any], folder: int | None) -> None:
         self._entry, self._folder, self.name, self.path = entry, folder, entry.name, entry.path
+        self._statuses: dict[bool, os.stat_result] = {}
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._entry, name)
@@ -101,7 +102,10 @@ class _Entry:
         return self.path
 
     def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
-        return os.stat(self.path, dir_fd=self._folder, follow_symlinks=follow_symlinks)
+        if follow_symlinks not in self._statuses:
+            found = os.stat(self.path, dir_fd=self._folder, follow_symlinks=follow_symlinks)
+            self._statuses[follow_symlinks] = found
+        return self._statuses[follow_symlinks]
 
 
 class _Link(_Entry):

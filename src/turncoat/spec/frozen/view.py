@@ -186,8 +186,9 @@ class FrozenCopy:
         return bool((found := _found(self.root + place)) and stat.S_ISLNK(found.st_mode))
 
     def is_as_put(self, place: str) -> bool:
-        """Not once the plug-in has written over it."""
-        return bool((found := _found(self.root + place)) and found.st_mtime_ns == self._dates.get(place))
+        """Of a file, and not once the plug-in has written over it."""
+        found = _found(self.root + place)
+        return bool(found and not stat.S_ISDIR(found.st_mode) and found.st_mtime_ns == self._dates.get(place))
 
     def _is_stand_in(self, place: str) -> bool:
         found = _found(self.root + place)

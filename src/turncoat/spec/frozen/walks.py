@@ -20,6 +20,7 @@ class Walks:
         self._tops = tops.union(map(frozen.real, tops))
         self._caches, self._with_runs = {*frozen.caches}, {*frozen.caches, *frozen.runs}
         named = {*map(frozen.place_of, frozen.named)}
+        named |= {run for run in frozen.runs if any(each.startswith(f"{run}/") for each in named)}
         for skipped in (self._caches, self._with_runs):
             skipped -= named.union(map(frozen.real, named))
         self._from_a_top: set[frozenset[tuple[CodeType, int]]] = set()  # each by where it is called
