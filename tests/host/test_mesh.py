@@ -244,6 +244,5 @@ def test_neither_a_lane_nor_a_visit_stands_on_a_link_that_drops_large_packets(
     monkeypatch.setattr(mesh.Channel, "__init__", narrow)
     with pytest.raises(TimeoutError):
         caller.mesh._call(1, kind, 7, 1)
-    if is_caller:  # to whom a visit's data flows
-        with pytest.raises(TimeoutError):
-            mesh.visit(caller.mesh._cluster, other.mesh.directory([]), 1, 1.0)
+    with pytest.raises(TimeoutError):
+        mesh.visit(caller.mesh._cluster, other.mesh.directory([]), 1, 1.0)

@@ -143,6 +143,15 @@ def test_that_of_dealing_bears_only_with_a_client_for_each_worker(tmp_path, clie
 
 def test_settings_count_as_variables_and_secrets_and_a_schedulers_do_not(tmp_path):
     settings = {"TUKEY_C", "TOKENIZER", "MAX_TOKENS", "NUM_USERS", "GHOST_BATCH"}
-    others = {"WANDB_API_KEY", "APIKEY", "MY_TOKEN", "HOSTNAME", "SLURM_RESTART_COUNT"}
+    others = {
+        "WANDB_API_KEY",
+        "OPENAIKEY",
+        "API_KEY2",
+        "MY_TOKEN2",
+        "API_TOKENS",
+        "PGUSER",
+        "PGHOST",
+        "SLURM_RESTART_COUNT",
+    }
     (tmp_path / "d.py").write_text("\n".join(f"os.getenv({name!r})" for name in settings | others))
     assert values_in([tmp_path / "d.py"]).keys() == settings

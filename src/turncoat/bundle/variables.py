@@ -12,8 +12,8 @@ from blake3 import blake3
 from turncoat.system.plugin_process import first_surroundings
 
 OF_A_COMPUTER = re.compile(
-    r"LOGNAME|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|SECRET|PASSW|TOKEN(_|$)"
-    r"|(^|_)((USER|HOST)(NAME)?|(API|ACCESS|PRIVATE|AUDIT)?KEYS?)(_|$)"
+    r"LOGNAME|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|SECRET|PASSW|API_TOKEN"
+    r"|(?<!^G)(?<!_G)HOST|(USER(NAME)?|TOKEN|(?<!TU)KEYS?)(?![A-Z])"
 )
 # A scheduler sets the first anew for each command, and Turncoat sets the others for its own processes.
 OF_A_PROCESS = re.compile(

@@ -72,7 +72,7 @@ def visit(cluster: Cluster, directory: Directory, machine: int, timeout_s: float
     channel = Channel.connect(address, directory.ports[machine], cluster.secret, purpose, timeout_s)
     with contextlib.ExitStack() as unless_welcome:
         unless_welcome.callback(channel.close)
-        channel.send(VISIT)
+        channel.send(VISIT, WELCOME)
         channel.receive()
         unless_welcome.pop_all()
     return channel
