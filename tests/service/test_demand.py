@@ -105,7 +105,7 @@ def test_memory_that_a_starting_job_has_yet_to_take_goes_to_no_other(pace, free_
     def task(name, machine):
         return ScheduledJob(name, "ann", Resources(memory_bytes=17), 1, 10.0, 1.0, (machine,))
 
-    healths = dict.fromkeys(range(2), Health(memory_bytes=160, memory_free_bytes=free_bytes))
+    healths = dict.fromkeys(range(2), Health(memory_bytes=160, memory_free_bytes=free_bytes, listed=256))
     starts, running = [task("a", 1), task("b", 0), task("c", 0)], [(task("first", 0), pace)]
     assert starts_with_memory(cluster_of([8, 8]), healths, starts, running) == allowed
 

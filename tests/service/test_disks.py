@@ -25,7 +25,7 @@ TOKENS = Checked(Spec(workers=16, steps=100, data=DataSpec(name="tokens")), 10**
 
 
 def healths(keepers_gb, others_gb):
-    sound = Health(memory_bytes=1 << 37, memory_free_bytes=1 << 37, disk_bytes=10**12)
+    sound = Health(memory_bytes=1 << 37, memory_free_bytes=1 << 37, disk_bytes=10**12, listed=256)
     return {
         k: replace(sound, disk_free_bytes=(keepers_gb if k < 3 else others_gb) * 10**9) for k in range(16)
     }

@@ -111,7 +111,9 @@ def test_a_paused_jobs_disk_is_given_to_no_other_job_and_is_there_when_it_resume
     cluster = load_cluster(write_local_cluster(tmp_path, 1, 8))
 
     def plan(free_gb, *jobs):
-        health = Health(memory_bytes=1 << 36, memory_free_bytes=1 << 36, disk_free_bytes=free_gb << 30)
+        health = Health(
+            memory_bytes=1 << 36, memory_free_bytes=1 << 36, disk_free_bytes=free_gb << 30, listed=256
+        )
         table = SimpleNamespace(board=Board(), up=lambda: {0: health}, jobs_and_last_id=lambda: ({}, 0))
         decided = (outlook := Outlook(cluster, table, list(jobs), {})).plan()
         decided.waits = outlook.waits(decided, jobs)

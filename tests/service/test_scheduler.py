@@ -30,7 +30,7 @@ from turncoat.queue.policy.pool import STUCK_S, Resources
 from turncoat.queue.scheduling import job_actions, scheduler, scorer
 from turncoat.queue.scheduling.scheduler import Scheduler
 
-SOUND = Health(memory_bytes=1 << 36, memory_free_bytes=1 << 36, disk_free_bytes=1 << 36)
+SOUND = Health(memory_bytes=1 << 36, memory_free_bytes=1 << 36, disk_free_bytes=1 << 36, listed=256)
 RUNNING = replace(ended_job(1), phase="running", outcome=None, bundle="bundle", started=1.0, machines=(3,))
 
 

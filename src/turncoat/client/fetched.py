@@ -10,9 +10,8 @@ from turncoat.results.files import BUNDLE, read_steps, read_written_status
 
 
 def is_run_of(job: JobView, folder: Path) -> bool:
-    """Nodes of release 0.6.0 do not tell a job's run."""
     with suppress(OSError, FormatError):
-        return job.run in (read_manifest(folder / BUNDLE)[0].run, "")
+        return job.run == read_manifest(folder / BUNDLE)[0].run
     return False
 
 

@@ -112,7 +112,7 @@ def capacity_of(
     for job in holding:
         for machine, memory_bytes in memory_of(job.need, job.placed(len(cores)), cores).items():
             held[machine] += memory_bytes
-    known = min([len(cores), *(health.listed for health in healths.values() if health.listed)])
+    known = min([len(cores), *(health.listed for health in healths.values())])
     able = {machine for machine, health in healths.items() if health.can_host and health.disk_free_bytes}
     memory = {
         machine: min(USABLE_MEMORY * health.memory_bytes, health.memory_free_bytes + held[machine])

@@ -211,7 +211,7 @@ def view_machines(cluster: Cluster, table: QueueTable) -> list[MachineView]:
         MachineView(
             **_shown(
                 up.get(index) or replace(table.healths.get(index, Health()), jobs=[], load=0.0),
-                unaware=[other for other in sorted(up) if 0 < up[other].listed <= index],
+                unaware=[other for other in sorted(up) if up[other].listed <= index],
             ),
             machine=index,
             url=url_of(listed, index),
