@@ -1,6 +1,5 @@
 """The README's known issues that no other file shows. Each test states what should hold, and fails today."""
 
-import os
 import subprocess
 import sys
 
@@ -28,18 +27,6 @@ import numpy as np
 def defend(rows, state):
     state["history"] = np.arange(100_000)
     return rows.mean(0)
-"""
-DELETING = """
-import shutil, subprocess
-from pathlib import Path
-from turncoat.system.sandbox import Sandbox
-
-(disk := Path("disk").absolute()).mkdir()
-subprocess.run(["mount", "-t", "tmpfs", "disk", disk], check=True)
-(disk / "keys").mkdir(), (disk / "large").write_bytes(bytes(1 << 20))
-with Sandbox([disk / "keys"]).rules():
-    (disk / "large").unlink()
-    print(shutil.disk_usage(disk).used)
 """
 SIGNALLING = """
 import os, signal, sys
@@ -83,15 +70,6 @@ def test_an_input_that_a_model_gets_wrong_alike_in_two_processes_is_never_commit
     holds(turncoat.Run(experiment.out).verify([2]))
 
 
-@known("a rule of Landlock holds its file")
-def test_a_sandbox_does_not_keep_the_room_of_a_deleted_file(tmp_path):
-    own_mounts = ["unshare", "--map-root-user", "--mount"]
-    if not landlock_version() or subprocess.run([*own_mounts, "true"]).returncode:
-        pytest.skip("needs Landlock and a mount namespace")
-    used = subprocess.check_output([*own_mounts, sys.executable, "-c", DELETING], cwd=tmp_path)
-    holds(not int(used))
-
-
 @known("a plug-in's state has no size before it has run")
 def test_a_run_takes_no_more_disk_than_was_foreseen(experiment):
     defense = plug_in(experiment, "defense", LARGE_STATE)
@@ -101,17 +79,6 @@ def test_a_run_takes_no_more_disk_than_was_foreseen(experiment):
     run, stored = turncoat.Run(experiment.out), experiment.out.glob("machines/0/store/*/steps/*/*")
     foreseen = disk_of(run.spec, read_description(experiment.out / "bundle").size).keeper
     holds(sum(path.stat().st_size for path in stored) <= 2 * foreseen)
-
-
-@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
-@known("to hide the secrets of `run`, the sandbox allows all else in the folders above them")
-def test_a_jobs_start_lists_no_home_folder(tmp_path, monkeypatch):
-    (home := tmp_path / "home").mkdir()
-    monkeypatch.setenv("XDG_STATE_HOME", str(home / ".local" / "state"))
-    listed, scandir, disk = [], os.scandir, tmp_path / "lab" / "disk"
-    monkeypatch.setattr(os, "scandir", lambda folder: listed.append(folder) or scandir(folder))
-    with for_a_job(disk.with_name("cluster.toml"), disk, disk / "job").rules():
-        holds(home not in listed)
 
 
 @pytest.mark.cluster

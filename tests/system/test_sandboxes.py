@@ -130,3 +130,15 @@ def test_a_job_from_before_the_sandbox_writes_where_it_did_and_reads_no_key(tmp_
     assert not opens(job_in(tmp_path), log, "a")
     earlier = job_in(tmp_path, edition=LAST_UNBOUND_EDITION)
     assert opens(earlier, log, "a+") and opens(earlier, os.devnull, "r+") and not opens(earlier, key)
+
+
+def test_a_home_that_hung_at_a_jobs_start_keeps_its_secrets_once_it_is_back(tmp_path, monkeypatch):
+    secret, data = make(tmp_path / "home/turncoat/runs/first.secret"), make(tmp_path / "data/x")
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
+    monkeypatch.setattr(sandboxes, "hung_mounts", lambda _: {tmp_path / "home"})
+    assert opens(job_in(tmp_path), data) and not opens(job_in(tmp_path), secret)
+
+
+def test_a_mount_that_a_job_needs_is_not_hidden_for_being_slow(tmp_path, monkeypatch):
+    monkeypatch.setattr(sandboxes, "hung_mounts", lambda _: {tmp_path})
+    assert opens(job_in(tmp_path), make(tmp_path / "data/x"))

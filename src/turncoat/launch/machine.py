@@ -30,8 +30,7 @@ from turncoat.host.health.troubles import read_trouble
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
-from turncoat.launch.resolver_files import watch_resolver
-from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file
+from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file, watch_rules
 from turncoat.launch.standby import Standby
 from turncoat.ledger.cluster import Machine as Listed
 from turncoat.ledger.cluster import load_cluster
@@ -325,7 +324,7 @@ class Machine:
         terms = StartTerms(
             sandbox, msgspec.msgpack.encode(briefing), manifest.spec.flaws, *host.standby or ()
         )
-        return terms._replace(are_outdated=watch_resolver(cluster, sandbox))
+        return terms._replace(are_outdated=watch_rules(cluster, sandbox, self.folder)) if sandbox else terms
 
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]

@@ -15,9 +15,9 @@ from turncoat.system.sandbox import Sandbox
 RESOLVER_FILES = [Path("/etc", name) for name in ("hosts", "resolv.conf", "nsswitch.conf")]
 
 
-def watch_resolver(cluster: Cluster, sandbox: Sandbox | None) -> Callable[[], bool] | None:
+def watch_resolver(cluster: Cluster, sandbox: Sandbox) -> Callable[[], bool] | None:
     """What says whether one of those files has been replaced from now on. None if that would not matter."""
-    if sandbox is None or all(_is_number(machine.address) for machine in cluster.machines):
+    if all(_is_number(machine.address) for machine in cluster.machines):
         return None
     split = {folder for path in sandbox.hidden for folder in path.absolute().parents}
 

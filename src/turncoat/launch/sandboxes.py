@@ -1,20 +1,30 @@
 """What the processes of a job are kept from."""
 
 import os
-from collections.abc import Iterable
+import sys
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-import psutil
 from platformdirs import user_cache_path
 
+from turncoat.launch.pinned_files import watch_pinned
+from turncoat.launch.resolver_files import watch_resolver
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
+from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.link_priority import LOCK_FILE
 from turncoat.ledger.trust.keys import KEYS_FOLDER, TOKEN_FILE
 from turncoat.spec.flaws import EDITION
 from turncoat.system.files import write_atomically
 from turncoat.system.glance import glance
-from turncoat.system.installation import HARMLESS_DEVICES, gpu_files, python_folders, secrets_folders
+from turncoat.system.hung_mounts import first_on_the_way, hung_mounts, mount_points, within_reach
+from turncoat.system.installation import (
+    HARMLESS_DEVICES,
+    gpu_files,
+    python_folders,
+    secrets_folders,
+    users_folders,
+)
 from turncoat.system.sandbox import Sandbox, temporary_folders
 
 MARKER_FILE = "machine.json"
@@ -31,17 +41,24 @@ def for_a_job(
     for beside in clusters:
         hidden += [beside / KEYS_FOLDER, beside / TOKEN_FILE, beside / "machines", *beside.glob("*.log")]
     hidden += [link for each in hidden for link in _links_in(each)]
-    hidden += [*_machines_beside(disk), *_runs_secrets(), DEVICES]
+    hung = _hung_and_unneeded([cluster_file, disk]) if edition > LAST_UNBOUND_EDITION else []
+    hidden += [*_machines_beside(disk), *_runs_secrets(hung), *hung, DEVICES]
     with suppress(OSError):
         (disk / LOCK_FILE).touch()
     own, installed = (
         [folder, disk / LOCK_FILE, *HARMLESS_DEVICES, *gpu_files()],
-        [*python_folders(), user_cache_path("turncoat")],
+        within_reach([*python_folders(), user_cache_path("turncoat")], hung),
     )
     readable = [*installed, disk / SHOWN_FOLDER, *blobs]
     if edition <= LAST_UNBOUND_EDITION:
         return Sandbox(hidden, [*own, *readable, *temporary_folders()], labelled=[folder])
-    return Sandbox(hidden, readable, own, [*installed, *clusters])
+    return Sandbox(hidden, readable, own, [*installed, *clusters], hung=hung)
+
+
+def watch_rules(cluster: Cluster, sandbox: Sandbox, disk: Path) -> Callable[[], bool]:
+    """What says whether a process that starts in the sandbox now has come to need new rules."""
+    watches = list(filter(None, [watch_resolver(cluster, sandbox), watch_pinned(sandbox, disk)]))
+    return lambda: any(watch() for watch in watches)
 
 
 def show_cluster_file(cluster_file: Path, disk: Path) -> Path:
@@ -58,9 +75,17 @@ def show_cluster_file(cluster_file: Path, disk: Path) -> Path:
     return shown
 
 
-def _runs_secrets() -> list[Path]:
+def _hung_and_unneeded(own: list[Path]) -> list[Path]:
+    """A home folder that hangs is hidden whole, since the secrets in it cannot be told from the rest."""
+    if not (hung := hung_mounts(users_folders())):
+        return []
+    needed = [*own, *map(Path, [__file__, sys.executable, *filter(None, sys.path)]), *temporary_folders()]
+    return sorted(hung - {first_on_the_way(path, hung.__contains__) for path in needed})
+
+
+def _runs_secrets(hung: Collection[Path]) -> list[Path]:
     """Also the folder that a first run would make."""
-    folders = list(secrets_folders())
+    folders = within_reach(secrets_folders(), hung)
     to_be = [folder for folder in folders if _can_be_written(folder)][:1]
     return [*to_be, *(folder for folder in folders if os.access(folder, os.F_OK))]
 
@@ -70,7 +95,7 @@ def _can_be_written(folder: Path) -> bool:
 
 
 def _machines_beside(disk: Path) -> list[Path]:
-    mounts = {each.mountpoint for each in psutil.disk_partitions(all=True)}
+    mounts = set(map(str, mount_points()))
     entries = _entries(disk.parent.resolve())
     far = [Path(entry) for entry in entries if entry.is_symlink() or entry.path in mounts]
     near = set(map(Path, entries)).difference(far)

@@ -17,6 +17,15 @@ _seen: dict[tuple[Look, Path], list[Path]] = {}
 def glance(look: Look, folders: list[Path]) -> list[Path]:
     """What `look` finds in all. For one that hangs it is what it last found, and that costs one wait."""
     keys = [(look, folder) for folder in folders]
+    _all_end(keys)
+    return [path for key in keys for path in _seen.get(key, [])]
+
+
+def hangs(look: Look, folder: Path) -> bool:
+    return not _all_end([(look, folder)])
+
+
+def _all_end(keys: list[tuple[Look, Path]]) -> bool:
     with _lock:
         for key in keys:
             if key not in _looking or not _looking[key][0].is_alive():
@@ -26,7 +35,7 @@ def glance(look: Look, folders: list[Path]) -> list[Path]:
         waits = [_looking[key] for key in keys]
     for thread, deadline in waits:
         thread.join(max(0.0, deadline - time.monotonic()))
-    return [path for key in keys for path in _seen.get(key, [])]
+    return not any(thread.is_alive() for thread, _ in waits)
 
 
 def _look(look: Look, folder: Path) -> None:

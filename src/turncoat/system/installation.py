@@ -13,6 +13,7 @@ from pathlib import Path
 from platformdirs import user_cache_path, user_config_path, user_state_path
 
 WITHOUT_A_HOME = Path("/var/tmp")  # which, unlike /tmp, outlasts a reboot
+NO_HOME = "/nonexistent"  # holds the home of a job whose user's own hangs
 SYSTEM = "/usr /lib /lib64 /bin /sbin /etc /etc/resolv.conf /proc /sys /var/cache /nix /snap /dev/shm"
 HARMLESS_DEVICES = [Path("/dev", name) for name in ("null", "zero", "full", "random", "urandom")]
 # What libraries keep for themselves in the user's cache and settings, and in the home folder.
@@ -83,7 +84,9 @@ def _editable() -> dict[str, str]:
 
 
 def python_folders() -> list[Path]:
-    folders = [sys.prefix, sys.base_prefix, *filter(None, sys.path), site.getusersitepackages()]
+    folders = [sys.prefix, sys.base_prefix, *filter(None, sys.path)]
+    if not os.environ.get("HOME", "").startswith(f"{NO_HOME}/"):  # `site` remembers the home of the starter
+        folders.append(site.getusersitepackages())
     return [*map(Path, folders), Path(__file__).parents[1]]
 
 
@@ -109,6 +112,14 @@ def compilers_caches() -> list[Path]:
     with suppress(RuntimeError):  # a user without a home
         caches += [Path.home() / ".nv", Path.home() / ".triton"]
     return caches
+
+
+def users_folders() -> list[Path]:
+    """Where any process may look for what its user keeps, though none needs it."""
+    kept = [user_state_path("turncoat") / "runs", user_cache_path("turncoat"), user_config_path()]
+    with suppress(RuntimeError):  # a user without a home
+        kept.append(Path.home())
+    return kept
 
 
 def secrets_folders() -> Iterator[Path]:

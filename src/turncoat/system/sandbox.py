@@ -19,6 +19,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
+from turncoat.system.hung_mounts import variables_around
 from turncoat.system.labels import LIBRARY
 from turncoat.system.scratch import OWNER_VARIABLE, TEMPORARY_NAME
 from turncoat.system.truncation import refuse_truncation
@@ -87,6 +88,7 @@ class Sandbox:
     own: Collection[Path] | None = None  # all it may write besides temporary files. None: anything
     fixed: Collection[Path] = ()  # not to be written, even in a temporary folder
     labelled: Collection[Path] = ()  # its folders inside something hidden, if it may write anything
+    hung: Collection[Path] = ()  # mounts among the hidden, into which nothing is to look
     name: str = field(default_factory=lambda: secrets.token_hex(3), compare=False)  # of its scratch folders
 
     def environment(self) -> dict[str, str]:
@@ -97,6 +99,7 @@ class Sandbox:
         barred -= {above for root in shared for above in root.parents}
         for name, paths in ((SHARED_VARIABLE, shared), (BARRED_VARIABLE, sorted(barred))):
             marks[name] = "\n".join(map(str, paths))
+        marks |= variables_around(self.hung)
         for folder in _resolved([*temporary_folders(), *(self.own or self.readable)]):
             if os.access(folder, os.W_OK) and not any(path.is_relative_to(folder) for path in shut):
                 return marks | {"TMPDIR": str(folder)}
@@ -118,6 +121,10 @@ class Sandbox:
             return False
         within = (each for each in shut if each.is_relative_to(root))
         return real != root and not any(real.is_relative_to(it) or it.is_relative_to(real) for it in within)
+
+    def split_folders(self) -> set[Path]:
+        """Those whose entries each have a rule."""
+        return {folder for path in self._places[2] for folder in path.parents}
 
     @cached_property
     def _places(self) -> tuple[list[Path], ...]:

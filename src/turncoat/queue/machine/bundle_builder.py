@@ -25,8 +25,9 @@ from turncoat.bundle.identity import shown
 from turncoat.bundle.watching import UPLOADED, Watcher
 from turncoat.faults.script import check_faults, reaches_other_runs
 from turncoat.ledger.trust.signing import secret_of_job
-from turncoat.process.clean_process import CleanProcess, watched
+from turncoat.process.clean_process import CleanProcess, Crashed, watched
 from turncoat.protocol.manifest import read_manifest
+from turncoat.queue.errors import NotNow
 from turncoat.queue.job import Job
 from turncoat.queue.machine.authors_task import check_trial
 from turncoat.queue.machine.places import NOBODY, Asker, Places
@@ -150,7 +151,12 @@ class BundleBuilder:
             self._places[plugins].take(asker) as is_in_the_way,
             CleanProcess(sandbox, is_in_the_way, flaws) as process,
         ):
-            return process.call(function, *arguments)
+            try:
+                return process.call(function, *arguments)
+            except (SpecError, PluginError, Crashed) as error:
+                if sandbox and sandbox.hung:  # the job may only lack a file there
+                    raise NotNow(f"{min(sandbox.hung)} does not answer on this machine: {error}") from error
+                raise
 
 
 def check_all(

@@ -7,8 +7,7 @@ from pathlib import Path
 import msgspec
 
 from turncoat.launch.relays import relay_for
-from turncoat.launch.resolver_files import watch_resolver
-from turncoat.launch.sandboxes import for_a_job, show_cluster_file
+from turncoat.launch.sandboxes import for_a_job, show_cluster_file, watch_rules
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
@@ -124,7 +123,10 @@ class SupervisedScorer:
         blobs = map(self._job_files.blobs.path, files.values())
         sandbox = for_a_job(cluster.path, disk, self._folder, job.edition, blobs)
         return StartTerms(
-            sandbox, msgspec.msgpack.encode(permit), spec.flaws, are_outdated=watch_resolver(cluster, sandbox)
+            sandbox,
+            msgspec.msgpack.encode(permit),
+            spec.flaws,
+            are_outdated=watch_rules(cluster, sandbox, disk),
         )
 
     def _on_exit(self, code: int) -> bool:
