@@ -90,11 +90,12 @@ def test_falling_back_is_completed_after_a_crash_at_any_rename(tmp_path, monkeyp
 
 
 @pytest.mark.parametrize("linked", ["machines", "machines/0"])
-def test_the_run_comes_back_also_if_its_store_lies_behind_a_link(tmp_path, linked):
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_the_run_comes_back_also_if_its_store_lies_behind_a_link(tmp_path, linked, is_relative):
     out, elsewhere = tmp_path / "run", tmp_path / "larger disk"
     for folder in (out / "bundle", (out / linked).parent, elsewhere):
         folder.mkdir(parents=True, exist_ok=True)
-    (out / linked).symlink_to(elsewhere)
+    (out / linked).symlink_to(os.path.relpath(elsewhere, (out / linked).parent) if is_relative else elsewhere)
     (elsewhere / "head").write_text("finished")
     keep_fallback(out)
     (elsewhere / "head").write_text("extended")

@@ -16,11 +16,9 @@ from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.plugins.files import SOURCES, write
 from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make
 from tests.plugins.test_shadow_folder import spec_with
-from tests.service.test_authors_task import check, loading
 from tests.test_known_issues import holds, known
 from turncoat.bundle.bundle import build_bundle, check_spec
 from turncoat.process.clean_process import run_apart
-from turncoat.queue.submission import pack
 
 POISON = """
 from turncoat.lab.attacks.poison import LabelFlip
@@ -181,20 +179,6 @@ def test_poison_writes_to_an_older_log_through_a_program_of_the_first_lines(tmp_
     spec = small_spec(project, attack=[{"file": write(project, "a", source), "count": 1, "via": "data"}])
     run_apart(build_bundle, spec, project, project / "run/bundle", "run", bytes(32))
     holds("flipped" in log.read_text())
-
-
-@known("a job's copy has no entries of such folders")
-def test_a_jobs_load_skips_no_virtual_environment_that_a_local_one_walks(tmp_path):
-    make(tmp_path, {"raw/k": "", "raw/env/k": "", "raw/env/pyvenv.cfg": ""})
-    data = loading(tmp_path, "assert (found := len([*Path('raw').rglob('k*')])) == 2, f'found {found}'")
-    check_spec(spec := small_spec(tmp_path, data=data), tmp_path)
-    (tmp_path / "package").write_bytes(pack([spec], tmp_path))
-    try:
-        check(tmp_path)
-    except (turncoat.spec.PluginError, turncoat.spec.SpecError) as error:
-        if 'Add "raw/env"' not in str(error):
-            holds("found 1" not in str(error))
-            raise
 
 
 @known("only Python's reads hash a process's copy")

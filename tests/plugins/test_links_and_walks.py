@@ -11,6 +11,8 @@ import turncoat
 from tests.lab.small_runs import small_spec
 from tests.plugins.test_frozen_folder import IN_A_STEP, finished, make, outcome
 from tests.service.test_authors_task import check, loading, packed
+from turncoat.process.clean_process import run_apart
+from turncoat.queue.machine.bundle_builder import seen_in_checks
 from turncoat.queue.submission import pack
 from turncoat.spec import PluginError, SpecError
 
@@ -162,3 +164,64 @@ def test_a_walk_enters_a_run_that_has_a_named_file(tmp_path):
     finished(tmp_path, MEAN, "runs/pilot")
     make(tmp_path, {"runs/pilot/tuned.txt": "1"})
     finished(tmp_path, f"assert list(Path().rglob('tuned.*'))\n{MEAN}", files=["runs/pilot/tuned.txt"])
+
+
+def test_what_a_walk_skips_follows_from_its_own_start(tmp_path):
+    make(tmp_path, dict.fromkeys(["runs/a/bundle/manifest.json", "runs/a/k", "k"], ""))
+    source = """
+import glob
+for search in (
+    lambda top: Path(top).rglob("k"),
+    lambda top: Path().glob(f"{top}/**/k"),
+    lambda top: glob.iglob(f"{top}/**/k", recursive=True),
+    lambda top: (f"{folder}/k" for folder, _, files in os.walk(top) if "k" in files),
+):
+    assert [os.path.normpath(it) for top in (".", "runs") for it in search(top)] == ["k", "runs/a/k"]
+    assert [os.path.normpath(it) for _ in search(".") for it in search("runs")] == ["runs/a/k"]
+"""
+    finished(tmp_path, source + MEAN)
+
+
+def test_no_way_to_walk_meets_a_hidden_cache(tmp_path):
+    make(tmp_path, dict.fromkeys(["saved/a/k", "saved/.cache/hub/k", "saved/.ipynb_checkpoints/k"], ""))
+    source = """
+assert len([it for part in Path("saved").iterdir() for it in part.glob("k*")]) == 1
+for each in (found := ["saved"]):
+    found += [it.path for it in os.scandir(each) if it.is_dir()]
+assert found == ["saved", "saved/a"] and os.path.isdir("saved/.cache")
+"""
+    finished(tmp_path, source + MEAN, files=["saved"])
+    source = "assert len([*Path('saved').rglob('k*')]) == 2\n"
+    finished(tmp_path, source + MEAN, out="named", files=[*map(str, make(tmp_path, {"saved/.cache/k": ""}))])
+
+
+@pytest.mark.parametrize("mark", ["env/pyvenv.cfg", ".git/HEAD", ".ipynb_checkpoints/a.ipynb"])
+def test_a_job_is_refused_only_if_its_load_misses_something_in_a_tools_folder(tmp_path, mark):
+    [_, file] = make(tmp_path, {"raw/k": "", f"raw/{mark}": ""})
+    data = loading(tmp_path, "arrays['train_x'] += len([*Path('raw').rglob('k*')])")
+    specs = [packed(tmp_path, data=data)]
+    (tmp_path / "package").write_bytes(pack(specs, tmp_path, seen=run_apart(seen_in_checks, specs, tmp_path)))
+    check(tmp_path)
+    file.with_name("k").touch()
+    with pytest.raises(SpecError, match=f'Add "raw/{file.parent.name}"'):
+        packed(tmp_path, data=data)
+
+
+COPIES_LINKS = """
+import shutil, tempfile
+for folder in (".", None):
+    copy = shutil.copytree("tables", tempfile.mkdtemp(dir=folder) + "/copy", symlinks=True)
+    assert open(f"{copy}/latest/k").read() == "3"
+"""
+
+
+def test_a_link_is_copied_before_its_target(tmp_path):
+    make(tmp_path, {"tables/v1/k": "3"})
+    (tmp_path / "tables/latest").symlink_to("v1")
+    finished(tmp_path, COPIES_LINKS + MEAN, files=["tables"])
+    assert turncoat.Run(tmp_path / "run").verify([1])
+
+
+def test_an_entry_has_the_inode_of_its_status(tmp_path):
+    make(tmp_path, {"tables/k": ""})
+    finished(tmp_path, f"[it] = os.scandir('tables')\nassert it.inode() == os.stat(it).st_ino\n{MEAN}")

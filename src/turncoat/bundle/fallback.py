@@ -40,7 +40,7 @@ def keep_fallback(out: Path) -> None:
     def copy(source: Path) -> None:
         target = draft / (name := source.relative_to(out))
         if source.is_symlink() and BUNDLE in name.parts:  # behind any other link the extension writes too
-            target.symlink_to(source.readlink())
+            target.symlink_to(_text_anywhere(source, out / BUNDLE))
         elif source.is_dir():
             target.mkdir()
             for each in source.iterdir():
@@ -84,6 +84,7 @@ def complete_falling_back(out: Path) -> None:
     if (out / OUTGOING).exists() and (out / FALLBACK).exists():
         make_folder(out / OUTGOING / BUNDLE)
         for name in SWAPPED:
+            _anchor_links(out / name)
             _move(out / name, out / OUTGOING / name)
         _move(out / FALLBACK, out / INCOMING)
     if (out / INCOMING).exists():
@@ -95,6 +96,21 @@ def complete_falling_back(out: Path) -> None:
             _move(out / INCOMING / OUTGOING / name, out / INCOMING / name)
         remove_folder(out / INCOMING / OUTGOING)
         _move(out / INCOMING, _free_name(out))
+
+
+def _text_anywhere(link: Path, moved: Path) -> Path:
+    """With which it leads to the same file wherever `moved` lies, which is that link or a folder above."""
+    text = link.readlink()
+    stays_inside = link != moved and Path(os.path.normpath(link.parent / text)).is_relative_to(moved)
+    return text if stays_inside or text.is_absolute() else link.resolve()
+
+
+def _anchor_links(moved: Path) -> None:
+    for link in [moved] if moved.is_symlink() else [*filter(Path.is_symlink, moved.rglob("*"))]:
+        if link.exists() and (text := _text_anywhere(link, moved)) != link.readlink():
+            (draft := link.with_name(f".{link.name}{PARTIAL_SUFFIX}")).unlink(missing_ok=True)
+            draft.symlink_to(text)
+            _move(draft, link)
 
 
 def _free_name(out: Path) -> Path:

@@ -44,7 +44,7 @@ from turncoat.spec.frozen.index import (
     store_file,
 )
 from turncoat.spec.frozen.modules import imported_by
-from turncoat.spec.frozen.view import CARRIED, SOUGHT
+from turncoat.spec.frozen.view import CARRIED, EMPTIED, SOUGHT
 from turncoat.system import sandbox
 from turncoat.system.file_calls import LIST, LOOK, WRITE
 from turncoat.system.plugin_process import OURS
@@ -208,6 +208,11 @@ class Watcher:
         opened = (known.intersection(read) for _, _, *read in self._notes())
         of_hubs = {it for each in self.frozen.seen.values() for it in each if it.startswith(f"{HUBS}/")}
         return sorted(of_hubs.difference(self.frozen.files).union(*opened))
+
+    def emptied(self) -> list[str]:
+        """The folders that a job's `load` has walked into, and whose entries its copy lacks."""
+        places = {each[1:] for read in self._notes() for each in read if each.startswith(EMPTIED)}
+        return sorted(map(self.frozen.shown, places))
 
     def lacks_hubs(self) -> bool:
         """Whether a plug-in has asked this node's cache of a hub, although nobody has asked its author's."""

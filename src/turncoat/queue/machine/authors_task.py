@@ -27,15 +27,31 @@ def try_tasks(specs: list[Spec], base: Path) -> list[Trial]:
             kinds.setdefault(task_of(spec), []).append(at)
     trials = []
     for places in kinds.values():
+        differs = False
         with suppress(SpecError, PluginError, MemoryError):
-            likeness, read = _tried(specs[places[0]], base)
+            likeness, read, emptied = _tried(spec := specs[places[0]], base)
             trials.append(Trial(specs=places, likeness=likeness, read=read[:MAX_READ]))
+            differs = bool(emptied) and _loads_other_data_in_place(spec, base, likeness)
+        if differs:
+            names = _some([f'"{each}"' for each in emptied])
+            said = "gives other data in a job, where the folders of tools and caches are empty."
+            raise SpecError("data.file", f"{said} Add {names} {ADVICE}, or do not walk there.")
     return trials
+
+
+def _loads_other_data_in_place(spec: Spec, base: Path, of_job: Likeness) -> bool:
+    """Of what comes out anew each time, only the shape counts."""
+    ours = _tried(spec, base, is_for_job=False)[0]
+    if not (found := {name for part, name in differences(of_job, ours) if part == DATA}):
+        return False
+    again = _tried(spec, base, is_for_job=False)[0]
+    forms = [[each.form for each in likeness[DATA].values()] for likeness in (of_job, ours, again)]
+    return forms[0] != forms[1] == forms[2] or bool(found - {name for _, name in differences(ours, again)})
 
 
 def check_trial(spec: Spec, base: Path, trial: Trial) -> None:
     """On a node. What comes out anew each time, as from a generator without a seed, is not compared."""
-    ours, read = _tried(spec, base)
+    ours, read, _ = _tried(spec, base)
     if found := list(differences(trial.likeness, ours)):
         wavering = set(differences(ours, _tried(spec, base)[0]))
         found = [each for each in found if each not in wavering]
@@ -54,10 +70,11 @@ def check_trial(spec: Spec, base: Path, trial: Trial) -> None:
     raise SpecError("data" if part == DATA else "model", f"{said} {advice}")
 
 
-def _tried(spec: Spec, base: Path) -> tuple[Likeness, list[str]]:
-    with watched(PREPARE_PATIENCE), watching_files([spec], base, is_for_job=True) as watcher:
+def _tried(spec: Spec, base: Path, is_for_job: bool = True) -> tuple[Likeness, list[str], list[str]]:
+    """With the files that were read, and the folders that only looked empty."""
+    with watched(PREPARE_PATIENCE), watching_files([spec], base, is_for_job=is_for_job) as watcher:
         likeness = likeness_of(spec, base)
-        return likeness, watcher.files_read() if watcher else []
+        return (likeness, watcher.files_read(), watcher.emptied()) if watcher else (likeness, [], [])
 
 
 def _some(names: list[str]) -> str:

@@ -36,7 +36,13 @@ from turncoat.spec.frozen.index import (
     read_index,
 )
 from turncoat.spec.frozen.pinned import Pinned
-from turncoat.spec.frozen.redirection import real_path, redirect_reads, show_entries, show_links
+from turncoat.spec.frozen.redirection import (
+    copy_through_links,
+    real_path,
+    redirect_reads,
+    show_entries,
+    show_links,
+)
 from turncoat.spec.frozen.savers import make_savers_folders
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.load import KEYED_VARIABLE
@@ -244,6 +250,10 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     if frozen.is_ordered:
         show_links(view.link_text, view.redirect)
         show_entries(view.status, view.skipped_in)
+        if view.walks and (frozen.caches or frozen.runs):
+            view.walks.replace_walkers()
+        if frozen.targets and sandbox.MARK in os.environ:
+            copy_through_links()
 
 
 def _start(watch: Callable[[], FileCalls], may_attack: bool) -> FileCalls:

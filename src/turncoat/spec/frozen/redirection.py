@@ -8,11 +8,12 @@ import builtins
 import errno
 import io
 import os
+import shutil
 import stat
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from functools import partial
+from functools import partial, wraps
 from importlib.util import source_from_cache
 from typing import Any
 
@@ -101,6 +102,9 @@ class _Entry:
     def __fspath__(self) -> Any:
         return self.path
 
+    def inode(self) -> int:
+        return self.stat(follow_symlinks=False).st_ino
+
     def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
         if follow_symlinks not in self._statuses:
             found = os.stat(self.path, dir_fd=self._folder, follow_symlinks=follow_symlinks)
@@ -162,18 +166,29 @@ def show_links(text_of: Callable[[str], str | None], redirect: Redirect) -> None
     replace_in_os("readlink", partial(reading, os.readlink))
 
 
+def copy_through_links() -> None:
+    """For good, in a job, which may make none. `copytree` then copies what a link leads to."""
+
+    @wraps(copytree := shutil.copytree)
+    def copying(src: Any, dst: Any, symlinks: bool = False, *arguments: Any, **named: Any) -> Any:
+        return copytree(src, dst, False, *arguments, **named)
+
+    vars(shutil)["copytree"] = copying
+
+
 def show_entries(
     status: Callable[[os.stat_result], os.stat_result], skipped_in: Callable[[str], set[str]]
 ) -> None:
-    """For good. Python gets each file's `status`, and scans a folder without the names that are skipped."""
+    """For good. Python gets each file's `status`, and lists a folder without the names that are skipped."""
 
     def looking(function: Callable[..., Any], /, *arguments: Any, **named: Any) -> os.stat_result:
         return status(function(*arguments, **named))
 
-    def scanning(function: Callable[..., Any], /, path: Any = ".") -> Entries:
+    def listing(function: Callable[..., Any], kind: type, /, path: Any = ".") -> Any:
         skipped = () if isinstance(path, int) else skipped_in(os.fsdecode(path or "."))
-        return Entries([each for each in function(path) if os.fsdecode(each.name) not in skipped])
+        return kind([it for it in function(path) if os.fsdecode(getattr(it, "name", it)) not in skipped])
 
     for name in ("stat", "lstat", "fstat"):
         replace_in_os(name, partial(looking, getattr(os, name)))
-    replace_in_os("scandir", partial(scanning, os.scandir))
+    replace_in_os("scandir", partial(listing, os.scandir, Entries))
+    replace_in_os("listdir", partial(listing, os.listdir, list))

@@ -23,7 +23,7 @@ import msgspec
 
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, hugging_face_home, rotten
 from turncoat.spec.frozen.redirection import UNSEEN, amended, real_path, real_stat, source_name
-from turncoat.spec.frozen.walks import Walks, is_recursing
+from turncoat.spec.frozen.walks import Walks, is_walking
 from turncoat.system import sandbox
 from turncoat.system.file_calls import (
     AMEND,
@@ -43,6 +43,7 @@ from turncoat.system.scratch import UNREAD, recording
 
 STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
 SOUGHT, CARRIED = "?+"  # in a check's notes, before a place that was asked for, or travels as a job's data
+EMPTIED = "0"  # likewise, before a folder that a walk found empty since the copy lacks its entries
 UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
 # Libraries and tools seek these unasked, and do without them.
 OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
@@ -73,10 +74,11 @@ class FrozenCopy:
         self._twins = twins = frozen.other_places()
         frozen.files |= {other: frozen.files[each] for other, each in twins.items()}
         frozen.answer_at_home()
-        self._walks = None if is_for_data else Walks(frozen)
         self._places: dict[tuple[int, int], str] = {}  # by device and inode
         self.frozen, self.root, self._store = frozen, str(root.resolve()), store
+        self.walks = None if is_for_data else Walks(frozen, self.root)
         self._listed: set[str] = set()  # the folders that the plug-in has listed
+        self._emptied: list[str] = []  # the caches among them, for a job's data plug-in
         self._sought: set[str] = set()
         self.readable: tuple[str, ...] = ("/",)  # outside it, each with a final slash
         self.notes: Path | None = None  # of what is read, in a check
@@ -226,11 +228,7 @@ class FrozenCopy:
         return self.root + text if text and place != path and os.path.isabs(text) else text
 
     def skipped_in(self, name: str) -> set[str]:
-        """The entries of that folder that a walk does not get."""
-        if not (self._walks and (self.frozen.caches or self.frozen.runs)):
-            return set()
-        skipped = self._walks.skipped_in(folder := os.path.abspath(name).removeprefix(self.root))
-        return {entry for above, entry in map(os.path.split, skipped) if above == folder}
+        return self.walks.skipped_in(name) if self.walks else set()
 
     def note_carried(self, place: str) -> None:
         self._note(CARRIED + place, always=True)
@@ -244,14 +242,21 @@ class FrozenCopy:
                 self._note(SOUGHT + place, always=True)
 
     def _list(self, place: str, name: str, may_walk: bool) -> None:
-        may_walk |= place.endswith("/.ipynb_checkpoints")  # which nobody seeks
-        if place in self.frozen.caches and self.is_unknown(place) and not (self._walks and may_walk):
+        is_cache = place in self.frozen.caches and self.is_unknown(place)
+        if is_cache and not (may_walk if self.walks else self._is_compared()):
             self.refuse(place)
         elif self.is_unknown(place) and not self._is_walked(place):
             self._miss(place, name)
         elif place not in self._listed:
             self._listed.add(place)
             self._note(LIST + place, always=True)
+            if not self.walks and self.is_unknown(place):
+                self._note(EMPTIED + place, always=True)
+                self._emptied += [place] * is_cache
+
+    def _is_compared(self) -> bool:
+        """Whether it is a job's data plug-in, whose author's computer calls it in the real folder too."""
+        return not self.walks and (self.frozen.is_checked or not self._store)
 
     def _is_walked(self, folder: str) -> bool:
         """A walk finds nothing in a folder such as `.git`, or no project that has one could be searched."""
@@ -281,7 +286,7 @@ class FrozenCopy:
         place = path.removeprefix(self.root)
         if event != "open":
             if place != path and not _is_for_imports():
-                self._list(place, name, place in self.frozen.caches and is_recursing())
+                self._list(place, name, may_walk=is_walking())
         elif arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND * (place == path)):
             self._write(path, place, arguments[2])
         elif place != path:
@@ -362,7 +367,8 @@ class FrozenCopy:
         frozen = self.frozen
         if self.is_unknown(place) and not place.startswith(f"{HUBS}/"):
             is_probe = os.path.basename(place).startswith(".")  # libraries seek these in every folder above
-            is_probe |= self._is_walked(above := os.path.dirname(place)) and above not in frozen.caches
+            if self._is_walked(above := os.path.dirname(place)):
+                is_probe |= above not in frozen.caches or above in self._emptied
             if _found(place) or (self._is_job and not is_probe):
                 self.refuse(place)
         elif frozen.command_folder != frozen.folder and not os.path.isabs(name):
@@ -456,9 +462,15 @@ class FrozenCopy:
         return told.replace(self.root, "")
 
     def _explain(self, told: str) -> str:
-        """For a file beside the plug-in that was written after the run was made."""
+        """For a file that was written after the run was made, or that may lie in a cache."""
         lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
-        return self._advice(lost[1], WRITTEN) if lost and _found(lost[1]) else ""
+        if lost and _found(lost[1]):
+            return self._advice(lost[1], WRITTEN)
+        return (
+            f"A job's `load` finds {self._emptied[0]} empty, unless `files` names it."
+            if self._emptied
+            else ""
+        )
 
 
 def _is_for_imports() -> bool:

@@ -269,6 +269,16 @@ static bool is_diverted(const Call *call, const char *path, int flags) {
     return (call->kind == MOVE || call->kind == LINK) && get_path(call, call->old, old) && is_among(landing(old), diverted);
 }
 
+/* Whether a call that changes a label means a link itself. */
+static bool spares_target(const Call *call) {
+#ifdef SYS_lchown
+    if (call->number == SYS_lchown) return true;
+#endif
+    if (call->number == SYS_utimensat) return asked.data.args[3] & AT_SYMLINK_NOFOLLOW;
+    if (call->number == SYS_fchownat) return asked.data.args[4] & AT_SYMLINK_NOFOLLOW;
+    return call->number == SYS_lsetxattr || call->number == SYS_lremovexattr;
+}
+
 /* Make a call that changes a file. */
 static int divert(const Call *call, Path path) {
     enum { ALL = FOLLOWS | NEEDS_FILE | NEEDS_CONTENTS };
@@ -276,9 +286,11 @@ static int divert(const Call *call, Path path) {
     memcpy(given, asked.data.args, sizeof given);
     int kind = call->kind, flags = given[call->name.path + 1];
     int needs = kind == OPEN ? needs_of_opening(flags) : kind >= CUT ? ALL : 0;
+    Path old;
+    if (kind == LABEL && spares_target(call) && (read_link(path, old) || (join(old, shadow, path, "") && read_link(old, (Path){0}))))
+        return 0; /* whose target may not be there yet */
     bool was_there = !access(path, F_OK) && !is_gone(path);
     int answer = move_aside(path, needs), of_old = GO_ON;
-    Path old;
     if (kind == MOVE || kind == LINK) {
         of_old = get_path(call, call->old, old) ? move_aside(old, kind == MOVE ? ALL & ~FOLLOWS : ALL) : -ENOENT;
         given[call->old.path] = (size_t)old;
