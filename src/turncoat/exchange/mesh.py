@@ -25,6 +25,7 @@ from turncoat.kernels import _lanes
 from turncoat.kernels._lanes import BACKGROUND, INCOMING, LANES_PER_PEER, LARGE, MAIN
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.wire import HANDSHAKE_S, Channel
+from turncoat.system import linux
 from turncoat.system.tcp import Segments
 
 KINDS = MAIN, LARGE, BACKGROUND
@@ -206,7 +207,7 @@ class Mesh:
             unless_greeted.enter_context(sock)
             sock.settimeout(HANDSHAKE_S)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+            sock.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             channel = Channel(sock, self._cluster.secret, _purpose(self._run, peer), caller=True)
             if kind == BACKGROUND:
                 channel.put_in_background()

@@ -29,6 +29,7 @@ import msgspec
 
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import NoQuorum, Unavailable
+from turncoat.system import linux
 
 FEW_CLIENTS = 8  # each of a larger crowd has the next five figures stretched or shrunk in proportion
 HEDGE_S = 0.1
@@ -110,7 +111,7 @@ class _Budget:
 def tls_context(cluster: Cluster) -> ssl.SSLContext:
     if cluster.tls:
         context = ssl.create_default_context(cadata=cluster.tls[0].decode())
-        with os.fdopen(os.memfd_create("turncoat-tls"), "wb", buffering=0) as file:  # ssl takes only paths
+        with os.fdopen(linux.memory_file("turncoat-tls"), "wb", buffering=0) as file:  # ssl takes only paths
             file.write(cluster.tls[1])
             context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     else:

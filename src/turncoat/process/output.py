@@ -11,6 +11,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from turncoat.system import linux
+
 NAME = "turncoat-output"
 PASS_EVERY_S = 0.1
 FLUSH_S = 1.0
@@ -21,7 +23,7 @@ KEPT_BYTES = 2000  # of what has been passed on, for the last line
 class Output:
     def __init__(self, write: Callable[[bytes], object]) -> None:
         self._write = write
-        with os.fdopen(os.memfd_create(NAME), "rb") as made:
+        with os.fdopen(linux.memory_file(NAME), "rb") as made:
             self.descriptor = os.open(f"/proc/self/fd/{made.fileno()}", os.O_RDWR | os.O_APPEND)
         self._passed = self._freed = 0
         self._lock, self._closed = threading.Lock(), threading.Event()

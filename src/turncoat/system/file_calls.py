@@ -5,7 +5,6 @@ notes by the caller's limit on locks, which Linux ignores and hands on to every 
 can have only one such thread above it, so a plug-in that is started by another's process shares that one.
 """
 
-import fcntl
 import mmap
 import os
 import resource
@@ -16,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from turncoat.system import _file_calls, shadowed_files
+from turncoat.system import _file_calls, linux, shadowed_files
 from turncoat.system.os_calls import outlast_signals, sort_listings
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
@@ -104,8 +103,8 @@ class FileCalls:
     def claim(self) -> None:
         """From now on the calls of this process, and of all that it starts, are told only here."""
         if self.is_watching and self._pid != (pid := os.getpid()):
-            notes = os.memfd_create("turncoat-file-calls", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-            fcntl.fcntl(notes, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+            notes = linux.memory_file("turncoat-file-calls", sealable=True)
+            linux.add_seals(notes, linux.SEAL_SHRINK)
             of_fork = f"{self._root}/{_FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
             head = os.fsencode(f"{self._root}\0{of_fork}\0")
             self._sorter_at = len(head)

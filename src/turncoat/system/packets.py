@@ -3,6 +3,8 @@
 import os
 import socket
 
+from turncoat.system import linux
+
 PACKET_BYTES = 1 << 17
 
 
@@ -10,7 +12,7 @@ def send_whole(sock: socket.socket, frame: bytes) -> None:
     if len(frame) <= PACKET_BYTES:
         sock.send(frame)
         return
-    with os.fdopen(os.memfd_create("turncoat-frame"), "wb") as file:
+    with os.fdopen(linux.memory_file("turncoat-frame"), "wb") as file:
         file.write(frame)
         file.flush()
         socket.send_fds(sock, [b"f"], [file.fileno()])

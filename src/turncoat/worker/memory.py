@@ -5,18 +5,17 @@ walking page tables. Mappings are therefore placed so that the kernel can back t
 """
 
 import ctypes
-import fcntl
 import mmap
 import os
 import weakref
 from pathlib import Path
 
 from turncoat.spec.layout import aligned
+from turncoat.system import linux
 
 HUGE_PAGE_BYTES = 2 << 20
 PROT_NONE, MAP_FIXED, MADV_POPULATE_READ, MADV_COLLAPSE = 0, 0x10, 22, 25  # of mmap(2) and madvise(2)
 MAP_NORESERVE = 0x4000
-F_SEAL_FUTURE_WRITE = 0x10  # of fcntl(2)
 MAP_FAILED = ctypes.c_void_p(-1).value
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -26,15 +25,15 @@ _libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 
 
 def shared_file(name: str, size: int) -> int:
-    descriptor = os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+    descriptor = linux.memory_file(name, sealable=True)
     os.ftruncate(descriptor, size)
-    fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW)
+    linux.add_seals(descriptor, linux.SEAL_SHRINK | linux.SEAL_GROW)
     return descriptor
 
 
 def seal(descriptor: int) -> None:
     """From now on only the writable mappings that exist can change the file, however it is opened."""
-    fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, F_SEAL_FUTURE_WRITE | fcntl.F_SEAL_SEAL)
+    linux.add_seals(descriptor, linux.SEAL_FUTURE_WRITE | linux.SEAL_SEAL)
 
 
 def map_shared(descriptor: int, *, writable: bool, size: int | None = None, offset: int = 0) -> memoryview:

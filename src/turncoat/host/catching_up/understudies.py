@@ -22,6 +22,7 @@ from turncoat.host.copies.recent_models import RecentModels
 from turncoat.host.requests.children import open_process
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.layout import Bytes
+from turncoat.system import linux
 from turncoat.worker.arena import Arena
 from turncoat.worker.frames import MAX_ORDER_BYTES, encode
 from turncoat.worker.memory import shared_file
@@ -58,7 +59,7 @@ class _Process:
     def stop(self) -> None:
         if self._pidfd is not None:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._pidfd, signal.SIGKILL)
+                linux.pidfd_send_signal(self._pidfd, signal.SIGKILL)
             os.close(self._pidfd)
         self._socket.close()
 

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from turncoat.kernels.switchboard import Switchboard
+from turncoat.system import linux
 from turncoat.system.family import was_killed
 from turncoat.system.packets import send_whole
 from turncoat.system.processes.programs import start_program
@@ -40,7 +41,7 @@ def open_process(pid: int, sock: socket.socket) -> int | None:
     The fork server reaps its children, so a dead one's pid may already be another process's.
     """
     try:
-        pidfd = os.pidfd_open(pid)
+        pidfd = linux.pidfd_open(pid)
     except ProcessLookupError:
         return None
     if _has_hung_up(sock):
@@ -156,7 +157,7 @@ class Child:
             self._timer.cancel()
         if self._pidfd is not None:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._pidfd, signal.SIGKILL)
+                linux.pidfd_send_signal(self._pidfd, signal.SIGKILL)
             os.close(self._pidfd)
         if self._socket:
             self._loop.remove_reader(self._socket)

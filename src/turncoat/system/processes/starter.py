@@ -30,6 +30,7 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
+from turncoat.system import linux
 from turncoat.system.processes.children import fork
 from turncoat.system.sandbox import enter
 
@@ -103,7 +104,7 @@ class Starter:
         if request.leads:
             with contextlib.suppress(OSError):  # here too, so that the group exists before its id is told
                 os.setpgid(pid, pid)
-        self._answers[pid], self._pidfds[pid] = answers, os.pidfd_open(pid)
+        self._answers[pid], self._pidfds[pid] = answers, linux.pidfd_open(pid)
         self._waiting.register(answers, selectors.EVENT_READ, partial(self._on_let_go, pid))
         self._waiting.register(self._pidfds[pid], selectors.EVENT_READ, partial(self._on_exit, pid))
         _tell(answers, pid)
