@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tests.host.test_repeats import TRUE, Bench
+from turncoat.host.audits import referees
 from turncoat.spec.layout import Layout
 from turncoat.worker.arena import Arena
 
@@ -27,6 +28,7 @@ def test_a_worker_cannot_write_its_hosts_memory_even_if_it_opens_it_anew():
 
 def test_a_silent_referees_job_goes_to_another(monkeypatch):
     bench = Bench(monkeypatch)
+    monkeypatch.setattr(referees.Child, "restart", lambda child: setattr(child, "pid", None))
     bench.dispute("audit")
     bench.now = 0.1
     bench.answer([TRUE])
