@@ -68,7 +68,40 @@ target = "host"
 machine = "all"
 step = 103
 """
+SLOW_MENDING = """
+import sys, threading
+
+if "host_main" in " ".join(sys.orig_argv) or "starter" in " ".join(sys.orig_argv):
+    from turncoat.host.catching_up.recovery import Recovery
+    from turncoat.protocol.host_seal import AtWork, HostSeal
+
+    is_awaited = threading.Event()
+
+    def obtain(self, step, wanted, is_past=True, real=Recovery.obtain):
+        if is_past:
+            is_awaited.wait()
+        return real(self, step, wanted, is_past)[: 1 if is_past else None]
+
+    def tell(self, message, real=HostSeal._tell):
+        if isinstance(message, AtWork):
+            is_awaited.set()
+        real(self, message)
+
+    Recovery.obtain, HostSeal._tell = obtain, tell
+"""
+MARK = 100
 FLAGS = ("--set", "exchange.late=wait", "--set", "storage.snapshot_every=10")
+
+
+def past_a_mark(experiment, steps, *flags):
+    """The digests of the mark's parents, and those that were stored for it."""
+    experiment.run(f"--set=storage.inputs_every={MARK}", f"--set=steps={steps}", *flags)
+    experiment.turncoat("verify", experiment.out, "--cores", 2)
+    history = FolderHistory(experiment.out)
+    stored = {digest for step in range(MARK, steps + 1) for digest in history.outline(step).stored_inputs}
+    records = [decode_record(history.record(step)) for step in range(1, MARK + 1)]
+    parents = {entry.worker: entry.digest for record in records for entry in record.entries}
+    return set(parents.values()), stored
 
 
 def test_a_run_goes_on_and_verifies_after_its_keeper_has_crashed_at_each_write_of_a_thinning(
@@ -82,15 +115,24 @@ def test_a_run_goes_on_and_verifies_after_its_keeper_has_crashed_at_each_write_o
     experiment.turncoat("verify", experiment.out, "--cores", 2)
 
 
-def test_bytes_that_were_sent_on_both_sides_of_a_mark_verify_after_a_crash(experiment):
+def test_bytes_that_were_sent_on_both_sides_of_a_mark_verify_after_a_crash_and_are_not_stored(experiment):
     experiment.add(REPEATS)
-    experiment.run(
-        *FLAGS, "--set=storage.inputs_every=100", "--set=workers=16", "--set=steps=170", "--machines=2"
-    )
+    flags = *FLAGS, "--set=workers=16", "--set=audit.expel=false", "--machines=2"
+    parents, stored = past_a_mark(experiment, 170, *flags)
     history = FolderHistory(experiment.out)
-    stored = {digest for step in range(101, 171) for digest in history.outline(step).stored_inputs}
-    assert stored >= {entry.digest for entry in decode_record(history.record(100)).entries[:-1]}
-    experiment.turncoat("verify", experiment.out, "--cores", 2)
+    before, at, after = (decode_record(history.record(MARK + each)).entries[15].digest for each in (-1, 0, 1))
+    assert before == after != at and stored == parents
+
+
+@pytest.mark.parametrize(("machine", "seconds", "steps_left"), [(3, 1000, 0), ("'all'", 0, 3)], ids=str)
+def test_a_run_that_ends_just_after_a_crash_stores_its_last_mark_whole(
+    experiment, machine, seconds, steps_left
+):
+    experiment.plant(SLOW_MENDING)
+    step = MARK + (steps_left or 1)
+    fault = f"{{action='kill',target='host',machine={machine},step={step},seconds={seconds}}}"
+    parents, stored = past_a_mark(experiment, step + steps_left, "--machines=4", f"--set=fault=[{fault}]")
+    assert stored == parents
 
 
 def test_a_replay_starts_earlier_for_files_that_no_keeper_has(experiment):

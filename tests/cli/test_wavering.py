@@ -131,6 +131,26 @@ def test_liars_are_convicted_although_referees_and_the_leader_fail_during_the_re
     assert sum(event["kind"] == "fault" for event in experiment.lines("events")) >= 2
 
 
+SLOW_AND_ODD_AT_LAST = """
+import collections, time
+repeats = collections.Counter()
+
+def is_far_in_the_repeats(x):
+    repeats[batch := float(x.sum())] += 1
+    time.sleep(0.05 * (repeats[batch] > 4))
+    return repeats[batch] > 100
+""" + wavering.SOURCE.format(when="is_far_in_the_repeats(x)")
+
+
+def test_steps_go_on_during_a_slow_models_repeats_and_only_the_last_waits_for_their_result(experiment):
+    experiment.add('[[attack]]\nname = "sign_flip"\nids = [1]\nfrom_step = 3\n')
+    flags = "--set=steps=5", "--set=audit.spot=8", "--set=exchange.late=wait", "--machines=1"
+    experiment.run(plug_in(experiment, "model", SLOW_AND_ODD_AT_LAST), *flags, code=1)
+    summary = experiment.read("summary")
+    assert summary["steps"] in (3, 4) and "referees got different results" in summary["reason"]
+    assert summary["convicted"] == [] and [each["worker"] for each in summary["void_convictions"]] == [1]
+
+
 ONCE_ODD = """
 import sys
 from turncoat.lab.attacks import CraftedAttack

@@ -59,18 +59,19 @@ class Bench:
     def time(self):
         return self.now
 
-    def dispute(self, kind, subject=0):
-        claim = Statement(kind, -1, 1, NOTHING, subject, NOTHING, NOTHING)
+    def dispute(self, kind, subject=0, step=1):
+        claim = Statement(kind, -1, step, NOTHING, subject, NOTHING, NOTHING)
         live = Live(AuditRequest(1, claim, None, None), None, lambda _, said: self.heard.append(said.result))
         self.referees.ask(live, again=kind == "audit", may_convict=True)
         return live
 
-    def answer(self, results):
+    def answer(self, results, each_s=0.0):
         """Give these results in turn, and return how many were asked for."""
         count = 0
         for result in results:
             if not self.asked:
                 break
+            self.now += each_s
             self.asked.pop(0).on_answer(Answer(1, result, b""))
             count += 1
         return count
@@ -105,13 +106,13 @@ def test_no_dispute_is_decided_before_the_count_is_paid_and_a_new_seal_keeps_the
 
 def test_slow_code_is_repeated_the_least_number_of_times_and_later_steps_less():
     repeats = Repeats()
-    repeats.on_commit()  # a step without a dispute pays nothing
-    for quota in (FIRST, LATER, LATER):
+    for step, quota in enumerate((FIRST, LATER, LATER), 1):
+        repeats.on_dispute(step)
         for _ in range(quota.least):
             assert repeats.owed
             repeats.on_repeat(took_s=1.0)
+        repeats.on_dispute(step)
         assert not repeats.owed
-        repeats.on_commit()
 
 
 @pytest.mark.parametrize("limit_s", [120, 1000])
@@ -138,9 +139,31 @@ def test_a_referee_that_waits_for_a_core_does_not_hang(monkeypatch):
     assert not bench.failures and bench.answer([TRUE]) == 1 and bench.heard == [TRUE]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step waits for all repeats of its dispute")
-def test_a_slow_models_first_dispute_holds_no_step_for_ten_seconds():
-    count = Repeats()
-    for _ in range(100):
-        count.on_repeat(0.1)
-    assert not count.owed
+def test_a_slow_models_disputes_hold_no_step_for_long_and_all_their_repeats_are_still_made(monkeypatch):
+    bench, made = Bench(monkeypatch, **PLUGINS["audit"]), 0
+    for step in (1, 2):
+        live = bench.dispute("audit", step=step)
+        made += bench.answer([TRUE] * 20, each_s=0.1)
+        assert bench.heard == [TRUE] * step and len(bench.asked) == 1
+        live.withdrawn = True
+        bench.referees.forget(step)
+    assert bench.referees.wind_up() and len(bench.asked) == 3
+    made += bench.answer(itertools.repeat(TRUE), each_s=0.1)
+    assert 0 <= made - FIRST.least - LATER.least < 3
+    assert not bench.referees.wind_up() and not bench.failures and len(bench.heard) == 2
+
+
+def test_an_odd_result_in_the_last_trailing_repeat_fails_the_run(monkeypatch):
+    bench = Bench(monkeypatch, **PLUGINS["audit"])
+    bench.dispute("audit")
+    bench.answer([TRUE] * (FIRST.least - 1) + [ODD], each_s=0.1)
+    assert bench.heard == [TRUE] and "does not repeat itself" in bench.failures[0]
+
+
+@pytest.mark.parametrize(("kind", "step"), [("audit", 9), ("slice", 1)])
+def test_no_repeats_trail_behind_the_last_step_or_a_slice(monkeypatch, kind, step):
+    bench = Bench(monkeypatch, **PLUGINS[kind])
+    bench.dispute(kind, step=step)
+    bench.answer([TRUE] * (FIRST.least - 1), each_s=0.1)
+    assert bench.heard == []
+    assert bench.answer(itertools.repeat(TRUE), each_s=0.1) < 10 and bench.heard == [TRUE]

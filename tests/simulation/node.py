@@ -216,6 +216,9 @@ class Node:
     def is_at_work_on_seal(self, workers):
         return False
 
+    def wind_up(self, begin, standing):
+        return ""
+
     # The work of one ticket
 
     def abandon(self):

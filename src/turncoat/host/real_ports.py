@@ -89,6 +89,7 @@ from turncoat.protocol.placement import (
 )
 from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Conviction, Standing
+from turncoat.protocol.stalls import MENDING, REPEATING
 from turncoat.protocol.statements import Signed, Statement
 from turncoat.protocol.timing import Timing
 from turncoat.spec.errors import as_reason
@@ -278,11 +279,14 @@ class RealPorts:
             self._fail,
             scale,
             self._troubles,
-            LeftParents(config.shelf, self._arena, self.inputs, self._ledger.history()),
+            LeftParents(spec, config.shelf, self._arena, self.inputs, self._ledger.history()),
             *helpers,
             leave=leave,
+            history=self._ledger.history(),
         )
-        self._marks = LostMarks(spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed)
+        self._marks = LostMarks(
+            spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed, scale
+        )
 
         self.agent = Agent(setting, self.timing, self, self._machine, int.from_bytes(os.urandom(7)))
         self._homecoming: Homecoming | None = None
@@ -595,6 +599,12 @@ class RealPorts:
 
     def is_at_work_on_seal(self, workers: Collection[int]) -> bool:
         return is_in_plugin() or self.host_workers.awaits_hooks or self._audit_requests.is_at_work(workers)
+
+    def wind_up(self, begin: Begin, standing: Standing) -> str:
+        machines = [member.machine for member in begin.members]
+        absent = [worker for worker, machine in enumerate(begin.placement) if machine not in machines]
+        mends = self._marks.wind_up(standing, absent if machines[-1] == self._machine else [])
+        return REPEATING if self.referees.wind_up() else MENDING * mends
 
     # The work of one ticket
 

@@ -9,6 +9,8 @@ the exchanges leave idle, and the record is made and stored while the next input
 
 A seal may come while the steps before are not committed. Nobody is asked to check it until they are all
 proposed. If they are too many, the host takes no candidate and reports nothing until a commit makes room.
+
+The report on the run's last step also waits for the work that earlier steps have left to go on beside them.
 """
 
 import math
@@ -87,6 +89,7 @@ class HostSeal:
         self._built_early: Built | None = None
         self._note: bytes | None = None
         self._reported = False
+        self._winding_up = ""  # what alone the report still waits for
 
         self._storing = storing
         self.inputs: dict[bytes, int] = {}  # parents to store with this step, and whose
@@ -112,14 +115,14 @@ class HostSeal:
         now = self._ports.now()
         if now >= self._remind_at:
             self._remind_at = now + Timing.stall_s / 2
-            if self._is_at_work():
-                self._tell(AtWork(self.ticket))
+            if self._winding_up or self._is_at_work():
+                self._tell(AtWork(self.ticket, self._winding_up))
         if now >= self._deadline and not self._is_at_work():
             self._deadline = math.inf
             for worker in sorted(self._unheard):
                 self._attendance.on_missed(worker, self.step)
             self._give_up_on_workers()
-        elif self._built and (self._peers or self._owners):
+        elif self._built and (self._peers or self._owners or self._winding_up):
             self._advance()
         self.store_what_is_due()
 
@@ -329,6 +332,14 @@ class HostSeal:
         awaited = (waits_for_all or self._attendance.awaited(worker, self.step) for worker in workers)
         return any(awaited) or self._is_at_work()
 
+    def _winds_up(self) -> bool:
+        if self.step == self._spec.steps and self.candidate:
+            before = self._version.standing
+            self._winding_up = self._ports.wind_up(self._begin, before)
+            if not self._winding_up:
+                self.inputs = self._storing.due(before, self.candidate.standing, self._here)
+        return bool(self._winding_up)
+
     def _advance(self) -> None:
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
@@ -338,7 +349,7 @@ class HostSeal:
         if self._peers or self._owners:
             if not self._awaits(chain(self._peers, (worker for worker, _ in self._owners))):
                 self._give_up_on_workers()
-        elif not (self._disputes or self._stood_in_for):
+        elif not (self._disputes or self._stood_in_for or self._winds_up()):
             self._reported, self._deadline, self._remind_at = True, math.inf, math.inf
             confirmed, stored = pack_owned(self._confirmed.values()), list(self.inputs)
             self._tell(

@@ -248,7 +248,7 @@ class Leader:
             case Recomputed() if case and (message.attempt, message.step) == (attempt, case.step):
                 case.on_recomputed(message.recheck, message.digest, message.finite)
             case AtWork() if leader_seal and message.ticket == leader_seal.ticket:
-                leader_seal.at_work.add(machine)
+                leader_seal.at_work[machine] = message.winding_up
                 self._on_work(self._ports.now())
             case Heard() if leader_seal and case and message.ticket == leader_seal.ticket:
                 for auditor, signed in message.answers:

@@ -51,7 +51,7 @@ class LeaderSeal:
         self._acks: dict[int, int] = {}
         self.refusals: dict[int, str] = {}
         self._receiving: set[int] = set()  # those of them to which files are still moving
-        self.at_work: set[int] = set()  # machines whose report has waited for the lab
+        self.at_work: dict[int, str] = {}  # by machine, what its last `AtWork` said
         self.awaits_snapshot = False
         self.next_case: Case | None = None  # on top of its candidate
         self.is_overtaken = False  # by a preview or a seal of that, which a conviction here would make void

@@ -234,6 +234,7 @@ class AtWork(Tagged, frozen=True):
     """A host's report still waits for the lab or a plug-in. Repeated for as long as it does."""
 
     ticket: Ticket
+    winding_up: str = ""  # or else for this, from `Ports.wind_up`
 
 
 class Heard(Tagged, frozen=True):

@@ -153,6 +153,9 @@ class Ports(Protocol):
     def is_at_work_on_seal(self, workers: Collection[int]) -> bool:
         """Likewise for their slices and audits, for hooks that the end waits for, and for plug-ins here."""
 
+    def wind_up(self, begin: Begin, standing: Standing) -> str:
+        """Only the last step is still to come. Answers at once: what work beside the steps it must await."""
+
     # The work of one ticket
 
     def abandon(self) -> None:

@@ -13,6 +13,9 @@ SILENT_ETCD_S = 0.5
 CATCHING_UP, RECOVERING = "to catch up", "is being recovered"  # these waits end by themselves
 AWAITS_SCORER = "waiting for the scorer, since the keepers hold every step that it has yet to score"
 AT_WORK = "waiting for an attack's hook that is slow"
+SLOW_PLUGIN = "waiting for a plug-in or an attack's hook that is slow"
+REPEATING = "before the run ends, referees finish repeating a disputed input"
+MENDING = f"before the run ends, a part of its last momentum checkpoint {RECOVERING}"
 
 
 def named(noun: str, items: Collection[int]) -> str:
@@ -80,8 +83,10 @@ def why_no_commit(case: Case, leader_seal: LeaderSeal, committing_s: float | Non
     if leader_seal.record_hash:
         refusals = "".join(f"; {reason}" for _, reason in sorted(leader_seal.refusals.items()))
         return f"waiting for a majority of the keepers to store the step{refusals}"
-    if at_work := leader_seal.at_work.intersection(leader_seal.unreported):
-        return f"waiting for a plug-in or an attack's hook that is slow, on {named('machine', at_work)}"
+    if at_work := leader_seal.at_work.keys() & leader_seal.unreported:
+        what = leader_seal.at_work[min(at_work)]
+        machines = named("machine", [each for each in at_work if leader_seal.at_work[each] == what])
+        return f"{what or SLOW_PLUGIN}, on {machines}"
     if leader_seal.unreported:
         return f"waiting for the slices, owners or peers of {named('machine', leader_seal.unreported)}"
     return "waiting for the audits" + (" of every input" if case.escalated else "")

@@ -208,6 +208,9 @@ class LocalPorts:
     def is_at_work_on_seal(self, workers: Collection[int]) -> bool:
         return False
 
+    def wind_up(self, begin: Begin, standing: Standing) -> str:
+        return ""
+
     def _inputs_on(self, standing: Standing) -> Inputs:
         if self._inputs.basis == standing.basis:
             self._asked = self._inputs

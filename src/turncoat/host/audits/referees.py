@@ -4,13 +4,15 @@ A referee that stays silent is killed and its job goes to another, with more tim
 that its machine holds up is replaced. A job is never skipped, and one that hangs ends the run.
 
 A plug-in's result that could convict somebody is held back while all referees repeat it (`repeats`).
+An input's repeats that take too long *trail* behind their step, on one referee that has nothing else to do.
+A slice's cannot: it rests on all of the step's pieces, whose room the next seal may use again.
 """
 
 import asyncio
 import os
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from turncoat.defenses import plugin_files_of
@@ -38,6 +40,7 @@ class _Panel:
     jobs: int = 1
     repeats: Repeats | None = None
     result: bytes | None = None
+    trails: bool = False  # its answer has been given
 
 
 @dataclass(eq=False)
@@ -88,6 +91,9 @@ class Referees:
         self._usual_s: dict[str, float] = {}  # by kind of job
         tables = {"audit": spec.has_own_gradient, "slice": plugin_files_of(spec.defense)}
         self._repeats = {kind: Repeats() for kind, plugin in tables.items() if plugin}
+        self._last_step = spec.steps
+        self._trailing: _Job | None = None  # to be made again for as long as repeats are owed
+        self._most_trailing = 1  # referees
 
     @property
     def pids(self) -> list[int]:
@@ -101,7 +107,9 @@ class Referees:
             FIRST_TIMEOUT_S * self._scale if usual_s is None else max(MIN_TIMEOUT_S, TIMEOUT_FACTOR * usual_s)
         )
         panel = _Panel(repeats=self._repeats.get(kind) if may_convict else None)
-        if panel.repeats and panel.repeats.owed:
+        if panel.repeats:
+            panel.repeats.on_dispute(live.request.claim.step)
+        if self._holds_back(live, panel):
             panel.jobs = max(1, len(self._children) - len(self._queue))
         self._queue += [_Job(live, again and copy == 0, timeout_s, panel) for copy in range(panel.jobs)]
         self._dispatch()
@@ -109,8 +117,18 @@ class Referees:
     def forget(self, step: int) -> None:
         """This step is committed."""
         self._first_by = {key: pid for key, pid in self._first_by.items() if key[1] > step}
-        for repeats in self._repeats.values():
-            repeats.on_commit()
+
+    def wind_up(self) -> bool:
+        """The run is about to end. Whether repeats are still trailing, which all referees then make."""
+        self._most_trailing = len(self._children)
+        self._dispatch()
+        return self._trailing is not None
+
+    def _holds_back(self, live: Live, panel: _Panel) -> bool:
+        if not (panel.repeats and panel.repeats.owed):
+            return False
+        claim = live.request.claim
+        return claim.kind == "slice" or claim.step == self._last_step or not panel.repeats.is_overdue
 
     def on_tick(self, gap_s: float) -> None:
         for index, job in list(self._busy.items()):
@@ -131,7 +149,10 @@ class Referees:
         while self._queue and self._queue[0].live.withdrawn:
             self._queue.popleft()
         for index, child in enumerate(self._children):
-            if self._queue and index not in self._busy and child.pid:
+            if index not in self._busy and child.pid:
+                trailing = sum(job.panel.trails for job in self._busy.values())
+                if self._trailing and not self._queue and trailing < self._most_trailing:
+                    self._queue.append(replace(self._trailing))
                 fits = (
                     job for job in self._queue if not (job.again and self._first_by.get(job.key) == child.pid)
                 )
@@ -188,9 +209,17 @@ class Referees:
         panel.result = answer.result
         if panel.repeats:
             panel.repeats.on_repeat(took_s / len(self._children))
-            if panel.repeats.owed:
-                self._queue.append(_Job(job.live, False, job.timeout_s, panel))
-                return
+        if panel.repeats and job.live.request.claim.kind == "audit":
+            if not panel.repeats.owed:
+                self._trailing = None
+            elif not panel.trails:
+                lasting = Live(job.live.request, job.live.holds, lambda *_: None)  # which no seal withdraws
+                self._trailing = _Job(lasting, False, job.timeout_s, replace(panel, trails=True))
+        if panel.trails:
+            return
+        if self._holds_back(job.live, panel):
+            self._queue.append(_Job(job.live, False, job.timeout_s, panel))
+            return
         panel.jobs -= 1
         if not panel.jobs:
             job.live.on_answer(job.live, answer)

@@ -1,10 +1,12 @@
-"""How often a host's referees repeat a plug-in's disputed computations before anybody is convicted.
+"""How often a host's referees repeat a plug-in's disputed computations.
 
 If a plug-in is wrong in a share p of its calls, an honest worker's one odd result against two referees
 who agree looks exactly like a lie. K repeats miss such a plug-in with a probability of (1 − p)^K. All
-disputes of a step pay into one count, which outlasts a new seal, and none is decided until it is paid.
+disputes of a step pay into one count, which outlasts a new seal. None is decided until it is paid, or has
+held the step for `HOLD_S`. The rest is then paid beside the next steps, and before the run's last commits.
 """
 
+from collections import deque
 from typing import NamedTuple
 
 
@@ -16,24 +18,37 @@ class Quota(NamedTuple):
 
 FIRST = Quota(least=512, most=8192, time_s=5.0)  # for a host's first dispute
 LATER = Quota(least=16, most=8192, time_s=0.25)  # for each later step that has one
+HOLD_S = 1.0
 
 
 class Repeats:
     def __init__(self) -> None:
-        self._quota = FIRST
-        self._done = 0
-        self._spent_s = 0.0
+        self._unpaid: deque[Quota] = deque()
+        self._done, self._spent_s = 0, 0.0  # on the first of those
+        self._step = 0  # of the latest dispute
+        self._hold_s = 0.0  # that is left of its time
 
     @property
     def owed(self) -> bool:
-        quota = self._quota
-        return self._done < (quota.most if self._spent_s < quota.time_s else quota.least)
+        return bool(self._unpaid)
+
+    @property
+    def is_overdue(self) -> bool:
+        return self._hold_s <= 0
+
+    def on_dispute(self, step: int) -> None:
+        if step != self._step:
+            self._unpaid.append(quota := LATER if self._step else FIRST)
+            self._step, self._hold_s = step, min(HOLD_S, quota.time_s)
 
     def on_repeat(self, took_s: float) -> None:
         """`took_s` is the repeat's share of the time, when several run at once."""
+        if not self._unpaid:
+            return
         self._done += 1
         self._spent_s += took_s
-
-    def on_commit(self) -> None:
-        if not self.owed:
-            self._quota, self._done, self._spent_s = LATER, 0, 0.0
+        self._hold_s -= took_s
+        quota = self._unpaid[0]
+        if self._done >= (quota.most if self._spent_s < quota.time_s else quota.least):
+            self._unpaid.popleft()
+            self._done, self._spent_s = 0, 0.0

@@ -19,14 +19,17 @@ from functools import partial
 from itertools import chain, compress
 
 from turncoat.exchange.threads import Inbox, start_thread
+from turncoat.host.catching_up.admissions import last_admissions
 from turncoat.host.catching_up.quick_replay import QuickReplay
 from turncoat.host.copies.left_parents import LeftParents
 from turncoat.host.copies.parent_copies import Holders, Rebuild, ReplayFailure
 from turncoat.host.health.gauges import RecoveryWork
 from turncoat.host.health.troubles import RECOVER, Troubles
 from turncoat.host.requests.inputs import Inputs
+from turncoat.ledger.errors import Unavailable
+from turncoat.ledger.files.history import History
 from turncoat.protocol.messages import Begin
-from turncoat.protocol.record import Standing, last_mark
+from turncoat.protocol.record import Standing, kept_from, last_mark
 from turncoat.protocol.statements import NOTHING
 from turncoat.spec.schema import Spec
 from turncoat.system.milestones import reached
@@ -59,10 +62,11 @@ class Recovery:
         work: RecoveryWork | None = None,
         *,
         leave: Callable[[str], None] = lambda reason: None,
+        history: History | None = None,
     ) -> None:
         """`homes` has each worker's machine while all are well."""
         self._quick, self._work, self._leave = quick, work or RecoveryWork(), leave
-        self._spec, self._machine, self._homes = spec, machine, homes
+        self._spec, self._machine, self._homes, self._history = spec, machine, homes, history
         self._inputs, self._inbox, self._make_holders = inputs, inbox, make_holders
         self._fail, self._scale, self._troubles, self._left = fail, scale, troubles, left
         self.shuns_slow_links = input_bytes * len(homes) > SLOW_LINK_BYTES * len(set(homes))
@@ -100,7 +104,7 @@ class Recovery:
     def _recover(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         wanted = {w: standing.parents[w] for w in workers}
         found = left.take(standing.step, wanted) if (left := self._left) else []
-        if found := found or self._obtain_current(standing.step, wanted):
+        if found := found or self._dated(standing.step, self._obtain_current(standing.step, wanted)):
             reached("the host has lost parents back")
         self._tell_trouble(self._current(standing.step, wanted).values())
         for sent_step, sent in found:
@@ -113,6 +117,14 @@ class Recovery:
         found = self._quick.take_home(step, wanted) if self._quick else []
         rest = wanted.keys() - {sent.worker for _, sent in found}
         return found + self.obtain(step, {w: wanted[w] for w in rest}, is_past=False) if rest else found
+
+    def _dated(self, step: int, found: list[tuple[int, Sent]]) -> list[tuple[int, Sent]]:
+        """A copy from before the last mark may have a later input's bytes, which that mark is not owed."""
+        mark, later = last_mark(self._spec, step + 1), {}
+        if self._history and (old := [sent.worker for sent_step, sent in found if sent_step <= mark]):
+            with contextlib.suppress(Unavailable):
+                later = last_admissions(self._history, old, kept_from(step, mark), step)
+        return [(later[sent.worker].step if sent.worker in later else at, sent) for at, sent in found]
 
     def _tell_trouble(self, digests: Collection[bytes]) -> None:
         failures = [each for digest in digests for each in self._failures.get(digest, ())[-1:]]

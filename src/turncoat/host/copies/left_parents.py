@@ -14,11 +14,13 @@ from contextlib import suppress
 from itertools import chain
 from typing import BinaryIO
 
+from turncoat.host.catching_up.admissions import last_admissions
 from turncoat.host.requests.inputs import Inputs
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.history import History
-from turncoat.protocol.record import COPY_PERIOD, decode_record
+from turncoat.protocol.record import last_mark
 from turncoat.protocol.statements import hash_of
+from turncoat.spec.schema import Spec
 from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Sent
@@ -28,9 +30,12 @@ STAT_BLOCK_BYTES = 512
 
 
 class LeftParents:
-    def __init__(self, shelf: Sequence[int], arena: Arena, inputs: Inputs, history: History) -> None:
+    def __init__(
+        self, spec: Spec, shelf: Sequence[int], arena: Arena, inputs: Inputs, history: History
+    ) -> None:
         """Without a `shelf` none are ever found."""
         self._input_bytes, self._inputs, self._history = arena.slots.shape[1], inputs, history
+        self._spec = spec
         self._old: BinaryIO | None = None
         if not shelf:
             return
@@ -65,13 +70,11 @@ class LeftParents:
         return []
 
     def _senders(self, last: int, wanted: Mapping[int, bytes]) -> dict[bytes, list[tuple[int, int]]]:
-        """By digest, each with its step. The parent of a worker who has long been absent is left out."""
-        senders, unseen = defaultdict(list), set(wanted)
-        for step in range(last, max(0, last - COPY_PERIOD), -1):
-            for entry in decode_record(self._history.record(step)).entries if unseen else ():
-                if entry.worker in unseen:
-                    unseen.remove(entry.worker)
-                    senders[wanted[entry.worker]].append((entry.worker, step))
+        """By digest, each with its step. All steps before the last mark count alike."""
+        senders, before_mark = defaultdict(list), max(1, last_mark(self._spec, last + 1) - 1)
+        admitted = last_admissions(self._history, wanted, before_mark, last)
+        for worker, digest in wanted.items():
+            senders[digest].append((worker, admitted[worker].step if worker in admitted else before_mark))
         return senders
 
     def _used_slots(self, descriptor: int) -> list[int]:
