@@ -48,7 +48,7 @@ Memory stayed at 7.9 GB. Finding the 512 parents takes half a second. Making the
 
 ## Not done
 
-- A worker whose last input is over 50 steps old has its parent replayed, though the arena has it, since the step that admitted it is sought only so far.
+- A worker whose last input was over 50 steps old had its parent replayed. That is [fixed](bugs/old-parents-replayed-after-lone-crash.md).
 - The preparer and the evaluator load PyTorch themselves. From the starter, the preparer would refuse a bad spec seconds later.
 
 ## Rounds of copies

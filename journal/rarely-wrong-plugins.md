@@ -25,7 +25,7 @@ dispute would leave a hole: a new seal can drop that input while other convictio
 pay into one count, and all wait for it.
 
 A fixed 8,192 repeats would give one exact probability, but at 100 ms a gradient on two referees they take 7 minutes.
-Hence the time limit, with a floor of 512 that the stated bound rests on.
+Hence the time limit, with a floor of 512 that the stated bound rests on. Since then, those that take long [trail behind their step](bugs/first-dispute-stalls-run.md).
 
 ## Not hiding a bug
 

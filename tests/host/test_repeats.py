@@ -167,3 +167,11 @@ def test_no_repeats_trail_behind_the_last_step_or_a_slice(monkeypatch, kind, ste
     bench.answer([TRUE] * (FIRST.least - 1), each_s=0.1)
     assert bench.heard == []
     assert bench.answer(itertools.repeat(TRUE), each_s=0.1) < 10 and bench.heard == [TRUE]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slice's pieces do not outlast its seal")
+def test_a_slow_defenses_first_dispute_holds_no_step_for_ten_seconds(monkeypatch):
+    bench = Bench(monkeypatch, **PLUGINS["slice"])
+    bench.dispute("slice")
+    bench.answer([TRUE] * 100, each_s=0.1)
+    assert bench.heard

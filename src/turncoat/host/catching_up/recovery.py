@@ -120,11 +120,12 @@ class Recovery:
 
     def _dated(self, step: int, found: list[tuple[int, Sent]]) -> list[tuple[int, Sent]]:
         """A copy from before the last mark may have a later input's bytes, which that mark is not owed."""
-        mark, later = last_mark(self._spec, step + 1), {}
+        mark = last_mark(self._spec, step + 1)
         if self._history and (old := [sent.worker for sent_step, sent in found if sent_step <= mark]):
             with contextlib.suppress(Unavailable):
                 later = last_admissions(self._history, old, kept_from(step, mark), step)
-        return [(later[sent.worker].step if sent.worker in later else at, sent) for at, sent in found]
+                return [(later[sent.worker].step if sent.worker in later else at, sent) for at, sent in found]
+        return found
 
     def _tell_trouble(self, digests: Collection[bytes]) -> None:
         failures = [each for digest in digests for each in self._failures.get(digest, ())[-1:]]
