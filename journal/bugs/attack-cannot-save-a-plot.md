@@ -6,4 +6,5 @@
 - **Fix:** Hosts get a mount namespace, with empty folders over `bundle/`, `keys/` and the secrets. Landlock keeps them from lifting those.
 - **Cost:** One short trial process for each machine. Without root, other users' files appear to be nobody's.
 - **Test:** tests/system/test_sandboxes.py, `test_an_attack_makes_and_reads_a_file_above_its_run`.
-- **Still open:** Where namespaces are refused, Landlock hides the run as before, and the test is expected to fail. Hiding nothing there would let an attack read `audit.key`.
+- **Left at the time:** Where namespaces are refused, Landlock hides the run as before, and the test is expected to fail. Hiding nothing there would let an attack read `audit.key`.
+- **Fixed since:** [Plug-ins have processes of their own](../plugin-processes.md), which need no namespace. tests/plugins/test_frozen_folder.py saves plots.

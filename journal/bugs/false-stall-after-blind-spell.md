@@ -7,5 +7,6 @@
 - **Fix:** it places the commits by when it last saw the run move, on its steady clock. A gap must also outlast three usual steps, as on every node.
 - **Cost:** such a stall may be dated up to one step late.
 - **Test:** `test_an_unseen_stall_rests_neither_on_the_scorers_date_nor_on_slow_steps` in tests/service/test_saved_logs.py.
-- **Left:** a true stall that one scheduler opens and another closes has the difference of their dates in its length. The fix is to date all events by
+- **Left at the time:** a true stall that one scheduler opens and another closes has the difference of their dates in its length. The fix is to date all events by
   the run's clock, which a scorer cannot read today. It was not tried. A strict xfail in the same file shows it.
+- **Fixed since:** A stall's length comes from the commits' times (c0c02e29). That test passes.

@@ -10,5 +10,6 @@
   there at `submit`, until it writes that file itself. An edit to a helper module fails the jobs that wait.
 - **Rejected:** Hashes alone, or refusing newer files. Both would fail a sweep whose first job appends to a log or a cache that the next reads.
 - **Test:** tests/service/test_submitted_files.py.
-- **Still open:** An absolute `data.path`, and what a data plug-in opens. Data is too large to copy. A hash of the files would fail a plug-in that
+- **Left at the time:** An absolute `data.path`, and what a data plug-in opens. Data is too large to copy. A hash of the files would fail a plug-in that
   keeps a cache on each keeper, and one of the examples would fail it on keepers whose processors round differently. tests/test_known_issues.py shows it.
+- **Fixed since:** A job fails if its examples are not those of [its author's task](../authors-task.md).

@@ -13,6 +13,7 @@
   read in a step is noted beside the bundle, and imported code is pinned too. A folder takes 256 copies, since a job's 10,000 took 114 s to store.
 - **Its cost:** every process with a plug-in has the audit hook. An edit to a helper module stops a resume or a branch until it is undone.
 - **Rejected:** hashes without copies, since an edit for the next experiment would fail a running one. Committing pins with the step, since machines read different files.
-- **Open:** a file that `os.path.exists` or a step finds missing and that appears later, reads by native code or by a plug-in's own threads, and a job's notes, which stay on its machines. For want of
+- **Left at the time:** a file that `os.path.exists` or a step finds missing and that appears later, reads by native code or by a plug-in's own threads, and a job's notes, which stay on its machines. For want of
   those, a job's report counts every file that its plug-ins name. tests/test_known_issues.py shows the first.
 - **Tests:** tests/plugins/test_read_files.py.
+- **Fixed since:** [A run holds one snapshot of its plug-ins' files](../one-snapshot.md), and [compares them as parts](../experiment-identity.md).

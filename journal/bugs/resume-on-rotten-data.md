@@ -7,5 +7,6 @@
   Frozen weights count as arrays, and a branch checks those that it copies. A run that is over is not hashed, so a sweep's finished cells cost nothing.
 - **Test:** tests/cli/test_rotten_arrays.py.
 - **Cost:** One more reading of the arrays for a resume, and for each start of a host.
-- **Still open:** A scorer, and a `simulate` that is under way, map their arrays. Holding them would multiply a sweep's memory, and a check that ends the
+- **Left at the time:** A scorer, and a `simulate` that is under way, map their arrays. Holding them would multiply a sweep's memory, and a check that ends the
   process would fail a simulation. The expected failure is in tests/host/test_rotting_bundle.py.
+- **Fixed since:** A task's files are read once, and against their hashes (2a30e461). That test passes.

@@ -8,4 +8,5 @@
 - **Cost:** none for new runs.
 - **Tests:** tests/plugins/test_patched_by_0_5_0.py, whose archive and extended hash come from 0.5.0 itself, and tests/cli/test_failed_extension.py.
 - **Guessed wrong:** that this needs a flaw. A flaw reaches all earlier editions, and only 0.5.0 had this rule: 0.4.0 and 0.6.0 both keep patches.
-- **Left:** an extension that has committed steps cannot be undone without losing them. It is a failed run, with the earlier summary beside its own.
+- **Left at the time:** an extension that has committed steps cannot be undone without losing them. It is a failed run, with the earlier summary beside its own.
+- **Fixed since:** [failed-extension-unfinishes-run](failed-extension-unfinishes-run.md).

@@ -13,7 +13,7 @@ Mean damage of tuned `alie` over that of the best of nine fixed z, on made-up in
 
 | Case | Share | Verdict |
 | --- | --- | --- |
-| DnC on 604 and 4,000 coordinates | 0.91, 0.84 | Open, with an expected failure. Each try meets another draw, and the luckiest wins. Averaging draws would multiply the 60 tries |
+| DnC on 604 and 4,000 coordinates | 0.91, 0.84 | [Fixed since](../attack-tuning.md), by averaging draws. Each try meets another draw, and the luckiest wins. Averaging draws would multiply the 60 tries |
 | Bucketing, then Krum or the median | 0.97, 1.11 | The same |
 | Before a tuned `ipm`, against Multi-Krum or the trimmed mean | 1.14, 0.95 | No bug. The later table's vector does not exist yet, and a joint search would be another attack |
 | `sees = "coalition"`, against the same | 0.90, 0.98 | No bug. It is defined to know only its own gradients |
