@@ -14,7 +14,6 @@ from tests.support import PATIENCE_S
 from turncoat.bundle import needs
 from turncoat.bundle.disk import disk_of
 from turncoat.launch.sandboxes import for_a_job
-from turncoat.queue.policy.pool import Capacity, MachinePool, Resources, ScheduledJob
 from turncoat.system import sandbox
 from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import landlock_version
@@ -151,13 +150,3 @@ def test_a_simulation_whose_activations_do_not_fit_is_refused(tmp_path, monkeypa
     else:
         assert summary.state == "finished"
         raise Shown
-
-
-@known("only the keepers' disks are booked")
-def test_two_jobs_do_not_start_on_a_host_whose_disk_holds_one():
-    pool = MachinePool(Capacity([8], {0: 100}, 100, free_disks={0: 10}))
-    first, second = (
-        ScheduledJob(name, "ann", Resources(1, 1, 1, host_disk_bytes=9), 1, 60, 1) for name in "ab"
-    )
-    pool.add(pool.place(first, {0: 1.0}))
-    holds(pool.place(second, {0: 1.0}) == "disk")

@@ -8,5 +8,7 @@
 - **Rejected:** leaving starting jobs out of the capacity. A large job would then look too large whenever a small one starts, and lose its claim.
 - **Cost:** where memory is short, jobs start one after the other. The one that waits reads "next to start", and holds up later starts.
 - **Test:** `test_memory_that_a_starting_job_has_yet_to_take_goes_to_no_other` in tests/service/test_demand.py.
-- **Left:** a start counts for only a minute, so that a plug-in that hangs while it is prepared holds up nobody for long. A strict xfail in that test shows it.
-  The whole fix needs each node to report what each job has taken.
+
+At first a start counted for only a minute, so that one that hangs held up nobody for long. Now it counts until its first commit. After a minute it holds up only the owners
+whose jobs need that memory, and once it is stuck it is paused for them. No node has to report what a job has taken, as was first thought. The cost: beside a job that never
+commits, one that might fit can wait five minutes. tests/service/test_bookings.py shows it.

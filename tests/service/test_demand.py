@@ -96,9 +96,7 @@ def test_jobs_that_are_starting_or_have_just_stalled_hold_up_more_starts_on_thei
         (Pace(), 34, ["a", "b"]),
         (Pace(), 51, ["a", "b", "c"]),
         (Pace(9, "running", worked_s=9), 34, ["a", "b", "c"]),
-        pytest.param(
-            Pace(silent_s=99), 25, ["a"], marks=pytest.mark.xfail(strict=True, reason="it starts too slowly")
-        ),
+        (Pace(silent_s=99), 25, ["a"]),
     ],
 )
 def test_memory_that_a_starting_job_has_yet_to_take_goes_to_no_other(pace, free_bytes, allowed):

@@ -28,6 +28,7 @@ from turncoat.queue.policy.demand import START_STEPS, Experience, task_of
 from turncoat.queue.policy.outlook import MAX_SCORED_EACH, Outlook, view_jobs, view_machines
 from turncoat.queue.policy.pool import STUCK_S, Resources
 from turncoat.queue.scheduling import job_actions, scheduler, scorer
+from turncoat.queue.scheduling.blocked_leaders import SHUNNED_S
 from turncoat.queue.scheduling.scheduler import Scheduler
 
 SOUND = Health(memory_bytes=1 << 36, memory_free_bytes=1 << 36, disk_free_bytes=1 << 36, listed=256)
@@ -279,3 +280,39 @@ def test_a_round_weighs_only_the_front_of_long_lines_and_every_job_still_has_its
     assert all("more memory" in view.reason and view.wait_s is None for view in views[:200])
     assert [view.reason for view in views[-2:]] == [f"waits behind its owner's job {k}" for k in (203, 202)]
     assert views[-1].wait_s == pytest.approx(4000 * (1 + START_STEPS) * 1e4, rel=0.01)
+
+
+def test_after_a_good_try_only_a_stalled_job_brings_the_next_one_forward(cluster, tmp_path, monkeypatch):
+    def tries_at(now, has_stalled_job):
+        reaches.reset_mock()
+        monkeypatch.setattr(fitness, "time", SimpleNamespace(monotonic=lambda: now))
+        plain.try_links(has_stalled_job)
+        return reaches.called
+
+    plain = Fitness(cluster, 3, tmp_path)
+    monkeypatch.setattr(plain, "_reaches", reaches := Mock(return_value=True))
+    assert tries_at(0, False)
+    assert not tries_at(soon := fitness.SELDOM_S - 1, False)
+    assert tries_at(soon, True)
+    assert tries_at(soon + fitness.SELDOM_S, False)
+
+
+def test_a_keeper_that_could_not_commit_a_jobs_step_leaves_the_office_unless_all_are_worse(cluster):
+    def fit(shunned, **healths):
+        (table := table_of(**healths)).board = Board(shunned=shunned)
+        return [k for k in range(3) if Scheduler(cluster, table, SimpleNamespace(index=k), None)._is_fit()]
+
+    assert fit([0]) == [1, 2] and fit([0, 1, 2]) == [0, 1, 2]
+    assert fit([0], m1={"can_schedule": False}, m2={"disk_free_bytes": 0}) == [0]
+
+
+def test_the_next_scheduler_shuns_the_same_machines_for_a_while(cluster):
+    table = table_of()
+    table.board, table.board_age_s, table.live_jobs = Board(machine=0, shunned=[0, 3]), 99.0, list
+    table.write_board = lambda board: setattr(table, "board", board)
+    office = Scheduler(cluster, table, SimpleNamespace(index=1), Mock())
+    office.tick()
+    first = table.board
+    eventually(lambda: office.tick() or table.board is not first)
+    assert [(board.machine, board.shunned) for board in (first, table.board)] == [(1, [0, 3])] * 2
+    assert not office._blocked.shunned(time.monotonic() + SHUNNED_S)

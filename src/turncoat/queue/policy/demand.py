@@ -234,25 +234,36 @@ def starts_with_memory(
     starts: Iterable[ScheduledJob],
     running: Iterable[tuple[ScheduledJob, Pace]],
 ) -> list[str]:
-    """The first of these jobs, each on its machines, that fit beside the jobs that are starting.
+    """Those of these jobs, each on its machines, that fit beside the jobs that are starting.
 
-    Memory that those have yet to take is still reported as free.
+    Memory that those have yet to take is still reported as free. A job that does not fit holds up all after
+    it, or only its owner's if it waits for a start that drags on.
     """
     cores = [machine.cores for machine in cluster.machines]
     promised: dict[int, float] = defaultdict(float)
+    dragging: set[int] = set()  # machines
     for task, pace in running:
-        if pace.worked_s < REPORTED_S and pace.silent_s < UNSETTLED_S:
+        if is_taking_memory(pace):
+            dragging.update(task.machines if pace.silent_s >= UNSETTLED_S else ())
             for machine, memory_bytes in memory_of(task.need, task.machines, cores).items():
                 promised[machine] += memory_bytes
-    allowed: list[str] = []
-    for task in starts:
-        for machine, memory_bytes in memory_of(task.need, task.machines, cores).items():
-            is_contested = machine in promised and machine in healths
+    allowed, held_up = list[str](), set[str]()
+    for task in (each for each in starts if each.owner not in held_up):
+        wanted = memory_of(task.need, task.machines, cores)
+        contested = wanted.keys() & promised.keys() & healths.keys()
+        if short := {m for m in contested if promised[m] + wanted[m] > healths[m].memory_free_bytes}:
+            if short.isdisjoint(dragging):
+                break
+            held_up.add(task.owner)
+            continue
+        for machine, memory_bytes in wanted.items():
             promised[machine] += memory_bytes
-            if is_contested and promised[machine] > healths[machine].memory_free_bytes:
-                return allowed
         allowed.append(task.id)
     return allowed
+
+
+def is_taking_memory(pace: Pace) -> bool:
+    return pace.worked_s < REPORTED_S
 
 
 def is_full(health: Health) -> bool:

@@ -19,7 +19,14 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.queue.access import url_of
 from turncoat.queue.job import Health, Job, JobState, JobView, MachineView, Measure, Pace
 from turncoat.queue.policy import fair
-from turncoat.queue.policy.demand import USABLE_MEMORY, Experience, capacity_of, starts_with_memory, task_of
+from turncoat.queue.policy.demand import (
+    USABLE_MEMORY,
+    Experience,
+    capacity_of,
+    is_taking_memory,
+    starts_with_memory,
+    task_of,
+)
 from turncoat.queue.policy.forecast import forecast
 from turncoat.queue.policy.pool import MachinePool, ScheduledJob
 from turncoat.queue.policy.spares import Swap
@@ -57,10 +64,17 @@ class Outlook:
         self._held = {owner for owner, count in scored.items() if count >= MAX_SCORED_EACH}
         paused = [task(job, None) for job in begun if job.phase == "paused" and job.id not in hosted]
         set_aside = sum(each.need.disk_bytes for each in paused if each.machines)
+        free_disks = dict(self.capacity.free_disks)
+        for each in paused:
+            for machine in free_disks.keys() & each.machines:
+                free_disks[machine] -= each.need.host_disk_bytes
+        shunned = table.board.shunned if self.capacity.memory_bytes.keys() - table.board.shunned else ()
         self.capacity = dataclasses.replace(
             self.capacity,
             disk_bytes=max(0.0, self.capacity.disk_bytes - set_aside),
-            ailing={*self.capacity.ailing, *table.board.shunned},
+            ailing={*self.capacity.ailing, *shunned},
+            shunned=shunned,
+            free_disks=free_disks,
         )
         self._excesses: dict[Hashable, str] = {}
         self.front: list[Job] = []  # all jobs but the queued ones that cannot be next
@@ -77,13 +91,18 @@ class Outlook:
         waiting = self._tasks(self.front)
         if not self.capacity.memory_bytes:
             return fair.Decisions(waits={task.id: NO_MACHINE for task in waiting})
-        return fair.plan(waiting, [*self.running.values()], self._leaving, self.capacity, self._usage)
+        decided = fair.plan(waiting, [*self.running.values()], self._leaving, self.capacity, self._usage)
+        stuck = [it for it in self.running.values() if it.stuck and is_taking_memory(self._pace(it))]
+        for job_id in sorted(decided.start.keys() - self.starts_now(decided)) if stuck else ():
+            in_the_way = (it.id for it in stuck if set(it.machines).intersection(decided.start[job_id]))
+            decided.pause.update({key: job_id for key in in_the_way if key not in decided.pause})
+        return decided
 
     def starts_now(self, decided: fair.Decisions) -> dict[str, tuple[int, ...]]:
         """The planned starts that need not wait to see what memory earlier ones leave."""
         tasks = {job.id: self._task(job, None) for job in self.front if job.id in decided.start}
         starts = [dataclasses.replace(tasks[key], machines=places) for key, places in decided.start.items()]
-        running = [(task, self._paces.get(task.id, Pace())) for task in self.running.values()]
+        running = [(task, self._pace(task)) for task in self.running.values()]
         allowed = starts_with_memory(self._cluster, self._healths, starts, running)
         return {key: decided.start[key] for key in allowed}
 
@@ -122,6 +141,9 @@ class Outlook:
     def forecast(self) -> dict[str, float]:
         waiting = self._tasks(job for job in self._jobs if job.phase != "queued" or not self._bar(job))
         return forecast(waiting, [*self.running.values()], self.capacity, self._usage)
+
+    def _pace(self, task: ScheduledJob) -> Pace:
+        return self._paces.get(task.id, Pace())
 
     def _tasks(self, jobs: Iterable[Job]) -> list[ScheduledJob]:
         return [self._task(job, None) for job in jobs if job.waiting and job.id not in self._hosted]

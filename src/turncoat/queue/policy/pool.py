@@ -70,6 +70,7 @@ class Capacity:
     keepers: Collection[int] = ()
     free_disks: Mapping[int, float] = field(default_factory=dict, kw_only=True)  # but for the keepers'
     ailing: Collection[int] = ()  # machines to use only if there is no other
+    shunned: Collection[int] = field(default=(), kw_only=True)  # of those: nor if the others are only busy
     known: int | None = None  # how many machines every node knows, if not all
     with_gpus: Collection[int] = ()
     removed: Mapping[int, bool] = field(default_factory=dict, kw_only=True)  # with whether each still works
@@ -99,6 +100,7 @@ class MachinePool:
         self._memory_bytes: dict[int, float] = defaultdict(float)
         self._hosts: Counter[int] = Counter()
         self._gpu_jobs: Counter[int] = Counter()
+        self._host_disk_bytes: dict[int, float] = defaultdict(float)
         self._disk_bytes = 0.0
         for task in tasks:
             self.add(task)
@@ -110,6 +112,7 @@ class MachinePool:
             self._loads[machine] += sign * load
             self._memory_bytes[machine] += sign * memory_bytes
             self._hosts[machine] += sign
+            self._host_disk_bytes[machine] += sign * task.need.host_disk_bytes
             self._gpu_jobs[machine] += sign * task.need.gpus
         self._disk_bytes += sign * task.need.disk_bytes
 
@@ -129,6 +132,7 @@ class MachinePool:
         wanted = min((len(task.machines) or self._width(task)) - len(kept), len(others))
         if not (kept or wanted):
             return "GPUs" if task.need.gpus else "machines"
+        others[wanted:] = [machine for machine in others[wanted:] if machine not in self._capacity.shunned]
         while True:
             machines = self._seat(task, kept, others[:wanted])
             lacks = self._lacks(task.need, machines, limits)
@@ -166,9 +170,10 @@ class MachinePool:
         """The machines that are up and that it could add, the best first."""
         capacity = self._capacity
 
-        def rank(machine: int) -> tuple[bool, float, int]:
+        def rank(machine: int) -> tuple[bool, bool, float, int]:
             load = self._loads[machine] + KEEPER_LOAD * (machine in capacity.keepers)
-            return machine in capacity.ailing or self._is_short(task, machine), round(load, 6), machine
+            is_poor = machine in capacity.ailing or self._is_short(task, machine)
+            return machine in capacity.shunned, is_poor, round(load, 6), machine
 
         return sorted(
             self._suited(task, capacity.memory_bytes.keys() - {*task.machines, *task.unfit}), key=rank
@@ -178,7 +183,8 @@ class MachinePool:
         return [machine for machine in machines if not task.need.gpus or machine in self._capacity.with_gpus]
 
     def _is_short(self, task: ScheduledJob, machine: int) -> bool:
-        return task.need.host_disk_bytes > self._capacity.free_disks.get(machine, float("inf"))
+        free = self._capacity.free_disks.get(machine, float("inf")) - self._host_disk_bytes[machine]
+        return task.need.host_disk_bytes > max(0.0, free)
 
     def _width(self, task: ScheduledJob) -> int:
         """More than it wants, if fewer machines could not hold it in memory."""

@@ -56,6 +56,10 @@ class BlockedLeaders:
                 self._blocked_at[block.machine] = now
         return lasting
 
+    def inherit(self, now: float) -> None:
+        """As this keeper takes the office."""
+        self._blocked_at = dict.fromkeys(self._table.board.shunned, now)
+
     def shunned(self, now: float) -> list[int]:
         return [machine for machine, at in self._blocked_at.items() if now - at < SHUNNED_S]
 

@@ -122,7 +122,9 @@ class Scheduler:
             patience_s = TAKE_OVER_S + TAKE_OVER_STAGGER_S * self._cluster.keepers.index(index)
             if fit and (table.board.machine is None or table.board_age_s > patience_s):
                 self._boarded_at = time.monotonic()
-                table.write_board(Board(machine=index, usage=table.board.usage, paces=table.board.paces))
+                self._blocked.inherit(now)
+                old = table.board
+                table.write_board(Board(machine=index, usage=old.usage, paces=old.paces, shunned=old.shunned))
             return
         live = table.live_jobs()
         scored = [job for job in live if job.phase in ("running", "closing")]
@@ -156,14 +158,19 @@ class Scheduler:
         self._post(outlook, [*jobs, *(job for job in live if job.id in errors or job.id in resting)], paces)
 
     def _is_fit(self) -> bool:
-        """A keeper that cannot prepare, score and store leaves the office to one that can."""
+        """A keeper that cannot prepare, score, store and commit leaves the office to one that can."""
 
-        def rank(keeper: int, health: Health | None) -> tuple[bool, bool, bool]:
+        def rank(keeper: int, health: Health | None) -> tuple[bool, ...]:
             lacks_gpus = not self._cluster.machines[keeper].gpus
             return (
-                (True, True, True)
+                (True,) * 4
                 if health is None
-                else (not health.can_schedule, is_full(health), lacks_gpus)
+                else (
+                    not health.can_schedule,
+                    is_full(health),
+                    lacks_gpus,
+                    keeper in self._table.board.shunned,
+                )
             )
 
         index = self._machine.index
