@@ -13,6 +13,7 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.record import decode_record, encode_record
 from turncoat.spec.schema import StorageSpec
+from turncoat.system.room import RESERVE_BYTES
 
 STORAGE = StorageSpec(snapshot_every=5, keep_every=10, aggregates_mb=0)
 HEAD, CHECKPOINT = 17, 15
@@ -26,9 +27,9 @@ def open_store(run, storage=STORAGE):
     return Store(store_folder(run / "machines/0", "run"), GENESIS, storage)
 
 
-def grown(run, storage=STORAGE, replay_from=0):
+def grown(run, storage=STORAGE, replay_from=0, head=HEAD):
     store = open_store(run, storage)
-    for step in range(1, HEAD + 1):
+    for step in range(1, head + 1):
         files, _ = make_step(step, store.head()[1], storage)
         record = encode_record(replace(decode_record(files.record), replay_from=replay_from))
         store.append(files._replace(record=record))
@@ -96,3 +97,16 @@ def test_a_crash_at_any_call_of_a_thinning_leaves_a_sound_copy_and_no_stray_file
         assert aggregates(store) == list(range(max(1, store.floor), HEAD + 1))
         assert store.floor <= CHECKPOINT and {10, CHECKPOINT} <= set(store.snapshots(HEAD))
     assert fatal > CHECKPOINT and aggregates(store)[0] == CHECKPOINT
+
+
+@pytest.mark.parametrize(("is_full", "scored", "floor"), [(False, None, 0), (True, None, 50), (True, 7, 5)])
+def test_what_a_long_absence_adds_to_the_window_goes_before_the_disk_is_full(
+    tmp_path, monkeypatch, is_full, scored, floor
+):
+    store = grown(tmp_path, head=(head := window.WINDOW_STEPS + 1))
+    usage = shutil.disk_usage(tmp_path)._replace(total=10**12, free=RESERVE_BYTES * (1 if is_full else 2))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    store.thin(head, scored)
+    assert store.floor == floor
+    store.close()
+    assert not list(FolderHistory(tmp_path).check_files())

@@ -37,7 +37,7 @@ from turncoat.ledger.files.store_reader import (
     read_around_rot,
     read_label,
 )
-from turncoat.ledger.files.window import is_short_of_room
+from turncoat.ledger.files.window import first_with_room, is_short_of_room
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
@@ -175,7 +175,8 @@ class Store(StoreReader):
         floor = checkpoint.floor_within(budget_mb, storage, head)
         is_short = is_short_of_room(self.folder, checkpoint.aggregate_bytes)
         if not ended and (outline := self.outline(head)):
-            floor = min(floor, max(window_start(storage, outline), held if is_short else 0))
+            first = first_with_room(self.folder, checkpoint.aggregate_bytes, storage, head)
+            floor = min(floor, max(window_start(storage, outline), first, held if is_short else 0))
         if self._earlier_floor is None:  # a label that was lost, or is of 0.6.0, may not have it
             self._earlier_floor = earlier_floor(self, storage, head)
         floor = max(floor, self._earlier_floor)
