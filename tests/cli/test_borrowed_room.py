@@ -1,4 +1,4 @@
-"""Keepers that run out of room in a long absence make its replay longer, and change no input."""
+"""The room that a run's keepers give back, and the room that they keep."""
 
 from pathlib import Path
 
@@ -7,11 +7,16 @@ import pytest
 from tests.cli.test_parents import FLAGS, host_logs, model_hash_without_a_crash, replayed_steps
 from tests.support import eventually
 from turncoat.ledger.files.history import FolderHistory
+from turncoat.ledger.quorum.wal import SEGMENT_BYTES
 from turncoat.process.clean_process import run_apart
+from turncoat.protocol.record import COPY_PERIOD
 
 NEARLY_FULL = """
 import sys
 
+from turncoat.protocol.timing import Timing
+
+Timing.away_s = 1e6
 if "keeper" in " ".join(sys.orig_argv):
     from turncoat.ledger.files import window
 
@@ -21,23 +26,39 @@ if "keeper" in " ".join(sys.orig_argv):
 
 @pytest.mark.cluster
 def test_momentum_comes_back_after_the_keepers_have_dropped_the_start_of_its_window(experiment, monkeypatch):
-    def has_dropped():
-        replay_from = history.outline(history.head()[0]).replay_from
-        return not history.has_aggregate(replay_from + 99)
-
     history = FolderHistory(experiment.out)
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     experiment.plant(NEARLY_FULL)
     experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 10\n")
-    experiment.add('[[fault]]\naction = "kill"\ntarget = "host"\nmachine = 3\nstep = 70\nseconds = 1000\n')
-    launcher = experiment.launch(*FLAGS)
+    experiment.launch(*FLAGS)
     experiment.await_step(70)
-    eventually(has_dropped)
+    experiment.listed(role="host", machine=3)[0].suspend()
+    left_at = history.head()[0]
+    eventually(lambda: not history.has_aggregate(left_at))
+    experiment.kill_launched()  # with the other hosts, which have replayed those parents already
+    eventually(lambda: not experiment.survivors())
     step = history.head()[0]
+    assert history.outline(step).replay_from == 0
+    launcher = experiment.launch(*FLAGS)
     eventually(lambda: any(line["inputs"] == 12 for line in experiment.lines("steps")[step:]))
     launcher.terminate()
     launcher.wait()
 
-    assert max(replayed_steps(host_logs(experiment))) >= 69
+    assert max(replayed_steps(host_logs(experiment))) > COPY_PERIOD + 10
     assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)
     experiment.turncoat("verify", experiment.out)
+
+
+@pytest.mark.cluster
+def test_a_run_keeps_the_room_that_etcd_needs_to_start_on_a_full_disk_until_it_has_ended(experiment):
+    def have_room():
+        return [512 * each.stat().st_blocks >= SEGMENT_BYTES for each in experiment.out.rglob("wal/*.wal")]
+
+    experiment.add('[[fault]]\naction = "pause"\ntarget = "host"\nmachine = 0\nstep = 2\nseconds = 1000\n')
+    launcher = experiment.launch("--set=steps=4", "--machines=1")
+    eventually(lambda: any(event["kind"] == "fault" for event in experiment.lines("events")))
+    launcher.terminate()
+    launcher.wait()
+    assert have_room() == [True]
+    experiment.run("--set=steps=4")
+    assert have_room() == [False]

@@ -3,11 +3,8 @@
 import os
 from pathlib import Path
 
-import pytest
-
 from tests.host.test_backlog import logged
 from tests.test_known_issues import holds, known
-from turncoat.ledger.quorum.wal import SEGMENT_BYTES
 from turncoat.worker.adoptions import last_adopted
 
 
@@ -22,12 +19,3 @@ def test_a_workers_log_is_on_the_disk_up_to_its_last_step(tmp_path, monkeypatch)
     monkeypatch.setattr(os, "fdatasync", sync)
     assert logged(tmp_path, [0], [1, 2])[-1].step == 2
     holds(2 in synced)
-
-
-@pytest.mark.cluster
-@known("that room would be most of a small run's folder")
-def test_a_stopped_run_keeps_the_room_that_etcd_needs_to_start_on_a_full_disk(experiment):
-    experiment.run("--set=steps=1", "--machines=1")
-    segments = list(experiment.out.rglob("member/wal/*.wal"))
-    assert segments
-    holds(all(segment.stat().st_size >= SEGMENT_BYTES for segment in segments))

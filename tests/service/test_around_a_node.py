@@ -47,6 +47,21 @@ with lasting_cluster(root, "--machines", 1) as cluster:
     log.unlink()
     cluster.await_job(job, lambda view: view.step > step + 5)
 """
+FILLED_WHILE_DOWN = """
+with lasting_cluster(root, "--machines", 3) as cluster:
+    [job] = cluster.admin.submit(cluster.spec)
+    cluster.await_job(job, lambda view: view.over)
+    cluster.on("down")
+    (disks := cluster.out / "machines").rename(root / "before"), disks.mkdir()
+    assert not mount(b"small", bytes(disks), b"tmpfs", 0, b"size=600m")
+    shutil.copytree(root / "before", disks, symlinks=True, dirs_exist_ok=True), shutil.rmtree(root / "before")
+    with (disks / "large").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disks).free)
+    cluster.on("up")
+    assert list(disks.glob("*/store/*/steps"))
+    cluster.admin.delete(job)
+    eventually(lambda: not list(disks.glob("*/store/*/steps")))
+"""
 
 pytestmark = pytest.mark.cluster
 
@@ -65,3 +80,7 @@ def test_jobs_run_while_the_home_folder_of_their_node_hangs(tmp_path):
 
 def test_a_job_that_stalled_on_a_full_disk_goes_on_once_a_file_above_its_node_is_deleted(tmp_path):
     run_apart(FULL_DISK, tmp_path)
+
+
+def test_a_cluster_whose_disks_filled_while_it_was_down_starts_and_deletes_a_job(tmp_path):
+    run_apart(FILLED_WHILE_DOWN, tmp_path)

@@ -66,6 +66,7 @@ from turncoat.spec.seeds import derive
 from turncoat.spec.task import task_of
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.training.arithmetic import VERSION, made_with
+from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.one_copy import note_copy
 from turncoat.training.forked import in_fork
 from turncoat.training.probes import parts_to_probe, probe_parts
@@ -101,15 +102,19 @@ def check_settings(spec: Spec, base: Path) -> None:
         may_use_sums(spec, make_defense(spec, base), make_lab(spec, base))
 
 
-def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> int:
-    """Refuse a spec that cannot run, or return its parameter count.
+def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> CheckedTask:
+    """Refuse a spec that cannot run.
 
     Building its bundle in the same `process` saves loading PyTorch twice.
     """
-    return (process.call if process else run_apart)(check_here, spec, base)
+    return (process.call if process else run_apart)(checked_here, spec, base)
 
 
-def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form, int]] | None = None) -> int:
+def check_here(spec: Spec, base: Path) -> int:
+    return checked_here(spec, base).size
+
+
+def checked_here(spec: Spec, base: Path, tasks: dict[bytes, CheckedTask] | None = None) -> CheckedTask:
     """`check_spec`, for a process that is clean already. Specs that share `tasks` have each tried once."""
     tasks = {} if tasks is None else tasks
     with watching_files([spec], base):
@@ -118,10 +123,10 @@ def check_here(spec: Spec, base: Path, tasks: dict[bytes, tuple[int, Form, int]]
         if (task := task_of(spec, with_steps=True)) not in tasks:
             tasks[task] = check_task_here(spec, base)
         check_with_task_here(spec, base, *tasks[task][:2])
-    return tasks[task][0]
+    return tasks[task]
 
 
-def check_task_here(spec: Spec, base: Path) -> tuple[int, Form, int]:
+def check_task_here(spec: Spec, base: Path) -> CheckedTask:
     """The slow checks, the model's and the data's, for a process that is clean already."""
     with watched(PREPARE_PATIENCE), watching_files([spec], base):
         from turncoat.training.prepare import check_task  # loads PyTorch

@@ -1,6 +1,6 @@
 """What a run needs of its machines, so that one that cannot fit is refused before it starts.
 
-The figures are what a run is sure to reach. A model's activations are not counted.
+The figures are what a run is sure to reach.
 """
 
 from collections.abc import Callable
@@ -29,6 +29,7 @@ WORKER_BYTES = 8 * MIB  # a forked process's own pages
 MACHINE_BYTES = 300 * MIB  # host, referees, keeper and etcd
 KEEPER_BYTES = 60 * MIB  # keeper and etcd, on a machine with no host
 STATES_PER_MACHINE = 3
+INTERLEAVED_BYTES = 32 * MIB  # of activations. Such a gradient takes many turns on a core, so all overlap
 ETCD_DISK_BYTES = 130 * MIB  # two preallocated log segments
 FILES_PER_WORKER = 2
 FILES_PER_HOST = 200
@@ -89,10 +90,18 @@ def check_folder(out: Path) -> None:
         raise SpecError("--out", f"accepts a folder, and {file} is a file.")
 
 
-def check_room(spec: Spec, size: int, machines: int, folder: Path | None, keepers_apart: int = 0) -> None:
+def check_room(
+    spec: Spec,
+    size: int,
+    machines: int,
+    folder: Path | None,
+    keepers_apart: int = 0,
+    activation_bytes: int = 0,
+) -> None:
     """Refuse a run that this computer cannot hold. Without a `folder`, disk is not checked."""
     needs = estimate(spec, size, machines, keepers_apart=keepers_apart)
-    _require_room(spec, size, needs.memory_bytes, needs.disk_bytes, folder)
+    at_once = spec.drawn if activation_bytes >= INTERLEAVED_BYTES else 1
+    _require_room(spec, size, needs.memory_bytes, needs.disk_bytes, folder, at_once * activation_bytes)
     if needs.open_files > (limit := raise_open_files_limit()):
         shortfall = f"need {needs.open_files:,} open files in each host, and the limit is {limit:,}"
         advice = "Raise it (ulimit -Hn), or use more --machines."
@@ -124,16 +133,22 @@ def engine_bytes(spec: Spec, size: int, cores: int) -> int:
     )
 
 
-def check_simulation_room(spec: Spec, size: int, cores: int, out: Path) -> None:
-    _require_room(spec, size, engine_bytes(spec, size, cores), disk_of(spec, size).keeper, out)
+def check_simulation_room(spec: Spec, size: int, cores: int, out: Path, activation_bytes: int = 0) -> None:
+    active_bytes = min(cores, spec.drawn) * activation_bytes
+    _require_room(spec, size, engine_bytes(spec, size, cores), disk_of(spec, size).keeper, out, active_bytes)
 
 
-def _require_room(spec: Spec, size: int, memory_bytes: int, disk_bytes: int, out: Path | None) -> None:
+def _require_room(
+    spec: Spec, size: int, memory_bytes: int, disk_bytes: int, out: Path | None, active_bytes: int
+) -> None:
     """Refuse a run that needs more than this computer has. Without `out`, disk is not checked."""
     run = f"{spec.workers:,} workers and {size:,} parameters"
     run += " with float32 inputs (exchange.encoding)" if spec.exchange.encoding == "float32" else ""
-    if memory_bytes > (free := free_memory_bytes()):
-        shortfall = f"need {memory_bytes / GIB:,.1f} GiB of memory, and {free / GIB:,.1f} GiB is free"
+    if (needed := memory_bytes + active_bytes) > (free := free_memory_bytes()):
+        shortfall = f"need {needed / GIB:,.1f} GiB of memory, and {free / GIB:,.1f} GiB is free"
+        if memory_bytes <= free:
+            advice = f"Activations take {active_bytes / GIB:,.1f} GiB of that. Use a smaller batch."
+            raise SpecError("data.batch", f"{run} {shortfall}. {advice}")
         raise SpecError("workers", f"{run} {shortfall}. Use fewer workers or a smaller model.")
     if out is not None and disk_bytes > (free := free_disk_bytes(out)):
         shortfall = f"need {disk_bytes / GIB:,.1f} GiB of disk, and {out} has {free / GIB:,.1f} GiB"

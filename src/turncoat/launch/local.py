@@ -10,8 +10,8 @@ Unless the machines are asked for, the last has the only host, and the three bef
 import os
 import secrets
 import shutil
-from collections.abc import Sequence
-from contextlib import closing, nullcontext, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -37,6 +37,7 @@ from turncoat.ledger.cluster import (
 from turncoat.ledger.local.moving import refresh_local_cluster
 from turncoat.ledger.local.torn import StoppedCluster
 from turncoat.ledger.quorum.member import check_etcd
+from turncoat.ledger.quorum.wal import reserve_space
 from turncoat.ledger.trust.keys import KEYS_FOLDER, TOKEN_FILE
 from turncoat.ledger.trust.signing import drop_keys, keep_secret, passing_keys, signing_secret
 from turncoat.process.clean_process import CleanProcess
@@ -109,8 +110,15 @@ def _begin(
     _check_new(spec, out, machines)
     standing = standing_by(spec.flaws) if hosts < machines else nullcontext()
     with CleanProcess(flaws=spec.flaws) as preparer, standing as standby:
-        size = check_spec(spec, base, preparer)
-        check = partial(check_room, size=size, machines=hosts, folder=out, keepers_apart=machines - hosts)
+        size, _, _, saved = check_spec(spec, base, preparer)
+        check = partial(
+            check_room,
+            size=size,
+            machines=hosts,
+            folder=out,
+            keepers_apart=machines - hosts,
+            activation_bytes=saved,
+        )
         check_new_run(check, spec, size, partial(preparer.call, with_encoding, spec, base))
         check_etcd(local_keepers(machines))
         make_folder(out)
@@ -122,7 +130,11 @@ def _begin(
                 run_id = secrets.token_hex(8)
                 secret = keep_secret(run_id)
                 # Its keepers start while the bundle is prepared.
-                with passing_keys(out), Launcher(out, cpus, standby) as launcher:
+                with (
+                    passing_keys(out),
+                    _keeping_room(out, spec.steps),
+                    Launcher(out, cpus, standby) as launcher,
+                ):
                     preparer.call(
                         build_any_bundle, spec, base, out / BUNDLE, run_id, secret, fork and fork.run
                     )
@@ -175,8 +187,19 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
                 give_parents_back(out, manifest)
                 take_end_back(out, cpus, manifest)
                 extend(out, spec.steps)
-            with Launcher(out, cpus, standby) as launcher:
+            with _keeping_room(out, spec.steps), Launcher(out, cpus, standby) as launcher:
                 return launcher.run(watch)
+
+
+@contextmanager
+def _keeping_room(out: Path, steps: int) -> Iterator[None]:
+    """The keepers of a run that has not ended must start again, even if the disk has filled by then."""
+    try:
+        yield
+    finally:
+        with suppress(OSError):
+            for folder in () if _final_summary(out, steps) else out.glob(f"{MACHINES_FOLDER}/*/etcd"):
+                reserve_space(folder)
 
 
 def _check_not_torn(out: Path, run_id: str) -> None:

@@ -173,6 +173,7 @@ def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None 
                 sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]
                 new.append((*sizes[cell.key], tasks[task][2]))
     memory_bytes = max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
+    memory_bytes += max((task.activation_bytes for task in tasks.values()), default=0)
     pending = sum(not (_folder_of(cell, out) / SUMMARY_FILE).exists() for cell in cells)
     at_once = min(usable_cores(cores), pending, int(MEMORY_SHARE * free_memory_bytes() / memory_bytes))
     return _within_disk(new, max(1, at_once), out)

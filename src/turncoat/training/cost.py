@@ -30,19 +30,19 @@ class Cost(NamedTuple):
     activation_bytes: int = 0
 
 
-def cost_of(spec: Spec, base: Path, size: int) -> Cost:
-    """That of one gradient, for a checked spec whose model has `size` parameters.
+def cost_of(spec: Spec, base: Path, size: int, saved_bytes: int) -> Cost:
+    """That of one gradient, for a checked spec whose model has `size` parameters and saves so many bytes.
 
     A timing is rounded to a power of two, so that equal models mostly get equal figures.
     """
     dense_s = size * spec.data.batch * PARAMETER_SAMPLE_S
     if spec.model.file is None and spec.model.name == "mlp":
-        return Cost(dense_s)
+        return Cost(dense_s, (1 + BACKWARD_COPIES) * saved_bytes)
     examples = load_examples(spec.data, base, base)
     if size > MOST_TIMED:
         gradient_s = dense_s * int(examples.train_y[0].size)  # one label for each token
         if size > MOST_TRIED or spec.compute.device == "cuda":
-            return Cost(gradient_s)
+            return Cost(gradient_s, (1 + BACKWARD_COPIES) * saved_bytes)
         tried = in_fork(partial(_tried, spec, base, examples, FEWEST_SAMPLES, 0), Cost)
         return tried._replace(gradient_s=gradient_s)
     tried = in_fork(partial(_tried, spec, base, examples, MOST_SAMPLES, TRIALS), Cost)

@@ -1,6 +1,7 @@
 """The built-in models, and the way to a researcher's own. Each is an ordinary module that returns logits."""
 
 import math
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from turncoat.spec.errors import SpecError, choose
 from turncoat.spec.plugins import module_of
 from turncoat.spec.schema import ModelSpec
 from turncoat.spec.settings import build
+from turncoat.training.activations import saved_bytes
 from turncoat.training.model_keys import CnnKeys, MlpKeys, ResnetKeys, TransformerKeys
 from turncoat.training.plugins import call_plugin
 from turncoat.training.randomness import undrawn
@@ -20,6 +22,7 @@ from turncoat.training.stored import Form
 
 EMBEDDING_DEVIATION = 0.2  # at PyTorch's 1, SGD hardly moves them
 MAX_PARAMETERS = 2_000_000_000
+MOST_COMPUTED = 100_000_000  # parameters times tokens, in a trial. The meta device takes seconds to load
 
 
 class Mlp(MlpKeys, frozen=True, kw_only=True):
@@ -176,6 +179,16 @@ def built_in_size(spec: ModelSpec, form: Form, labels: int) -> int:
     if size > MAX_PARAMETERS:
         raise SpecError("model", f"has {size:,} parameters, and the limit is {MAX_PARAMETERS:,}.")
     return size
+
+
+def built_in_activation_bytes(spec: ModelSpec, form: Form, size: int, batch: int) -> int:
+    """From what a third example adds. It draws random numbers and changes the number of threads."""
+    torch.set_num_threads(1)
+    dtype, tokens = (torch.int64, form.shape[0]) if form.tokens else (torch.float32, 1)
+    with torch.device("cpu" if size * tokens <= MOST_COMPUTED else "meta"):
+        module = _settings(spec).make(form)
+        two, three = (saved_bytes(partial(module, torch.zeros(k, *form.shape, dtype=dtype))) for k in (2, 3))
+    return max(0, three - two) * batch
 
 
 def _settings(spec: ModelSpec) -> Mlp | Cnn | Resnet | Transformer:

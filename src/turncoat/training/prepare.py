@@ -30,6 +30,8 @@ from turncoat.spec.plugins import running
 from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.spec.task import task_of
+from turncoat.training.activations import saved_bytes
+from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.examples import Array, Examples
 from turncoat.training.data.names import blocks_of
 from turncoat.training.data.overlap import refuse_trained
@@ -44,7 +46,13 @@ from turncoat.training.forked import in_fork
 from turncoat.training.loss_vetting import refuse_own_ignoring, refuse_untrained
 from turncoat.training.losses import check_loss, make_loss
 from turncoat.training.metrics import columns_of
-from turncoat.training.models import build_model, built_in_size, load_model, set_training_mode
+from turncoat.training.models import (
+    build_model,
+    built_in_activation_bytes,
+    built_in_size,
+    load_model,
+    set_training_mode,
+)
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
 from turncoat.training.own_step import vet_own_step
@@ -106,23 +114,25 @@ class TaskInfo(NamedTuple):
     device: str  # its kind, if the task is yet to be given to `move_to_device`
 
 
-def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> tuple[int, Form, int]:
-    """Refuse a model or data that cannot run. Returns the parameter count, and the data's form and bytes.
-
-    No metric may have a name that is `taken`.
-    """
+def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTask:
+    """Refuse a model or data that cannot run. No metric may have a name that is `taken`."""
     examples = _checked_examples(spec, base, base, loading_seed(spec))
     size = _built_in_size(spec, examples)
     if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file or spec.worker.file:
-        trial = partial(_vetted_model, spec, base, examples, derive(spec.seed, "model"))
-        model, sizes = _own(spec, trial, tuple[Floats, list[int]])
+        trial = partial(_vetted_model, spec, base, examples, derive(spec.seed, "model"), weighs=True)
+        model, sizes, saved = _own(spec, trial, tuple[Floats, list[int], int])
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
         size = len(model)
+    else:
+        saved = _weighed(
+            spec, partial(built_in_activation_bytes, spec.model, examples.form, size, spec.data.batch)
+        )
     _columns(spec, base, examples, taken)
     shards_bytes = 8 * len(examples.train_x)
-    return size, examples.form, shards_bytes + sum(array.nbytes for array in examples.to_store.values())
+    data_bytes = shards_bytes + sum(array.nbytes for array in examples.to_store.values())
+    return CheckedTask(size, examples.form, data_bytes, saved)
 
 
 def prepare_task(
@@ -397,13 +407,23 @@ def _built_in_size(spec: Spec, examples: Examples) -> int:
 
 
 def _vetted_model(
-    spec: Spec, plugins: Path, examples: Examples, model_seed: bytes
-) -> tuple[Floats, list[int]]:
-    """The initial vector, and the sizes of its parameters."""
+    spec: Spec, plugins: Path, examples: Examples, model_seed: bytes, weighs: bool = False
+) -> tuple[Floats, list[int], int]:
+    """The initial vector, the sizes of its parameters, and if it `weighs` the bytes of its activations."""
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples, model_seed)
     _vet(spec, plugins, examples, network)
-    return network.vector(network.size), [each.numel() for each in network.parameters]
+    x = _trial_batch(spec, examples)[0]
+    with running():
+        saved = _weighed(spec, partial(saved_bytes, partial(network.logits, x))) if weighs else 0
+    return network.vector(network.size), [each.numel() for each in network.parameters], saved
+
+
+def _weighed(spec: Spec, in_float32: Callable[[], int]) -> int:
+    """The bytes of activations outside a GPU. The fork leaves no trace."""
+    if spec.compute.device != "cpu":
+        return 0
+    return in_fork(in_float32, int) // (1 if spec.compute.dtype == "float32" else 2)
 
 
 def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> None:

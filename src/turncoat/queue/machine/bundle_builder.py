@@ -16,7 +16,7 @@ from turncoat.bundle.bundle import (
     PREPARE_PATIENCE,
     build_bundle,
     bundle_problems,
-    check_here,
+    checked_here,
     plugin_files,
     watching_files,
     with_encoding,
@@ -39,10 +39,9 @@ from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
-from turncoat.spec.task import task_of
 from turncoat.system.sandbox import Sandbox
+from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.sources import fetch_examples
-from turncoat.training.stored import Form
 
 T = TypeVar("T")
 
@@ -208,7 +207,7 @@ def check_examples(spec: Spec, base: Path, bundle: Path, submitted: str) -> None
 
 def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
     """Runs in a clean process of a client, and returns what the plug-ins read and seek on its disk."""
-    errors, tasks = list[str](), dict[bytes, tuple[int, Form, int]]()
+    errors, tasks = list[str](), dict[bytes, CheckedTask]()
     with watching_files(specs, base, is_for_job=True) as watcher:
         if not watcher:
             return None
@@ -220,7 +219,7 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
         }
         for spec in kinds.values():
             try:
-                check_here(spec, base, tasks)
+                checked_here(spec, base, tasks)
             except (SpecError, PluginError) as error:  # the cluster's check decides
                 errors.append(str(error))
         watcher.forget_loaded()
@@ -238,18 +237,17 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
     """Each spec with its encoding, its size, an input's time, and the bytes of data and activations."""
     from turncoat.training.cost import cost_of  # loads PyTorch
 
-    costs, known, tasks = [], {}, dict[bytes, tuple[int, Form, int]]()
+    costs, known, tasks = [], {}, dict[bytes, CheckedTask]()
     for spec in specs:
         try:
             check_faults(spec)
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
-            size = check_here(spec, base, tasks)
+            size, _, data_bytes, saved_bytes = checked_here(spec, base, tasks)
             if (kind := msgspec.json.encode([spec.model, spec.data, spec.compute.device, size])) not in known:
                 with watched(PREPARE_PATIENCE):
-                    known[kind] = cost_of(spec, base, size)
+                    known[kind] = cost_of(spec, base, size, saved_bytes)
             input_s = known[kind].gradient_s * spec.worker.local_steps
-            data_bytes = tasks[task_of(spec, with_steps=True)][2]
             costs.append((with_encoding(spec, base), size, input_s, data_bytes, known[kind].activation_bytes))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""
