@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from collections import Counter
 from itertools import product
 from types import SimpleNamespace
@@ -10,6 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.support import eventually
 from turncoat.exchange.mesh import Directory
 from turncoat.host.catching_up import understudies
 from turncoat.host.catching_up.quick_replay import QuickReplay
@@ -39,11 +41,11 @@ def hash_input(model, step, worker, parent, out):
 class Hosts(Holders):
     """After `head` steps, with copies of step `copied` on machine 0. Worker 1 misses every third step."""
 
-    def __init__(self, tmp_path, copied, head, lie_at=None):
+    def __init__(self, tmp_path, copied, head, lie_at=None, scale=100.0):
         super().__init__(None, lambda: Directory("run", dict.fromkeys(range(MACHINES), 0)))
         self._arena, self.down, self.advances = Arena(LAYOUT), set(), Counter()
         recent = [RecentModels(self._arena, rank, SHIFTS) for rank in range(MACHINES)]
-        crews = [understudies.Understudies(each, self._arena, self._fork, 2, 100.0) for each in recent]
+        crews = [understudies.Understudies(each, self._arena, self._fork, 2, scale) for each in recent]
         self.quick = [QuickReplay(crew, INPUTS, lambda: self) for crew in crews]
         self.work = [RecoveryWork(1e6) for _ in range(MACHINES)]
         folders = [CopyFolder(tmp_path / str(machine)) for machine in range(MACHINES)]
@@ -141,6 +143,27 @@ def test_a_replay_needs_one_host_of_each_shift(tmp_path, lost, found):
 def test_a_lie_and_a_copy_that_is_too_old_are_left_to_the_full_replay(tmp_path):
     assert Hosts(tmp_path / "lie", 50, 90, lie_at=(70, 2)).replayed() == [0, 1, 3]
     assert Hosts(tmp_path / "old", 50, 50 + KEPT_STEPS).replayed() == []
+
+
+def test_an_input_may_take_many_times_as_long_as_a_call(tmp_path, monkeypatch):
+    def slowly(model, step, worker, *rest, real=hash_input):
+        made[step, worker] += 1
+        eventually(lambda: made[step, worker] > 1 or worker or hosts.advances.total() > WORKERS + 6)
+        return real(model, step, worker, *rest)
+
+    hosts, made = Hosts(tmp_path, 50, 51, scale=0.5), Counter()
+    monkeypatch.setitem(globals(), "hash_input", slowly)
+    monkeypatch.setattr(
+        understudies.HangClock, "look", lambda clock, _: setattr(clock, "charged_s", time.monotonic())
+    )
+    assert hosts.replayed() == [0, 1, 2, 3] and made[51, 0] == 1
+
+
+def test_an_understudy_that_stands_still_is_given_up(tmp_path, monkeypatch):
+    hosts, over = Hosts(tmp_path, 50, 52, scale=0.01), threading.Event()
+    monkeypatch.setattr(understudy, "serve", lambda task, view, sock: sock.send(b"0") and over.wait())
+    assert hosts.replayed() == []
+    over.set()
 
 
 def test_every_model_is_on_two_machines_or_none_is_kept():

@@ -2,6 +2,7 @@ import asyncio
 import itertools
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
@@ -9,11 +10,12 @@ from msgspec.structs import replace
 
 from tests.service.test_job_files import ended_job
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
+from turncoat.ledger.keyspace import Head
 from turncoat.protocol.lead import Slow
 from turncoat.queue.job import Board, Health, Pace
 from turncoat.queue.policy.outlook import Outlook, pace_now, view_jobs, view_machines
 from turncoat.queue.policy.pool import Resources
-from turncoat.queue.table import Sighting
+from turncoat.queue.table import QueueTable, Sighting
 from turncoat.server.http import jobs
 from turncoat.server.http.context import CONTEXT
 from turncoat.server.http.machines import ROLL_CALL, RollCall, metrics
@@ -137,6 +139,22 @@ def test_steps_that_are_slower_than_estimated_are_no_stall(estimate_s, took_s, f
         head = head.after(step, step * took_s)
         assert step < first or not head.is_stalled(job, (step + 1) * took_s)
     assert head.is_stalled(job, 9 * took_s)
+
+
+def test_a_node_that_was_paused_within_a_read_takes_no_old_commit_for_a_new_one(monkeypatch):
+    def read(*asked, timeout_s):
+        step, clock.now = next(answers)
+        found = [SimpleNamespace(entries=[step] * (index == 1)) for index in range(len(asked))]
+        return SimpleNamespace(found=found, revision=step)
+
+    clock, answers = SimpleNamespace(now=0.0), iter([(4, 0.1), (5, 0.2), (5, 14.0), (6, 14.1)])
+    monkeypatch.setattr("turncoat.queue.table.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr("turncoat.queue.table.unpack_head", lambda step: Mock(Head, step=step))
+    table, job = QueueTable(SimpleNamespace(read=read)), replace(JOB, phase="running")
+    table._reader = SimpleNamespace(kept=SimpleNamespace(started=[job], revision=0))
+    for _ in range(4):
+        table.refresh()
+    assert pace_now(job, Pace(5, "running"), table.heads[job.id], clock.now).state == "stalled"
 
 
 def test_one_stall_does_not_hide_the_next():

@@ -6,6 +6,7 @@ import time
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -184,6 +185,21 @@ def test_a_new_scorer_logs_a_stalled_start_again_only_after_a_pause(tmp_path, no
             for state in states:
                 eventually(lambda: (now := read_written_status(tmp_path)) and now.state == state)  # noqa: B023
     assert [event.state for event in read_events(tmp_path)].count("starting") == second_turn
+
+
+@pytest.mark.parametrize("turn", [1, 2])
+def test_a_job_that_commits_before_it_has_a_scorer_has_started_once(tmp_path, no_scoring, turn):
+    ledger, after = Ledger(), 3 * (turn - 1)
+    ledger.resumes, ledger.elections = lambda: Resumes(5, frozenset({after} - {0})), list
+    ledger.read = lambda real=ledger.read: msgspec.structs.replace(real(), leader=0)
+    for state, text in [("starting", "turn 1"), ("running", "")] * (turn - 1):
+        log_event(tmp_path, Event(kind="state", step=0, state=state, text=text))
+    for _ in range(2):
+        with follow.Follower(tmp_path, ledger, is_job=True, turn=turn) as follower:
+            eventually(lambda: follower.lead and follower._logged.state == "running")
+    events = read_events(tmp_path)
+    assert [event.state for event in events] == ["starting", "running"] * turn
+    assert (events[-2].step, events[-2].text) == (after, f"turn {turn}")
 
 
 @pytest.mark.parametrize("goes_on", [True, False])

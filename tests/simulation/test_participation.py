@@ -114,6 +114,37 @@ def test_a_line_of_silent_workers_holds_its_step_for_only_a_few_waits(workers, d
     assert max(after - before for before, after in pairwise(commits)) < 10
 
 
+@pytest.mark.parametrize(
+    ("step", "heard"),
+    [
+        (1, 3),
+        (5, 3),
+        (5, 0),
+        pytest.param(1, 0, marks=pytest.mark.xfail(strict=True, reason="nothing tells it from a slow model")),
+    ],
+)
+def test_so_it_does_in_a_leaders_first_step(step, heard):
+    spec, commits = Spec(workers=250, steps=step, worker=WorkerSpec(participation=0.02)), [0.0]
+    liars = dict.fromkeys(line(spec, step)[heard:][:62], Liar(("silent",), step, 1.0))
+    faults = [Fault("kill_host", step - 1, "commit", 0.1, 0.1, "leader")] * (step > 1)
+    world = simulate(
+        Scenario(
+            0,
+            Setting(spec, 250, [1] * 4, [0, 1, 2]),
+            Timing(),
+            liars,
+            faults,
+            Timing.tick_s,
+            0.01,
+            0.002,
+            0.002,
+        ),
+        lambda time, _, details: details[0] == "commits step" and commits.append(time),
+    )
+    assert world.ledger.lead.epoch == 1 + len(faults) and set(world.records[-1].left_out) >= liars.keys()
+    assert commits[-1] - commits[-2] < 10
+
+
 def test_a_leader_whose_draws_have_their_quorum_outlasts_a_cut_link(monkeypatch):
     spec = Spec(workers=WORKERS, steps=150, worker=WorkerSpec(participation=DRAWN / WORKERS))
     liars = dict.fromkeys(range(0, 39, 3), Liar(("false_input",), 1, 1.0))

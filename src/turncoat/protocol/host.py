@@ -9,6 +9,7 @@ steps that it had no part in only once an attempt says whether they did.
 
 from collections.abc import Collection, Iterable, Sequence
 
+from turncoat.protocol.answer_times import AnswerTimes
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.host_seal import Assignment, HostSeal
@@ -62,6 +63,7 @@ class Host:
         self._proposals: dict[int, bytes] = {}  # by step, the hash of the last record that it had a part in
         self._found: list[Found] = []
         self._attendance = Attendance()
+        self._is_partial, self._answers = self._spec.is_partial, AnswerTimes()
         self.storing = Storing(self._spec, ports, setting.alone, setting.ends)
         self._patience_s = Timing.floor_s
         self._workers: set[int] = set()
@@ -293,6 +295,8 @@ class Host:
             round_.owing -= lost - self.nearly_back
         self._ports.ask_inputs(round_.version, parents, self._patience_s)
         round_.on_asked(parents, self._ports)
+        if self._is_partial:
+            self._answers.on_asked(parents, self._ports.now())
         for worker in resting:  # one replay serves them all, and none is late once it is drawn
             parent = standing.parent(self._spec, worker)
             if parent != NOTHING and not self._ports.has_input(worker, parent):
@@ -329,6 +333,8 @@ class Host:
         if commitment:
             entry = Entry(worker, commitment.statement.result, commitment.signature, norm)
         round_.on_answer(worker, entry)
+        if self._is_partial and entry:
+            self._answers.on_answer(worker, round_.step, self._ports.now())
         if len(round_.owing) <= round_.held:  # otherwise the next tick is soon enough
             self._report()
 
@@ -341,7 +347,8 @@ class Host:
             return
         round_.look_at_lab(self._ports)
         if round_.changed and round_.is_due(self._ports, self._attendance, self._report_s):
-            arrived = round_.report(self.begin.attempt, self._ports, self._attendance, self._cold_steps > 0)
+            cold, answer_s = self._cold_steps > 0, self._answers.longest_s
+            arrived = round_.report(self.begin.attempt, self._ports, self._attendance, cold, answer_s)
             self._ports.send(self.leader, arrived)
 
     # One step

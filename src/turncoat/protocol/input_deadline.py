@@ -195,7 +195,9 @@ class InputDeadline:
         took_s = max(load * (usual_s or 0), self._heard_at - self._first_opened_at)
         floor_s = timing.floor_s if added else self._floor_s
         if usual_s is None:
-            floor_s = timing.cold_floor_s if self.entries else load * timing.first_step_s
+            answer_s = max(arrived.answer_s for arrived in self._latest.values()) or math.inf
+            blind_s = timing.cold_floor_s if self.entries else load * timing.first_step_s
+            floor_s = max(floor_s, min(blind_s, timing.deadline_factor * load * answer_s))
         if lacking and now >= self._last_opened_at + max(floor_s, timing.deadline_factor * took_s):
             return max(lacking, added)
         return max(0, lacking - self._sums.pending - self.recovering)

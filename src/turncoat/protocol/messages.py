@@ -228,6 +228,7 @@ class Arrived(Tagged, frozen=True):
     withheld: int = 0  # see `Ports.withheld`. Counted only once the step has stalled
     open_s: float = 0.0  # since this attempt asked for the inputs
     halfway_s: float | None = None  # from then until half were in, if no report said so at once
+    answer_s: float = 0.0  # the longest that a drawn worker has lately taken here, or 0 if none has answered
 
 
 class AtWork(Tagged, frozen=True):

@@ -101,7 +101,9 @@ class Round:
         self._open_s, self._report_at = now - self._opened_at, now + report_s
         return True
 
-    def report(self, attempt: Attempt, ports: Ports, attendance: Attendance, cold: bool) -> Arrived:
+    def report(
+        self, attempt: Attempt, ports: Ports, attendance: Attendance, cold: bool, answer_s: float = 0.0
+    ) -> Arrived:
         def count(test: Callable[[int, int], bool], wanted: bool) -> int:
             workers = [worker for worker in irregular if test(worker, self.step) == wanted]
             return len(workers) - ports.held(workers)
@@ -129,4 +131,5 @@ class Round:
             withheld=self._withheld,
             open_s=self._open_s,
             halfway_s=self._halfway_s,
+            answer_s=answer_s,
         )

@@ -134,7 +134,7 @@ class QueueTable:
         self._revisions: dict[str, int] = {}  # of each key under now/
         self._written: dict[str, int] = {}  # the revision of each health that was written from here
         self._changed_at: dict[str, float] = {}  # of each key under now/
-        self._refreshed_at = self._healths_at = -SILENT_S
+        self._refreshed_at = self._healths_at = self._heads_from = -SILENT_S
         self._refreshes: deque[tuple[int, float]] = deque(maxlen=REFRESHES_KEPT)  # each revision, and when
         self.healths: dict[int, Health] = {}  # the last word of each machine, however old
         self.board = Board()
@@ -158,6 +158,7 @@ class QueueTable:
         written = dict(self._written)
         own = [etcd.get(key) for key in written]
         roster = etcd.get_prefix(ROSTER, self._roster_revision + 1)
+        began_at = time.monotonic()
         result = self._etcd.read(*now, *heads[:KEYS_AT_ONCE], *holder, *own, roster, timeout_s=READ_S)
         for entry in result.found.pop().entries:
             with self._lock:
@@ -184,7 +185,7 @@ class QueueTable:
         with self._lock:
             if result.revision >= self._now_revision:
                 self._now_revision = result.revision
-                self._take_heads(started, result.found[len(now) :])
+                self._take_heads(started, result.found[len(now) :], began_at)
                 self._take_now(entries)
             elif healths:  # a newer refresh may have left them out
                 self._take_entries(entries)
@@ -466,15 +467,16 @@ class QueueTable:
                 self._changed_at[entry.key] = self._refreshes[first][1]
         self.healths = healths
 
-    def _take_heads(self, jobs: list[Job], founds: list[etcd.Found]) -> None:
+    def _take_heads(self, jobs: list[Job], founds: list[etcd.Found], began_at: float) -> None:
+        """A read may have been under way for all of a pause, so it vouches only for the time it began."""
         heads, last_steps, now = {}, {}, time.monotonic()
         for job, found in zip(jobs, founds, strict=True):
             if found.entries and isinstance(head := unpack_head(found.entries[0]), Head):
                 last_steps[job.id] = head.step
                 if job.phase == "running":
                     seen = self.heads.get(job.id, Sighting(head.step, now, moved=False))
-                    heads[job.id] = seen.after(head.step, self._refreshed_at)
-        self.heads, self.last_steps = heads, last_steps
+                    heads[job.id] = seen.after(head.step, self._heads_from)
+        self.heads, self.last_steps, self._heads_from = heads, last_steps, max(self._heads_from, began_at)
 
 
 def _barred(job: Job, new: Job | None) -> list[Operation]:

@@ -131,6 +131,8 @@ class Follower:
         self._turn = f"turn {turn}"
         unstalled = [(event.state, event.text) for event in states if event.state != "stalled"]
         self._has_started = unstalled[-1:] == [("starting", self._turn)]
+        turns = [event.text for event in states if event.state == "starting"]
+        self._lacks_start = not states or turns[-1:] not in ([], [self._turn])
         self._logged_epoch = max(epochs, default=0)
         self._logged_convictions = {(event.step, event.text) for event in events if event.proof}
         self._slow_log = SlowLog(folder, events)
@@ -202,6 +204,8 @@ class Follower:
                 if self._is_job and self.lead is None:
                     self._under_way = not self._ledger.resumes().starting
                 lead = self._ledger.read()
+                if self._under_way and self._lacks_start and lead.leader is not None:
+                    self._log_unseen_start()
                 self._log_leaders(lead)
                 self._log_convictions(lead)
                 self._slow_log.on_lead(lead)
@@ -248,6 +252,16 @@ class Follower:
             if (event.step, event.text) not in self._logged_convictions:
                 log_event(self._folder, event)
                 self._logged_convictions.add((event.step, event.text))
+
+    def _log_unseen_start(self) -> None:
+        """A job may commit before its first follower is there."""
+        step = max(self._ledger.resumes().after, default=0)
+        elected = [won.time for won in self._ledger.elections() if won.step == step]
+        began = min([time.time(), *elected[-1:]])
+        with self._writing:
+            if (self._logged.step or 0) <= step and not self._closed.is_set():
+                self._log_state(Event(time=began, kind="state", step=step, state="starting", text=self._turn))
+        self._lacks_start = False
 
     def _log_unseen_recovery(self, lead: Lead) -> None:
         """A stall that ended while nobody looked would otherwise last until the end of the next one."""

@@ -7,12 +7,14 @@ must come out with the digest that committed. One that does not was a lie, and i
 import contextlib
 import mmap
 import os
+import select
 import signal
 import socket
 import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,12 +25,14 @@ from turncoat.host.requests.children import open_process
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.layout import Bytes
 from turncoat.system import linux
+from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.worker.arena import Arena
 from turncoat.worker.frames import MAX_ORDER_BYTES, encode
 from turncoat.worker.memory import shared_file
 from turncoat.worker.understudy import Redo
 
 KEPT_S = 5.0  # for which a result or an idle process is. It grows with the model
+LOOK_S = 0.25
 
 
 class Untrue(Exception):
@@ -42,7 +46,11 @@ class _Held(NamedTuple):
 
 
 class _Process:
-    def __init__(self, sock: socket.socket, input_bytes: int) -> None:
+    def __init__(self, sock: socket.socket, input_bytes: int, patience_s: float) -> None:
+        """It may compute for as long as a worker, and stand still for `patience_s`."""
+        sock.settimeout(patience_s)
+        self._patience_s, self._pid, self._answered = patience_s, 0, select.poll()
+        self._answered.register(sock, select.POLLIN)
         self._socket, self._has_started, self.used_at = sock, False, 0.0
         self._pidfd: int | None = None
         with os.fdopen(shared_file("turncoat-understudy", 2 * input_bytes), "rb") as file:
@@ -53,7 +61,14 @@ class _Process:
         self._socket.send(encode(redo))
         if not self._has_started:
             self._has_started = True
-            self._pidfd = open_process(int(self._receive()), self._socket)
+            self._pid = int(self._receive())
+            self._pidfd = open_process(self._pid, self._socket)
+        clock, charged_s, moved_at = HangClock(hang_limit_s()), 0.0, time.monotonic()
+        while not self._answered.poll(1000 * LOOK_S):
+            if clock.look(self._pid) or time.monotonic() - moved_at > self._patience_s:
+                raise TimeoutError("the understudy hangs, or is held up")
+            if clock.charged_s > charged_s:
+                charged_s, moved_at = clock.charged_s, time.monotonic()
         return self._receive()
 
     def stop(self) -> None:
@@ -76,7 +91,8 @@ class Understudies:
         self, recent: RecentModels, arena: Arena, fork: Callable[[], socket.socket], cores: int, scale: float
     ) -> None:
         self.recent, self._arena, self._fork, self._scale = recent, arena, fork, scale
-        self._turns = threading.Semaphore(cores)
+        self._pool = ThreadPoolExecutor(cores, "understudy")
+        self._going: dict[int, tuple[Copy, Future[tuple[Copy, Bytes]]]] = {}  # by worker, with its start
         self._idle: deque[_Process] = deque()  # the longest idle first
         self._held: dict[int, _Held] = {}  # by worker
         self._locks: dict[int, threading.Lock] = defaultdict(threading.Lock)  # likewise
@@ -104,11 +120,8 @@ class Understudies:
                     raise OSError(f"step {copy.step} is not kept here with that parent")
                 self.hold(copy, b"" if copy.digest == NOTHING else fetch())
             copy, data, _ = self._held[copy.worker]
-            if copy.step < last and self._turns.acquire(timeout=max(0.0, until - time.monotonic())):
-                try:
-                    copy, data = self._in_a_process(copy, data, last, until)
-                finally:
-                    self._turns.release()
+            if copy.step < last:
+                copy, data = self._await(copy, data, last, until)
             self.hold(copy, data)
         return copy
 
@@ -118,16 +131,31 @@ class Understudies:
             with self._locks[worker]:
                 if self._held[worker].since < oldest:
                     del self._held[worker]
+                    self._drop(worker)
         with contextlib.suppress(IndexError):
             while self._idle[0].used_at < oldest:
                 self._idle.popleft().stop()
+
+    def _await(self, copy: Copy, data: Bytes, last: int, until: float) -> tuple[Copy, Bytes]:
+        """An input may outlast the call that began it, whose caller then asks again."""
+        if copy.worker not in self._going or self._going[copy.worker][0] != copy:
+            self._drop(copy.worker)
+            self._going[copy.worker] = copy, self._pool.submit(self._in_a_process, copy, data, last, until)
+        going = self._going[copy.worker][1]
+        if not wait([going], max(0.0, until - time.monotonic())).done:
+            return copy, data
+        del self._going[copy.worker]
+        return found if (found := going.result())[0].step <= last else (copy, data)
+
+    def _drop(self, worker: int) -> None:
+        if going := self._going.pop(worker, None):
+            going[1].cancel()
 
     def _in_a_process(self, copy: Copy, data: Bytes, last: int, until: float) -> tuple[Copy, Bytes]:
         try:
             process = self._idle.pop()
         except IndexError:
-            (sock := self._fork()).settimeout(PATIENCE_S * self._scale)
-            process = _Process(sock, self._arena.slots.shape[1])
+            process = _Process(self._fork(), self._arena.slots.shape[1], PATIENCE_S * self._scale)
         try:
             found = self._redo(process, copy, data, last, until)
         except (OSError, Untrue):

@@ -242,7 +242,10 @@ class Replicas:
                 place, again_at = next(iter(self._unsound.copy()), None), time.monotonic() + SCRUB_AGAIN_S
             if not place and self._revision:
                 place = self._suspects.popleft() if self._suspects else passes.next()
+            was_unsound = place in self._unsound
             if place and (size := self._scrub_step(place)) is not None:
+                if was_unsound and place not in self._unsound:  # so the others' cause may be gone too
+                    again_at = 0.0
                 place = None
                 stop.wait(size / SCRUB_BYTES_PER_S)
             else:

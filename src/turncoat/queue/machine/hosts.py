@@ -85,7 +85,12 @@ class Hosts:
         for run in runs - set(jobs):
             ended_at = self._ended_at.setdefault(run, time.monotonic())
             ended = self._table.jobs.get(self._ids.get(run, ""))
-            leave_s = FAREWELL_S if ended and ended.outcome == "finished" else LEAVE_S
+            leave_s = LEAVE_S
+            if ended and ended.outcome == "finished":
+                leave_s = FAREWELL_S
+                with suppress(KeyError):  # it has just been retired
+                    self._machine.release_host(run)  # no fault keeps its workers from the last steps
+                    self._machine.wake_host(run)
             if self._machine.host_state(run) != "running" or time.monotonic() - ended_at > leave_s:
                 self._do(run, partial(self._retire, run))
 
