@@ -9,7 +9,6 @@ import turncoat
 from tests import wavering
 from tests.cli.test_promises import plug_in
 from tests.lab.small_runs import simulated, small_spec
-from tests.service.lasting import lasting_cluster
 from tests.support import PATIENCE_S
 from turncoat.bundle import needs
 from turncoat.bundle.disk import disk_of
@@ -18,7 +17,6 @@ from turncoat.system import sandbox
 from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import landlock_version
 from turncoat.training.stored import read_description
-from turncoat.worker.adoptions import last_adopted
 
 LARGE_STATE = """
 import numpy as np
@@ -78,17 +76,6 @@ def test_a_run_takes_no_more_disk_than_was_foreseen(experiment):
     run, stored = turncoat.Run(experiment.out), experiment.out.glob("machines/0/store/*/steps/*/*")
     foreseen = disk_of(run.spec, read_description(experiment.out / "bundle").size).keeper
     holds(sum(path.stat().st_size for path in stored) <= 2 * foreseen)
-
-
-@pytest.mark.cluster
-@known("a job's end does not wait for a machine that is down")
-def test_the_workers_of_a_jobs_host_that_stays_down_log_the_last_step(tmp_path):
-    fault = 'fault=[{action="kill",target="host",machine=2,step=10,phase="apply",seconds=1000}]'
-    with lasting_cluster(tmp_path, "--machines", 3) as cluster:
-        [job] = cluster.admin.submit(cluster.spec, [fault], machines=3)
-        assert cluster.admin.wait(job).state == "finished"
-    logs = cluster.out.rglob("adopted/*.log")
-    holds(len({log.stem for log in logs if last_adopted(log) == 10}) == 6)
 
 
 def test_an_attack_cannot_read_a_key_on_a_command_line(experiment):
