@@ -53,6 +53,9 @@ in place of 22 to 25. That is about 10 ms a step. Large jobs were not timed. A r
   its user to run something. It can also use up memory, or delete other jobs' temporary files. Stopping that takes a user or a container for each job.
 - Jobs that were taken before the sandbox may write anything, as they could then, since their plug-ins cannot be changed.
 - A cluster or an installation under a `/tmp` of 100,000 entries made a tiny job take 23 s, since each entry needs a rule at each start.
-- A home folder on a hung mount holds up starts, since the secrets of `run` are looked for there.
+  Those rules take 5 s of a core, and the barest loop that makes them still 0.8 s. They cannot be made once for all jobs: layers only narrow each other, so a job's own layer
+  needs every entry again. Leaving them out would refuse data there.
+- A temporary folder for each job, inside the node's and with no other, was tried. It protects the others' files. But `multiprocessing.Lock` then fails without `/dev/shm`, a
+  socket's path gets too long, and a plug-in can no longer write to `/tmp` as the manual allows.
 - A host holds its own workers' keys, so a job's plug-in can forge that job's statements.
 - [`audit.key`](bugs/attack-reads-audit-key.md) is in the memory of the process that runs `craft`.

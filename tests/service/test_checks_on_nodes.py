@@ -1,6 +1,8 @@
 """What a node's check of a submission must refuse or spare. The expected failures are known issues."""
 
 import json
+import os
+from contextlib import nullcontext
 
 import pytest
 
@@ -85,3 +87,26 @@ for folder in ("raw", "{flag}"):
     (project / "package").write_bytes(pack([spec], project))
     builder = BundleBuilder(lambda folder, _: for_a_job(disk.with_name("cluster.toml"), disk, folder))
     assert builder.check(project / "package", disk / "job") and not flag.exists()
+
+
+@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
+@pytest.mark.parametrize("folder", ["ann", "keys", "disk", "other machine"])
+def test_below_a_folder_that_cannot_be_listed_a_job_reads_its_data_and_no_secret(
+    tmp_path, monkeypatch, folder
+):
+    def scandir(path, real=os.scandir):
+        if str(path) == str(homes):
+            raise PermissionError
+        return real(path)
+
+    (homes := tmp_path / "homes").mkdir(), (project := tmp_path / "project").mkdir()
+    for each in ("ann", "keys", "disk", "other machine"):
+        (homes / each).mkdir()
+    (homes / "other machine/machine.json").touch()
+    spec = small_spec(project, data={"name": "arrays", "path": str(tmp_path / "the link.npz")})
+    (tmp_path / "the link.npz").symlink_to((project / "data.npz").rename(homes / folder / "data.npz"))
+    (project / "package").write_bytes(pack([spec], project))
+    monkeypatch.setattr(os, "scandir", scandir)
+    builder = BundleBuilder(lambda own, _: for_a_job(homes / "cluster.toml", homes / "disk", own))
+    with nullcontext() if folder == "ann" else pytest.raises(SpecError, match="Permission denied"):
+        assert builder.check(project / "package", homes / "disk/job")

@@ -4,6 +4,7 @@ import os
 import sys
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from platformdirs import user_cache_path
@@ -30,6 +31,7 @@ from turncoat.system.sandbox import Sandbox, temporary_folders
 MARKER_FILE = "machine.json"
 SHOWN_FOLDER = "for-hosts"  # in a machine's folder
 DEVICES = Path("/dev")  # where root could read whole disks
+MOST_NAMED = 200
 LAST_UNBOUND_EDITION = 13  # such a job may write anywhere, as its plug-ins did when it was taken
 
 
@@ -53,6 +55,29 @@ def for_a_job(
     if edition <= LAST_UNBOUND_EDITION:
         return Sandbox(hidden, [*own, *readable, *temporary_folders()], labelled=[folder])
     return Sandbox(hidden, readable, own, [*installed, *clusters], hung=hung)
+
+
+def knowing(sandbox: Sandbox, named: Iterable[Path]) -> Sandbox:
+    """A rule needs a name. In a folder that cannot be listed, the paths that a job has `named` give some."""
+    if not (unlisted := set(filter(_is_unlistable, sandbox.split_folders()))):
+        return sandbox
+    paths = glance(_real, list(dict.fromkeys(named))[:MOST_NAMED])
+    entries = {each for path in paths for each in (path, *path.parents) if each.parent in unlisted}
+    return replace(
+        sandbox, known=[entry for entry in entries if entry.suffix != ".log" and not _machine_in(entry)]
+    )
+
+
+def _is_unlistable(folder: Path) -> bool:
+    try:
+        os.scandir(folder).close()
+    except OSError as error:
+        return isinstance(error, PermissionError)
+    return False
+
+
+def _real(path: Path) -> list[Path]:
+    return [Path(os.path.realpath(path))]
 
 
 def watch_rules(cluster: Cluster, sandbox: Sandbox, disk: Path) -> Callable[[], bool]:

@@ -89,6 +89,7 @@ class Sandbox:
     fixed: Collection[Path] = ()  # not to be written, even in a temporary folder
     labelled: Collection[Path] = ()  # its folders inside something hidden, if it may write anything
     hung: Collection[Path] = ()  # mounts among the hidden, into which nothing is to look
+    known: Collection[Path] = ()  # entries of folders that cannot be listed. They open nothing hidden
     name: str = field(default_factory=lambda: secrets.token_hex(3), compare=False)  # of its scratch folders
 
     def environment(self) -> dict[str, str]:
@@ -149,7 +150,7 @@ class Sandbox:
 
     def _grants(self, hidden: list[Path]) -> Iterator[tuple[Path, int]]:
         for root in _resolved([ROOT, *self.readable]):
-            yield from ((path, _READ) for path in _all_but(hidden, root))
+            yield from ((path, _READ) for path in _all_but(hidden, root, self.known))
         if self.own is None:
             yield ROOT, _REFER  # which never lets a file move to where it could be read
             return
@@ -159,7 +160,7 @@ class Sandbox:
         yield from ((path, in_own) for path in _resolved(self.own))
         shut = [*hidden, *_resolved(self.fixed)]
         for root in _resolved(temporary_folders()):
-            yield from ((path, _READ | _CHANGE & ~_MAKE_DISK) for path in _all_but(shut, root))
+            yield from ((path, _READ | _CHANGE & ~_MAKE_DISK) for path in _all_but(shut, root, self.known))
 
 
 def enter(rules: int) -> None:
@@ -261,15 +262,17 @@ def _place_of(path: Path, flags: int = 0) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _all_but(shut: Collection[Path], root: Path) -> Iterator[Path]:
+def _all_but(shut: Collection[Path], root: Path, known: Collection[Path] = ()) -> Iterator[Path]:
     below = [path for path in shut if path.is_relative_to(root)]
     if not below:
         yield root
     elif root not in below:
         ways = {path.relative_to(root).parts[0] for path in below}
+        names = ways | {path.name for path in known if path.parent == root}
         with suppress(OSError), os.scandir(root) as entries:
-            for entry in entries:
-                yield from _all_but(below, Path(entry)) if entry.name in ways else [Path(entry)]
+            names = {entry.name for entry in entries}
+        for name in names:
+            yield from _all_but(below, root / name, known) if name in ways else [root / name]
 
 
 def _allow(rules: int, path: Path, rights: int) -> None:

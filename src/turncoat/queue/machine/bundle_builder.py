@@ -4,8 +4,11 @@ Each call has a process of its own, and calls with plug-ins take their turns apa
 plug-in can neither change nor hold up a job that has none.
 """
 
+import os
+import re
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,6 +27,7 @@ from turncoat.bundle.bundle import (
 from turncoat.bundle.identity import shown
 from turncoat.bundle.watching import UPLOADED, Watcher
 from turncoat.faults.script import check_faults, reaches_other_runs
+from turncoat.launch.sandboxes import knowing
 from turncoat.ledger.trust.signing import secret_of_job
 from turncoat.process.clean_process import CleanProcess, Crashed, watched
 from turncoat.protocol.manifest import read_manifest
@@ -44,6 +48,8 @@ from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.sources import fetch_examples
 
 T = TypeVar("T")
+
+QUOTED_PATH = re.compile(rb"""(["'])(/[^\0\n]{0,4096}?)\1""")
 
 
 class Checked(Struct, frozen=True):
@@ -81,7 +87,7 @@ class BundleBuilder:
         plugins = [any(key == "file" for _, key in file_settings(spec_to_dict(spec))) for spec in specs]
         for spec in specs:
             fetch_examples(spec.data)
-        sandbox, trials = self._sandbox(base, EDITION), submission.trials or []
+        sandbox, trials = _knowing(self._sandbox(base, EDITION), specs, base), submission.trials or []
         costs = self._call(asker, any(plugins), sandbox, check_all, specs, base, trials)
         return [
             Checked(spec, size, step_s, has_plugins, submission.machines or None, examples, *sizes)
@@ -111,7 +117,10 @@ class BundleBuilder:
         options = whole, job.defaults_of_0_4, None, durable, job.edition, freezes
         bundle, own_secret = scratch / BUNDLE, secret_of_job(secret, job.run)
         fetch_examples(spec.data)
-        sandbox, flaws = self._sandbox(scratch, job.edition), as_of(job.edition, spec).flaws
+        sandbox, flaws = (
+            _knowing(self._sandbox(scratch, job.edition), [spec], base),
+            as_of(job.edition, spec).flaws,
+        )
         self._call(
             NOBODY,
             job.plugins,
@@ -156,6 +165,15 @@ class BundleBuilder:
                 if sandbox and sandbox.hung:  # the job may only lack a file there
                     raise NotNow(f"{min(sandbox.hung)} does not answer on this machine: {error}") from error
                 raise
+
+
+def _knowing(sandbox: Sandbox | None, specs: list[Spec], base: Path) -> Sandbox | None:
+    def named() -> Iterator[Path]:
+        sources = (file.read_bytes() for file in base.rglob("*.py") if file.is_file())
+        for text in chain([msgspec.json.encode([*map(spec_to_dict, specs)])], sources):
+            yield from (Path(os.fsdecode(path)) for _, path in QUOTED_PATH.findall(text))
+
+    return sandbox and knowing(sandbox, named())
 
 
 def check_all(
