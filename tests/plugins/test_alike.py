@@ -1,5 +1,6 @@
 """What makes another experiment although the spec is the same, and what does not although it differs."""
 
+import os
 import shutil
 
 import numpy as np
@@ -42,16 +43,99 @@ def test_no_secret_does_and_nothing_that_differs_between_processes(tmp_path):
     assert [*values_in([tmp_path / file])] == ["K"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only names in the code are known")
-def test_a_variable_counts_whose_name_is_computed(tmp_path):
-    assert [*values_in([tmp_path / write(tmp_path, "d", "os.getenv('k'.upper())")])] == ["K"]
+@pytest.mark.parametrize(
+    "source",
+    [
+        AT_THE_TOP.format("dict(os.environ) and os.getenv('own_k'.upper(), 1)"),
+        AT_THE_TOP.format("len(os.path.expandvars('$OWN_K'))"),
+        AT_THE_TOP.format(
+            "__import__('click').Argument(['k'], envvar='OWN_K').resolve_envvar_value(None) or 1"
+        ),
+        "def knob(name): return os.environ.get(name, 1)\n" + IN_A_STEP.format("knob('OWN_K')"),
+    ],
+    ids=["computed", "expanded", "by a library", "by a helper in a step"],
+)
+def test_a_variable_counts_however_it_is_read(tmp_path, monkeypatch, source):
+    monkeypatch.setenv("UNREAD", "1")
+    finished(tmp_path, source)
+    monkeypatch.setenv("UNREAD", "2")
+    assert not changed(tmp_path)
+    monkeypatch.setenv("OWN_K", "2")
+    assert changed(tmp_path) == "the environment variable OWN_K"
 
 
-@pytest.mark.xfail(strict=True, reason="a run holds only the hashes of variables")
-def test_a_run_verifies_under_another_value(tmp_path, monkeypatch):
-    finished(tmp_path, SCALED)
-    monkeypatch.setenv("OWN_SCALE", "2")
+def changed(folder):
+    spec, run = small_spec(folder, **TINY, defense={"file": "d.py"}), read_run(folder / "run")
+    return Changes(run.spec, run.folder / "bundle", spec, folder).first()
+
+
+def test_a_path_counts_by_the_held_files_that_it_leads_to(tmp_path, monkeypatch):
+    first, same, other = make(tmp_path, {"a/k": "1", "b/k": "1", "c/k": "2"})
+    monkeypatch.setenv("OWN_TABLES", str(first.parent))
+    finished(tmp_path, AT_THE_TOP.format("open(os.environ['OWN_TABLES'] + '/k').read()"))
+    for file in (same, other):
+        monkeypatch.setenv("OWN_TABLES", str(file.parent))
+        assert bool(changed(tmp_path)) == (file == other)
     assert verdict(tmp_path / "run")[0]
+
+
+def test_a_run_verifies_under_another_value(tmp_path, monkeypatch):
+    monkeypatch.setenv("OWN_RATE", "0.25"), monkeypatch.setenv("OWN_WORDS", "for no reader")
+    scale = "os.getenv('OWN_WORDS') and os.getenv('OWN_RATE', '1') + os.getenv('OWN_SCALE', '1')"
+    finished(tmp_path, IN_A_STEP.format(scale))
+    monkeypatch.setenv("OWN_SCALE", "2"), monkeypatch.delenv("OWN_RATE")
+    assert verdict(tmp_path / "run")[0]
+    [index] = tmp_path.glob("run/bundle/frozen/*.json")
+    assert "for no reader" not in index.read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="a run holds only the hash of a value that may be private")
+def test_so_it_does_if_the_value_was_long(tmp_path, monkeypatch):
+    monkeypatch.setenv("OWN_WORDS", "for no reader")
+    finished(tmp_path, IN_A_STEP.format("len(os.getenv('OWN_WORDS'))"))
+    monkeypatch.setenv("OWN_WORDS", "other")
+    assert verdict(tmp_path / "run")[0]
+
+
+@pytest.mark.parametrize(
+    ("lines", "counts"),
+    [
+        ("print('task', {})", False),
+        ("TASK = int({} or 0)\nLOG = open(f'log-{{TASK}}', 'a')\nlogger.info('%d', TASK)", False),
+        ("KEEP = [1, 2][int({})]", True),
+        ("TASK = {}\nprint(TASK)\ndef defend(rows): return rows[int(TASK)]", True),
+        ("print(configure({}))", True),
+        ("class attack(Alie):\n    z = int({})\n    print(z)", True),
+    ],
+)
+def test_the_task_of_an_array_counts_unless_it_is_only_shown(tmp_path, lines, counts):
+    for name in ("SLURM_ARRAY_TASK_ID", "SLURM_PROCID", "SGE_TASK_ID", "PBS_ARRAY_INDEX"):
+        (tmp_path / "d.py").write_text(lines.format(f"os.environ.get({name!r})"))
+        assert [*values_in([tmp_path / "d.py"])] == [name] * counts
+
+
+@pytest.mark.parametrize(
+    ("scale", "counts"),
+    [
+        ("max(Path('tables').glob('*.txt'), key=os.path.getmtime).read_text()", False),
+        ("sum(it.endswith('.txt') for it in os.listdir('tables'))", False),
+        ("len(os.listdir('tables'))", True),
+    ],
+)
+def test_an_editors_files_count_only_for_a_plug_in_that_takes_any(tmp_path, scale, counts):
+    *_, swap = make(tmp_path, dict.fromkeys(["tables/old/a.txt", "tables/a.txt", "tables/.a.txt.swp"], "1"))
+    os.utime(tmp_path / "tables/old", (1e9, 1e9))
+    finished(tmp_path, AT_THE_TOP.format(scale))
+    swap.rename(tmp_path / "tables/old/.DS_Store")
+    assert bool(changed(tmp_path)) == counts
+
+
+def test_the_date_of_a_folder_counts_for_a_plug_in_that_may_take_it(tmp_path):
+    make(tmp_path, dict.fromkeys(["saved/1/k.txt", "saved/2/k.txt", "saved/0"], "1"))
+    os.utime(tmp_path / "saved/1", (1e9, 1e9))
+    finished(tmp_path, IN_A_STEP.format("max(Path('saved').iterdir(), key=os.path.getmtime).name"))
+    os.utime(tmp_path / "saved/1", (4e9, 4e9))
+    assert changed(tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -60,11 +144,7 @@ def test_a_run_verifies_under_another_value(tmp_path, monkeypatch):
         ("len(os.listdir('ok'))", ["ok/1"]),
         ("len(os.listdir('ok'))", ["ok/1", "ok/2"]),
         ("len([it.read_text() for it in HERE.glob('*.ok')])", ["1.ok"]),
-        pytest.param(
-            "len([*HERE.glob('*.ok')])",
-            ["1.ok", "2.ok"],
-            marks=pytest.mark.xfail(strict=True, reason="it looks as if only the code had been copied"),
-        ),
+        ("len([*HERE.glob('*.ok')])", ["1.ok", "2.ok"]),
     ],
 )
 def test_a_listed_folder_has_changed_if_it_has_lost_an_entry_and_not_if_it_is_gone(tmp_path, count, lost):
@@ -74,9 +154,8 @@ def test_a_listed_folder_has_changed_if_it_has_lost_an_entry_and_not_if_it_is_go
         (tmp_path / name).unlink()
     assert f"{lost[0]}: is read by a plug-in" in str(outcome(tmp_path, source))
     shutil.rmtree(tmp_path / "ok")
-    for file in tmp_path.glob("*.ok"):
-        file.unlink()
-    finished(tmp_path, source)
+    (only_code := tmp_path / "moved").mkdir()
+    finished(only_code if "HERE" in count else tmp_path, source, tmp_path / "run")
 
 
 def test_a_path_counts_by_where_it_leads(tmp_path):

@@ -1,6 +1,7 @@
 """Known issues of plug-ins' files. Each test states what should hold, and fails today."""
 
 import json
+import os
 import resource
 import shutil
 import subprocess
@@ -181,15 +182,13 @@ def test_poison_writes_to_an_older_log_through_a_program_of_the_first_lines(tmp_
     holds("flipped" in log.read_text())
 
 
-@known("only Python's reads hash a process's copy")
-def test_native_code_reads_no_copy_that_has_rotted(tmp_path, capfd):
+def test_no_result_rests_on_a_native_read_of_a_copy_that_has_rotted(tmp_path):
     make(tmp_path, {"k": "1"})
     source = """
 def defend(rows):
     if len(rows) == 5:
         raise ValueError(os.readlink("/proc/self/cwd")[::-1])
-    os.system("echo found $(cat k) >&2")
-    return rows.mean(0)
+    return rows.mean(0) * int(os.popen("cat k").read())
 """
     finished(tmp_path, source, files=["k"])
     plugin = tmp_path / "run/bundle/plugins/defense/d.py"
@@ -197,10 +196,10 @@ def defend(rows):
         turncoat.aggregate(np.ones((5, 2)), plugin)
     copy = Path(str(told.value).rpartition("ValueError: ")[2].splitlines()[0][::-1], "k")
     assert copy.read_text() == "1" and not copy.samefile(tmp_path / "k")
-    copy.write_text("2")
+    before = copy.stat()
+    copy.write_text("2"), os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
     with suppress(OSError):
-        turncoat.aggregate(np.ones((4, 2)), plugin)
-        holds("found 2" not in capfd.readouterr().err)
+        assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
 
 
 @known("the thread that answers its file calls is in the process that it was forked from")

@@ -14,7 +14,7 @@ from turncoat.bundle.held import held_by_table, plugin_places
 from turncoat.bundle.listings import Listed, Surroundings, stored_in
 from turncoat.bundle.loaded import as_loaded
 from turncoat.bundle.survey import survey
-from turncoat.bundle.variables import value_of
+from turncoat.bundle.variables import has_changed
 from turncoat.spec import Spec
 from turncoat.spec.frozen.index import FOLDER, HUBS, Frozen, digest_of, read_index
 from turncoat.spec.own_settings import files_of, settings_of
@@ -105,11 +105,11 @@ class Changes:
         around = self._around[holder]
         for listed in around.listed:
             for where, folder in self._whereabouts(listed.folder, holder):
-                more = listed._replace(folder=folder).entries(today) - listed.entries(then)
+                more = around.entries(listed._replace(folder=folder), today) - around.entries(listed)
                 yield from ((where, f"{folder}/{name}") for name in sorted(more))
             yield from self._lost_entries(then, listed, holder)
-        for name, digest in sorted(around.variables.items()):
-            if value_of(name) != digest:
+        for name in sorted(around.variables):
+            if has_changed(then, name):
                 yield holder, f"{VARIABLE}{name}"
         for place, answer in around.answers.items():
             for where, now in self._whereabouts(place, holder) if answer.startswith("link") else ():
@@ -120,11 +120,12 @@ class Changes:
             yield from (one for one, later in pairwise(dated) if dates[one[1]] > dates[later[1]])
 
     def _lost_entries(self, then: Frozen, listed: Listed, holder: str) -> Iterator[tuple[str, str]]:
-        """Not those that it reads by name. If all beside its code are gone, only that was taken along."""
-        around, entries = self._around[holder], listed.entries(then)
+        """Not those that it reads by name. If its code has moved away from all, only that was taken along."""
+        entries = (around := self._around[holder]).entries(listed)
         folders = [each for each in self._whereabouts(listed.folder, holder) if Path(each[1]).is_dir()]
         lost = {it for it in entries if not any(os.path.lexists(f"{now}/{it}") for _, now in folders)}
-        for name in sorted(lost) if listed.patterns is None or lost != entries else ():
+        has_moved = {now for _, now in folders} != {listed.folder}
+        for name in () if listed.patterns is not None and lost == entries and has_moved else sorted(lost):
             place = f"{listed.folder}/{name}"
             if place not in then.written and not (place in around.used and around.names(place)):
                 yield from ((where, f"{folder}/{name}") for where, folder in folders)

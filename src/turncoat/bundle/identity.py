@@ -110,12 +110,13 @@ def part_of(frozen: Frozen, stored: Callable[[str], bytes], place: str, settings
     """Of a plug-in in a run's or a submission's frozen folder, but for the order."""
     around = Surroundings(frozen, stored, place, settings)
     ranks = [{it: str(rank) for rank, it in enumerate(each)} for each in (around.by_date, around.by_change)]
+    variables = around.variables
     return Part(
         read_files=_one(by_name({each: frozen.files.get(each, "") for each in around.used - {place}})),
-        listed_files=_one([sorted(found) for each in around.listed if (found := each.entries(frozen))]),
+        listed_files=_one([sorted(found) for each in around.listed if (found := around.entries(each))]),
         found_files=_one(by_name(around.answers)) if frozen.is_ordered else frozenset(),
         dates=_one([*map(by_name, ranks)]) if frozen.dates else frozenset(),
-        variables=_one(around.variables) if around.variables else frozenset(),
+        variables=_one(sorted(it for it in variables.items() if it[1])) if variables else frozenset(),
     )
 
 

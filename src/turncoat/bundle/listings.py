@@ -22,6 +22,8 @@ LISTS = frozenset({"glob", "iglob", "rglob", "listdir", "scandir", "iterdir", "w
 DATES = frozenset({"getmtime", "st_mtime", "st_mtime_ns"})
 CHANGE_DATES = frozenset({"getctime", "st_ctime", "st_ctime_ns"})
 PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w|\w[\w.-]*\*")
+SUFFIX = re.compile(r"\.[A-Za-z]\w*")
+OF_EDITORS = re.compile(r"\..*\.sw[a-p]|.*~|#.*#|(\.#|\._|\.~lock\.|~\$|\.nfs).*|\.DS_Store|Thumbs\.db")
 
 
 class Listed(NamedTuple):
@@ -78,6 +80,23 @@ class Surroundings:
                 found.append(each)
         return found
 
+    def entries(self, listed: Listed, frozen: Frozen | None = None) -> set[str]:
+        """What an editor leaves for a while is none, if the plug-in picks other kinds of file."""
+        kinds = self._patterns.union(f"*{Path(each).suffix}" for each in self._read_in(listed))
+
+        def counts(name: str) -> bool:
+            return not (kinds and OF_EDITORS.fullmatch(name)) or any(fnmatchcase(name, it) for it in kinds)
+
+        return {each for each in listed.entries(frozen or self._frozen) if counts(Path(each).name)}
+
+    def _read_in(self, listed: Listed) -> list[str]:
+        return [each for each in self._read if Path(listed.folder).name in Path(each).parent.parts]
+
+    @cached_property
+    def _patterns(self) -> set[str]:
+        suffixes = filter(SUFFIX.fullmatch, self._words)
+        return {*filter(PATTERN.fullmatch, self._words), *(f"*{each}" for each in suffixes)}
+
     @property
     def answers(self) -> dict[str, str]:
         """The links and unread files that it names, and that a check saw it find."""
@@ -91,8 +110,9 @@ class Surroundings:
 
     @property
     def variables(self) -> dict[str, str]:
-        """The hashes of the environment variables that it names."""
-        return {name: digest for name, digest in self._frozen.variables.items() if name in self._reach.texts}
+        """The hashes of the environment variables that it names, or that a check saw it read."""
+        names = self._reach.texts.union(self._frozen.asked.get(self._place, ()))
+        return {name: digest for name, digest in self._frozen.variables.items() if name in names}
 
     @property
     def by_date(self) -> list[str]:
@@ -106,8 +126,20 @@ class Surroundings:
         return self._ordered_by(self._frozen.change_dates) if asks else []
 
     def _ordered_by(self, dates: dict[str, int]) -> list[str]:
-        listed = (f"{each.folder}/{name}" for each in self.listed for name in each.entries(self._frozen))
-        return sorted(dates.keys() & {*self._read, *self.answers, *listed}, key=lambda it: (dates[it], it))
+        listed = (f"{each.folder}/{name}" for each in self.listed for name in self.entries(each))
+        found = dates.keys() & {*self._read, *self.answers, *listed}
+        return sorted(found - self._passed_by(found), key=lambda it: (dates[it], it))
+
+    def _passed_by(self, found: set[str]) -> set[str]:
+        """The folders beside files that it picks, if nothing says that it picks them too."""
+        patterns = self._patterns | ({"*", "**"} & self._words)
+        picked = {it for it in found if any(fnmatchcase(Path(it).name, each) for each in patterns)}
+        picked |= (seen := self._read | found.intersection(self._frozen.sought.get(self._place, ())))
+        may_descend = LISTS & self._reach.names - {"glob", "iglob"}
+        entered = {str(above) for each in (picked if may_descend else seen) for above in Path(each).parents}
+        with_files = {*map(os.path.dirname, picked.difference(self._frozen.folders))}
+        folders = found.intersection(self._frozen.folders) - picked - entered
+        return {it for it in folders if str(Path(it).parent) in with_files and not self.names(it)}
 
     def _folders(self) -> Iterator[Listed]:
         frozen, lists = self._frozen, not LISTS.isdisjoint(self._reach.names)

@@ -9,6 +9,7 @@ import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,7 +28,7 @@ from turncoat.bundle.loaded import (
 )
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, keep_dates, keep_links, survey
-from turncoat.bundle.variables import values_in
+from turncoat.bundle.variables import freeze_variables
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
 from turncoat.spec.frozen.index import (
@@ -44,7 +45,7 @@ from turncoat.spec.frozen.index import (
     store_file,
 )
 from turncoat.spec.frozen.modules import imported_by
-from turncoat.spec.frozen.view import CARRIED, EMPTIED, SOUGHT
+from turncoat.spec.frozen.view import BY_A_LIBRARY, BY_ITSELF, CARRIED, EMPTIED, SOUGHT
 from turncoat.system import sandbox
 from turncoat.system.file_calls import LIST, LOOK, WRITE
 from turncoat.system.plugin_process import OURS
@@ -287,14 +288,23 @@ class Watcher:
         check_limits(sources.values())
         (store := bundle / FOLDER).mkdir()
         stored = {place: store_file(source, store) for place, source in sources.items()}
-        used = set[str]().union(*map(self.frozen.used_by, places.values()))
-        variables = values_in(store / stored[each] for each in used & stored.keys() if each.endswith(".py"))
-        name, index = encode_index(replace(self.frozen, plugins=places, files=stored, variables=variables))
+        freeze_variables(
+            frozen := replace(self.frozen, plugins=places, files=stored), store, self._variables()
+        )
+        name, index = encode_index(frozen)
         (store / name).write_bytes(index)
         if sandbox.MARK not in os.environ:
             self._keep_output(
                 bundle.with_name(SCRATCH), {places[name] for name in places if may_poison(Path(name))}
             )
+
+    def _variables(self) -> dict[str, dict[str, bool]]:
+        found: dict[str, dict[str, bool]] = {}
+        for mark, (_, place, *read) in product((BY_A_LIBRARY, BY_ITSELF), self._notes()):
+            found.setdefault(place, {}).update(
+                {it[1:]: mark == BY_ITSELF for it in read if it.startswith(mark)}
+            )
+        return found
 
     def _keep_output(self, scratch: Path, plugins: set[str]) -> None:
         for root in (Path(root) for root, plugin, *_ in self._notes() if plugin in plugins):

@@ -22,6 +22,7 @@ import msgspec
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.carried import add_data
 from turncoat.spec.frozen.diversion import divert_changes, enter_new_folders
+from turncoat.spec.frozen.environment import restore_variables, watch_variables
 from turncoat.spec.frozen.imports import beside_libraries, enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
@@ -227,6 +228,9 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
             os.environ.update({name: held} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
     is_check = view.notes is not None or bundle is None
     is_replay = not is_check and bundle is not None and _is_replay(bundle)
+    restore_variables(frozen.values if is_replay else {})
+    if view.notes is not None and role != "data":
+        watch_variables(view.note_variable)
     readable: tuple[str, ...] = ("/",)
     if role != "data":
         needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]

@@ -44,6 +44,7 @@ from turncoat.system.scratch import UNREAD, recording
 STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
 SOUGHT, CARRIED = "?+"  # in a check's notes, before a place that was asked for, or travels as a job's data
 EMPTIED = "0"  # likewise, before a folder that a walk found empty since the copy lacks its entries
+BY_ITSELF, BY_A_LIBRARY = "$%"  # likewise, before an environment variable that was read
 UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
 # Libraries and tools seek these unasked, and do without them.
 OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
@@ -80,6 +81,7 @@ class FrozenCopy:
         self._listed: set[str] = set()  # the folders that the plug-in has listed
         self._emptied: list[str] = []  # the caches among them, for a job's data plug-in
         self._sought: set[str] = set()
+        self._checked: set[str] = set()  # the files that Python has read in this call
         self.readable: tuple[str, ...] = ("/",)  # outside it, each with a final slash
         self.notes: Path | None = None  # of what is read, in a check
         self.refusals: list[OSError] = []
@@ -230,6 +232,13 @@ class FrozenCopy:
     def skipped_in(self, name: str) -> set[str]:
         return self.walks.skipped_in(name) if self.walks else set()
 
+    def note_variable(self, name: str, reader: str) -> None:
+        note = (BY_ITSELF if reader.startswith(f"{self.root}/") else BY_A_LIBRARY) + name
+        if name.isidentifier() and not reader.startswith(PACKAGE) and note not in self._sought:
+            self._sought.add(note)
+            with suppress(FileNotFoundError):  # the check has ended
+                self._note(note, always=True)
+
     def note_carried(self, place: str) -> None:
         self._note(CARRIED + place, always=True)
 
@@ -343,6 +352,7 @@ class FrozenCopy:
             self._read_amended(place)
         elif self.is_as_put(place):
             self._check(place)
+            self._checked.add(place)
             self._note(place, always=True)
 
     def _check(self, place: str) -> None:
@@ -408,6 +418,7 @@ class FrozenCopy:
             for place in self._stand_ins:
                 if self._is_stand_in(place) and real_stat(self.root + place).st_atime_ns != UNREAD:
                     self.refuse(place)
+        self._checked.clear()
 
     def _judge(self, call: FileCall) -> None:
         use, is_there, path, name = call
@@ -424,6 +435,8 @@ class FrozenCopy:
             elif use == READ and place in self._amended:
                 self._read_amended(place)
             elif use == READ_LINKED or (use == READ and self.is_as_put(place)):
+                if use == READ and place not in self._checked:
+                    self._check(place)
                 self._note(place, always=True)
             elif use == LIST:
                 self._list(place, name, os.path.dirname(place) in self._listed)

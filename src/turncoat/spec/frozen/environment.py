@@ -1,0 +1,37 @@
+"""Lets a check see which environment variables are asked for, and gives a replay the run's."""
+
+import os
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from traceback import walk_stack
+
+
+def watch_variables(on_read: Callable[[str, str], None]) -> None:
+    """For good. `on_read` gets a name, and the file that asks for it. Copying them all asks for none."""
+    listed: dict[str, str] = {}
+
+    class Watched(os._Environ[str]):
+        def __iter__(self) -> Iterator[str]:
+            return (listed.setdefault(name, name) for name in super().__iter__())
+
+        def __getitem__(self, name: str) -> str:
+            if isinstance(name, str) and listed.get(name) is not name:
+                for frame, _ in walk_stack(sys._getframe(1)):
+                    if str(frame.f_globals.get("__name__")).partition(".")[0] not in sys.stdlib_module_names:
+                        on_read(name, frame.f_code.co_filename)
+                        break
+            return super().__getitem__(name)
+
+        def __reduce__(self) -> tuple[type, tuple[dict[str, str]]]:
+            return dict, (self.copy(),)
+
+    os.environ.__class__ = Watched
+
+
+def restore_variables(values: Mapping[str, str | None]) -> None:
+    """One that was unset may now name a place on this computer."""
+    for name, value in values.items():
+        if value is not None:
+            os.environ[name] = value
+        elif not os.environ.get(name, "/").startswith("/"):
+            del os.environ[name]
