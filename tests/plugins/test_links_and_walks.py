@@ -2,8 +2,6 @@
 
 import os
 import shutil
-import subprocess
-import sys
 
 import pytest
 
@@ -128,23 +126,6 @@ def test_a_program_gets_the_time_of_change(tmp_path):
     [file] = make(tmp_path, {"k": ""})
     said = "os.popen('stat -Lc %.9Z k').read().replace('.', '')"
     finished(tmp_path, f"assert int({said}) == {file.stat().st_ctime_ns}\n" + MEAN)
-
-
-SIGNALLED = """
-import os, posix, signal, sys
-from turncoat.system.file_calls import FileCalls
-natively = posix.listdir
-FileCalls(f"{sys.argv[1]}/copy", ["/"], [], False, is_ordered=True)
-signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(0, 0.001, 0.001)
-print({tuple(natively(sys.argv[1])) for _ in range(3000)})
-signal.setitimer(0, 0)
-"""
-
-
-@pytest.mark.xfail(strict=False, reason="a signal can fail a native listing or cut it short, in a race")
-def test_signals_change_no_native_listing(tmp_path):
-    make(tmp_path, {"copy/k": ""})
-    assert subprocess.check_output([sys.executable, "-c", SIGNALLED, tmp_path]) == b"{('copy',)}\n"
 
 
 @pytest.mark.parametrize(

@@ -2,11 +2,14 @@
 
 import os
 import posix
+import signal
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 from pkgutil import resolve_name
 from typing import Any, Self
+
+from turncoat.system import _file_calls
 
 ASKING = ("stat", "lstat", "readlink", "listdir", "scandir")
 
@@ -31,6 +34,13 @@ def outlast_signals() -> None:
     """A signal can interrupt a call that is being watched, and `os.path.exists` would take that for a no."""
     for name in ASKING:
         replace_in_os(name, partial(_repeated, getattr(os, name)))
+    vars(signal)["signal"] = partial(_handling, signal.signal)
+
+
+def _handling(set_handler: Callable[[int, Any], Any], /, signalnum: int, handler: Any) -> Any:
+    before = set_handler(signalnum, handler)
+    _file_calls.outlast(signalnum)  # for native code
+    return before
 
 
 def _repeated(function: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:

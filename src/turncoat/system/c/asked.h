@@ -148,8 +148,10 @@ static int hand_over(const char *path, int flags, mode_t mode) {
     int file = open(path, flags | O_NONBLOCK | O_CLOEXEC, mode);
     if (file < 0) return -errno;
     fcntl(file, F_SETFL, flags);
-    struct seccomp_notif_addfd given = {asked.id, SECCOMP_ADDFD_FLAG_SEND, file, 0, flags & O_CLOEXEC};
-    int answer = ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &given) < 0 ? -errno : ANSWERED;
+    /* With SECCOMP_ADDFD_FLAG_SEND, a pause of this thread would leave the caller with descriptor 0. */
+    struct seccomp_notif_addfd given = {asked.id, 0, file, 0, flags & O_CLOEXEC};
+    int number = ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &given), answer = number < 0 ? -errno : ANSWERED;
     close(file);
+    if (number >= 0) give_count(number);
     return answer;
 }

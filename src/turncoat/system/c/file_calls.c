@@ -32,6 +32,7 @@
 #include "forks.h"
 #include "locks.h"
 #include "processes.h"
+#include "signals.h"
 
 static sem_t is_filtered;
 
@@ -260,7 +261,11 @@ static int new_listener(void) {
     /* Before Linux 5.16 a filter would otherwise turn off speculation, which slows all arithmetic. */
     int flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
     prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L);
-    return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &(struct sock_fprog){LENGTH, program});
+    /* From Linux 5.19 on, a call that the thread has received waits for its answer despite signals. */
+    enum { WAIT_KILLABLE_RECV = 1 << 5 };
+    struct sock_fprog filter = {LENGTH, program};
+    int made = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags | WAIT_KILLABLE_RECV, &filter);
+    return made < 0 && errno == EINVAL ? syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter) : made;
 }
 
 static PyObject *start(PyObject *module, PyObject *arguments) {
@@ -282,8 +287,15 @@ static PyObject *start(PyObject *module, PyObject *arguments) {
     return PyBool_FromLong(listener >= 0);
 }
 
+static PyObject *outlast(PyObject *module, PyObject *arguments) {
+    int signal;
+    if (!PyArg_ParseTuple(arguments, "i", &signal)) return NULL;
+    repeat_calls_after(signal);
+    Py_RETURN_NONE;
+}
+
 PyMODINIT_FUNC PyInit__file_calls(void) {
-    static PyMethodDef functions[] = {{"start", start, METH_VARARGS}, {NULL}};
+    static PyMethodDef functions[] = {{"start", start, METH_VARARGS}, {"outlast", outlast, METH_VARARGS}, {NULL}};
     static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_file_calls", NULL, -1, functions};
     return PyModule_Create(&definition);
 }

@@ -59,6 +59,20 @@ static const char *name_in_copy(const char *link, const char *root, Path path) {
     return name;
 }
 
+/* Whether a handler waits to run in the caller. Linux leaves it to us to end a call that we have received. */
+static bool is_signalled(void) {
+    char line[128];
+    unsigned long long pending = 0, shared = 0, blocked = 0, caught = 0;
+    snprintf(line, sizeof line, "/proc/%u/status", asked.pid);
+    FILE *status = fopen(line, "re");
+    while (status && fgets(line, sizeof line, status)) {
+        sscanf(line, "SigPnd: %llx", &pending), sscanf(line, "ShdPnd: %llx", &shared);
+        sscanf(line, "SigBlk: %llx", &blocked), sscanf(line, "SigCgt: %llx", &caught);
+    }
+    if (status) fclose(status);
+    return (pending | shared) & caught & ~blocked;
+}
+
 static int answer_lock(const char *link, const char *root) {
     Path path, other;
     struct stat found, of_other;
@@ -84,6 +98,7 @@ static int answer_lock(const char *link, const char *root) {
     }
     if (is_barred && (is_flock ? how & LOCK_NB : how == F_SETLK || how == F_OFD_SETLK)) return -EWOULDBLOCK;
     if (waiting_count == MAX_WAITING || locked_count == MAX_LOCKED) return -ENOLCK;
+    if (is_barred && is_signalled()) return -EINTR;
     if (is_barred || is_unsure) return waiting[waiting_count++] = asked, ANSWERED;
     char ran[64];
     read_of_thread(asked.pid, "schedstat", ran);
