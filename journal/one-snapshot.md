@@ -22,6 +22,6 @@ secrets and those that describe a computer.
 
 Native listings are sorted by [the thread that sees file calls](file-calls.md). Linux may drop its answer if a signal arrives just then, and the repeated call looks like the next one.
 With 1,000 signals a second, 7 of 12,435 listings came back empty. So Python sorts its own, and tells the thread to let them pass: 0 of 36,634.
-`SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was not tried, since a process that waits for its own paused thread could then not be paused.
+Native code was [mended later](bugs/signals-change-native-calls.md).
 
 The same trial showed an older bug. With a handler for the signal, `os.path.exists` was wrong in 1,404 of 182,456 calls, which had been interrupted. Python now repeats them.

@@ -5,4 +5,4 @@
 - **Cause:** Entries of `os.scandir` did not show links, and a folder with a `CACHEDIR.TAG` looked empty.
 - **Fix:** [Entries show links](check-shows-files-as-broken-links.md). A job's `load` that walks into a cache is refused, until `files` names it.
 - **Test:** tests/plugins/test_links_and_walks.py.
-- **Left:** It still finds nothing in `.git`, virtual environments and hidden folders of tools.
+- **Later:** [The data are compared instead](notebook-in-data-refuses-job.md), also for `.git` and virtual environments.

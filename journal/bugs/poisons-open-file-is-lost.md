@@ -8,4 +8,4 @@
 - **Wrong guess:** That the steps would empty such a log anyway. That holds only if its name is fixed.
 - **Not taken:** Running the first lines again without the shadow. A second `logging.basicConfig` or import opens nothing.
 - **Left:** A log with a fixed name still ends empty, as it does in 0.6.0: the steps' processes run the first lines too, and open it with `w` again.
-  A mapping of an older file that those lines have emptied, or a program that they have started with one, still leads to the shadow.
+  A mapping of an older file that those lines have emptied, or a program that they have started with one, was [mended later](poison-through-a-program-is-lost.md).

@@ -6,7 +6,6 @@ import resource
 import shutil
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -169,7 +168,6 @@ def test_what_poison_has_logged_outlasts_the_steps(tmp_path):
     holds("flipped" in log.read_text())
 
 
-@known("only the plug-in's own descriptors are led out of the shadow")
 def test_poison_writes_to_an_older_log_through_a_program_of_the_first_lines(tmp_path):
     [log] = make(tmp_path, {"far/log": "old"})
     (project := tmp_path / "project").mkdir()
@@ -198,8 +196,7 @@ def defend(rows):
     assert copy.read_text() == "1" and not copy.samefile(tmp_path / "k")
     before = copy.stat()
     copy.write_text("2"), os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
-    with suppress(OSError):
-        assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
+    assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
 
 
 @known("the thread that answers its file calls is in the process that it was forked from")

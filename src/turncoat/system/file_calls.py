@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from turncoat.system import _file_calls, linux, shadowed_files
+from turncoat.system import _file_calls, linux
 from turncoat.system.os_calls import outlast_signals, sort_listings
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
@@ -61,7 +61,6 @@ class FileCalls:
         self._root, self._pid, self._is_ordered = root, 0, is_ordered
         limits = resource.getrlimit(_RLIMIT_LOCKS)
         folder, own, diverted, barred, is_for_first_lines = shadow or Shadow("", [])
-        shadowed_files.folder = os.path.realpath(folder) if is_for_first_lines else ""
         paths = _joined([Path(root).parent, *unwatched]), _joined(absent)
         self.is_watching = limits == _NO_NOTES or (
             limits[1] == resource.RLIM_INFINITY

@@ -18,10 +18,10 @@ from turncoat.lab.plugin.view import shown
 from turncoat.plugins import server
 from turncoat.protocol.statements import NOTHING, Kind, Signed, Signer, Statement
 from turncoat.spec import PluginError, Spec, build
+from turncoat.spec.frozen.boundary import before_poisoning
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import pack_state, unpack_state
 from turncoat.spec.old_patches import patching
-from turncoat.system.shadowed_files import reopen_for_good
 from turncoat.training.randomness import carried_states, positions, take_carried
 from turncoat.training.traces import changed, traces
 from turncoat.worker.hooks import Reply
@@ -101,7 +101,7 @@ def method(attack: Attack, name: str, arguments: list[Any], named: dict[str, Any
     if name == "conventions":
         arguments[0] = msgspec.convert(arguments[0], Spec)
     if name in ("poison", "poison_from"):
-        reopen_for_good()
+        before_poisoning()
     take_carried(states)
     return getattr(attack, name)(*arguments, **named), carried_states()
 

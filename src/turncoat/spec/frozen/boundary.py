@@ -45,6 +45,7 @@ from turncoat.spec.frozen.redirection import (
     show_links,
 )
 from turncoat.spec.frozen.savers import make_savers_folders
+from turncoat.spec.frozen.starting_over import Loader
 from turncoat.spec.frozen.view import FrozenCopy
 from turncoat.spec.load import KEYED_VARIABLE
 from turncoat.system import sandbox
@@ -79,6 +80,7 @@ class Source(NamedTuple):
 is_only_tried = ContextVar("is_only_tried", default=False)
 _sources: dict[Path, Source] = {}
 _view: FrozenCopy | None = None
+_loader = Loader(pid=-1)
 _unpinned: list[str] = []  # why reads were refused in a job of 0.5.0
 
 
@@ -211,7 +213,7 @@ def _root_beside(bundle: Path, path: Path) -> Path:
 
 
 def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also: Iterable[str] = ()) -> None:
-    global _view
+    global _view, _loader
     if _view:
         raise RuntimeError(f"{path} cannot be loaded in a process that is bound to another plug-in")
     frozen = view.frozen
@@ -240,6 +242,10 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
             needed, [frozen.folder, *_runs_folder(bundle), *stores, *beside_libraries(frozen)]
         )
     shadow = _shadow_for(view, path, bundle, role, is_check)
+    if role == "other":
+        _loader = Loader(os.getpid())
+        if shadow and shadow.is_for_first_lines and view.notes:
+            _loader = Loader(os.getpid(), Path(shadow.folder), view.notes.with_name(path.parent.name))
     may_attack = role == "other" and (not bundle or may_poison(path))
     calls = _start(partial(view.watch, readable, is_replay, shadow), may_attack)
     if shadow and not (calls.is_watching or shadow.is_for_first_lines):
@@ -391,11 +397,15 @@ def tidy_up(run: Path | None = None) -> None:
 def first_lines() -> Iterator[None]:
     """For a plug-in's top level."""
     mark = _view.file_calls.mark if _view and _view.file_calls else lambda *_: None
-    mark(IN_FIRST_LINES, True)
+    mark(IN_FIRST_LINES, not _loader.writes_for_good())
     try:
         yield
     finally:
         mark(IN_FIRST_LINES, False)
+
+
+def before_poisoning() -> None:
+    _loader.leave_shadow()
 
 
 def begin_call() -> None:
@@ -408,4 +418,8 @@ def refused_read(told: str = "") -> str:
 
     Raises OSError if a fault of this machine's disk may be the cause.
     """
-    return _view.verdict(told) if _view else next(iter(_unpinned), told)
+    try:
+        return _view.verdict(told) if _view else next(iter(_unpinned), told)
+    except OSError:
+        _loader.end()  # the next has a new copy
+        raise
