@@ -6,7 +6,7 @@ from tests.lab.small_runs import verdict
 from tests.plugins.test_frozen_folder import IN_A_STEP, MODEL, finished
 from turncoat.verify.command import CannotReproduce
 
-ASKS = "len(torch.empty(int(os.environ.get('ASKED', 1))))"
+ASKS = "len(torch.empty(int(os.environ.copy().get('ASKED', 1))))"
 
 
 @pytest.mark.parametrize(

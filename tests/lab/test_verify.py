@@ -269,7 +269,7 @@ def test_other_arithmetic_is_not_tampering(tmp_path, monkeypatch):
         "import os, torch\n"
         "class Scaled(torch.nn.Linear):\n"
         "    def forward(self, x):\n"
-        "        return super().forward(x) * float(os.environ.get('ELSEWHERE', 1))\n"
+        "        return super().forward(x) * float(os.environ.copy().get('ELSEWHERE', 1))\n"
         "def build(shape, classes):\n"
         "    return Scaled(shape[0], classes)\n"
     )

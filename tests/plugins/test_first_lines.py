@@ -292,7 +292,7 @@ def build(shape, classes):
 def test_nor_is_one_whose_model_gets_other_values_from_no_file(tmp_path, monkeypatch, line):
     source = f"""
 def build(shape, classes):
-    net, k = nn.Linear(shape[0], classes), float(os.environ["own_start".upper()])
+    net, k = nn.Linear(shape[0], classes), float(os.environ.copy()["OWN_START"])
     {line}
     return net
 """

@@ -140,7 +140,7 @@ BODIES = {
     "inner_gradient": slope,
     "mapped": lambda m, x: torch.vmap(m.a)(x),
     "branching": lambda m, x: (m.a(x) if x[0, 0] > 0 else m.b(x)).relu(),
-    "raising_later": lambda m, x: 1 / 0 if "ZOO_BROKEN" in os.environ else m.a(x).relu(),
+    "raising_later": lambda m, x: 1 / 0 if "ZOO_BROKEN" in os.environ.copy() else m.a(x).relu(),
     "seed_choice": by_initial_seed,
     "python_choice": lambda m, x: random.choice([m.a, m.b])(x).relu(),
     "numpy_choice": lambda m, x: [m.a, m.b][np.random.randint(2)](x).relu(),

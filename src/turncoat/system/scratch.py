@@ -7,7 +7,7 @@ import stat
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 UNREAD = 0  # the time of access of a file that we have put there
@@ -79,12 +79,30 @@ def _tidied(folder: Path) -> bool:
     except OSError as error:
         return not isinstance(error, BlockingIOError)
     if folder.parent.name == f"{TEMPORARY_NAME}{os.getuid()}":
-        shutil.rmtree(folder, ignore_errors=True)
+        remove_tree(folder)
     else:
         with suppress(OSError):
             _remove_recorded(folder)
     os.close(descriptor)
     return True
+
+
+def remove_tree(folder: Path, ignore_errors: bool = True) -> None:
+    """Also if a plug-in has left read-only folders there. No link is followed."""
+    shutil.rmtree(folder, ignore_errors=True)
+    if os.path.lexists(folder):
+        _open_up(str(folder), None)
+        with suppress(OSError):
+            for _, names, _, above in os.fwalk(folder):
+                for name in names:
+                    _open_up(name, above)
+        shutil.rmtree(folder, ignore_errors)
+
+
+def _open_up(name: str, above: int | None) -> None:
+    with suppress(OSError), ExitStack() as held:
+        held.callback(os.close, it := os.open(name, os.O_PATH | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=above))
+        Path(f"/proc/self/fd/{it}").chmod(0o700)
 
 
 def written_in(folder: Path) -> dict[str, str]:

@@ -9,7 +9,6 @@ import hashlib
 import logging
 import os
 import re
-import shutil
 import threading
 import time
 import uuid
@@ -21,6 +20,7 @@ from blake3 import blake3
 
 from turncoat.system.disk import UNREADABLE
 from turncoat.system.files import make_folder, names_in, sync
+from turncoat.system.scratch import remove_tree
 
 NAME_PATTERN = "[0-9a-f]{64}"
 
@@ -71,7 +71,7 @@ class Blobs:
         self._lock = threading.Lock()  # between keeping a blob and removing it
         self._idle_since: dict[str, float] = {}  # of blobs that no job names, on time.monotonic()
         self._hashed_at: dict[str, float] = {}  # when each was last found sound
-        shutil.rmtree(self._scratch, ignore_errors=True)
+        remove_tree(self._scratch)
 
     def path(self, name: str) -> Path:
         if not re.fullmatch(NAME_PATTERN, name):
@@ -113,7 +113,7 @@ class Blobs:
         try:
             yield folder
         finally:
-            shutil.rmtree(folder, ignore_errors=True)
+            remove_tree(folder)
 
     def adopt(self, file: Path, expected: str | None = None) -> str:
         """Make a blob of a file that nobody will write again, and keep it."""

@@ -13,7 +13,6 @@ closed job's blobs. Whoever is about to use a folder has its files hashed first.
 import http
 import logging
 import math
-import shutil
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -32,6 +31,7 @@ from turncoat.queue.files.download import Download
 from turncoat.queue.files.peers import Peers, Silent, Stuck
 from turncoat.queue.job import Job
 from turncoat.results.files import BUNDLE
+from turncoat.system.scratch import remove_tree
 
 PACKAGE_FILE = "submission.json"
 MANIFEST_FILE = f"{BUNDLE}/{manifest.FILE_NAME}"
@@ -179,7 +179,7 @@ class JobFiles:
         """Remove one of a run's folders, unless a scorer or a reader works there."""
         with self.lock_of(run := folder.name):
             if run not in self.scoring and (is_deleted or folder not in [*self._being_read]):
-                shutil.rmtree(folder, ignore_errors=True)
+                remove_tree(folder)
                 self._copied_at.pop(run, None)
                 if is_deleted:
                     self._bundles.pop(run, None)

@@ -9,7 +9,6 @@ If it comes back, the logs of each earlier stay end up in `logs/RUN/stay-N`.
 
 import itertools
 import math
-import shutil
 import threading
 import time
 from collections.abc import Callable
@@ -31,6 +30,7 @@ from turncoat.queue.policy.demand import SHORTEST_STEP_S
 from turncoat.queue.table import QueueTable
 from turncoat.results.files import BUNDLE
 from turncoat.system.files import sync
+from turncoat.system.scratch import remove_tree
 from turncoat.worker.adoptions import ADOPTED_FOLDER, mend_logs
 
 LEAVE_S = 5.0  # for a host to see the end of its run
@@ -128,7 +128,7 @@ class Hosts:
         for folder in filter(is_of_a_job, self._machine.folder.glob("logs/*")):
             job = self._table.jobs.get(_id_of(folder.name))
             if folder.stat().st_mtime < before and (job is None or (job.ended or math.inf) < before):
-                shutil.rmtree(folder, ignore_errors=True)
+                remove_tree(folder)
 
     def _tend(self, job: Job) -> None:
         run, placement = job.run, self._placement(job)
