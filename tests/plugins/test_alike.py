@@ -64,6 +64,13 @@ def test_a_variable_counts_however_it_is_read(tmp_path, monkeypatch, source):
     assert changed(tmp_path) == "the environment variable OWN_K"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check makes the calls of a defense")
+def test_so_does_one_whose_name_only_a_step_puts_together(tmp_path, monkeypatch):
+    finished(tmp_path, IN_A_STEP.format("os.getenv('own_k'.upper(), 1)"))
+    monkeypatch.setenv("OWN_K", "2")
+    assert changed(tmp_path)
+
+
 def changed(folder):
     spec, run = small_spec(folder, **TINY, defense={"file": "d.py"}), read_run(folder / "run")
     return Changes(run.spec, run.folder / "bundle", spec, folder).first()
