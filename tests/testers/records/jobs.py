@@ -209,6 +209,30 @@ def make_spec(rng, name, out, steps, wait=0.65, skip=()):
     return s
 
 
+def crowded(rng, s, out):
+    """Four attacks in one job, and each kind of plug-in in turn, so that six jobs have them all."""
+    turn = DEALT["jobs"] = DEALT["jobs"] + 1
+    for a in s["attack"]:
+        DEALT[a.get("name") or a["file"]] -= 1
+    s["workers"], s["attack"] = 16, []
+    s["exchange"] = {"late": "drop" if turn % 3 == 0 else "wait"}
+    s.pop("loss", None)
+    s["model"], s["data"] = {"hidden": [16]}, {"name": "arrays", "path": str(out / "data.npz"), "batch": 8}
+    if turn % 4 == 1:
+        s["model"] = {"file": "bn_model.py"}
+    elif turn % 4 == 2:
+        s["defense"] = dict(rng.choice([d for d in DEFENSES if "file" in d]))
+    elif turn % 4 == 3:
+        s["data"] = {"file": "spiral_data.py", "points": 2000}
+    pool = CRAFTED + OWN + PROTOCOL + LABELS[: 2 if turn % 4 == 3 else 4] + ABSENT * 4 * (turn % 3 == 0)
+    for _ in range(4):
+        a = dict(next_attack(rng, pool)) | {"count": 1}
+        if a.get("via") != "data":
+            a |= rng.choice([{}, {"from_step": rng.randrange(2, s["steps"] // 2)}, {"chance": 0.3}])
+        s["attack"].append(a | ({"strikers": [1, 1]} if "strikers" in a else {}))
+    return s
+
+
 def with_faults(rng, s):
     """Scripted faults, so that every job must get momentum back, and more of the features that a replay
     must follow."""

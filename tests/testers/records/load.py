@@ -13,6 +13,7 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -56,6 +57,15 @@ P.add_argument(
 )
 P.add_argument("--join", action="store_true", help="the last machine joins under load")
 P.add_argument("--edges", action="store_true", help="features that seldom meet, and extreme values")
+P.add_argument(
+    "--main", help="a spec: job 1 runs it throughout, and checks/promises records it in OUT/record"
+)
+P.add_argument("--think", type=float, default=0, help="the longest rest of a researcher between submissions")
+P.add_argument("--deck", action="store_true", help="deal each fault once before any comes again")
+P.add_argument(
+    "--aim", action="store_true", help="strike as a job is submitted, starts, ends or is cancelled"
+)
+P.add_argument("--crowded", action="store_true", help="four attacks in each job, and plug-ins in turn")
 A = P.parse_args()
 
 
@@ -105,6 +115,8 @@ def kept(status, path, body):
 
 def ask(who, k, method, path, body=None, timeout=6.0, **extra):
     t0 = time.time()
+    if method != "GET" and who not in ("admin", "eve"):
+        moment.set()
     s, b = C.ask(k, method, path, TOK.get(who), body, timeout)
     note(
         "ops.jsonl",
@@ -130,11 +142,13 @@ def insist(rng, who, method, path, body=None, timeout=6.0, limit=120, **extra):
         time.sleep(0.2)
 
 
-TOK, JOBS = {}, {}
+TOK, JOBS, moment = {}, {}, threading.Event()
 
 
 def make_spec(rng, name):
     s = kinds.make_spec(rng, name, OUT, [int(x) for x in A.steps.split(",")], A.wait, A.skip.split(","))
+    if A.crowded:
+        s = kinds.crowded(rng, s, OUT)
     if A.packed:
         s = kinds.packed(rng, s)
     if A.edges:
@@ -169,7 +183,7 @@ def fetch(who, job, k, kind):
 def researcher(who, seed):
     rng = random.Random(seed)
     for n in itertools.count():
-        if stop.is_set():
+        if stop.wait(random.uniform(0, A.think)):
             return
         if A.newcomers and who != "r0":
             time.sleep(rng.uniform(10, 30))
@@ -179,7 +193,7 @@ def researcher(who, seed):
                 continue
             TOK[who] = b["token"]
         key = f"{who}-{n}"
-        specs = [make_spec(rng, f"{key}.{i}") for i in range(rng.choice([1, 1, 1, 2]))]
+        specs = [make_spec(rng, f"{key}.{i}") for i in range(rng.choice([1, 1, 1, 1 if A.crowded else 2]))]
         body = {"format": 1, "specs": specs, "files": kinds.files_of(specs)}
         if rng.random() < 0.7:
             body["machines"] = min(N, rng.choice([1, 2, 3, 4, 4, 5, N]))
@@ -255,6 +269,8 @@ def researcher(who, seed):
                 if s == 404:
                     break
                 if s == 200:
+                    if b["steps"] and (not after or after + len(b["steps"]) > spec["steps"] - 12):
+                        moment.set()
                     after += len(b["steps"])
                     polls_paused = polls_paused + 1 if b["job"]["state"] == "paused" else 0
                     if polls_paused == 7:
@@ -313,7 +329,7 @@ def watcher(k):
                 f"/api/jobs/{list(JOBS)[-rng.randint(1, min(4, len(JOBS)))]}/report",
                 timeout=20,
             )
-        time.sleep(1)
+        time.sleep(2 if A.think else 1)
 
 
 def tokens():
@@ -381,6 +397,8 @@ def fault(rng, kind, lane):
             else []
         )
         k = rng.choice(sched) if sched and rng.random() < 0.4 else rng.choice(free)
+        if A.deck and kind in ("remove", "old"):  # or most would be skipped, or empty
+            k = rng.choice([m for m in free if (m in olds if kind == "old" else m >= K)] or [k])
         ms = {
             "pauseall": free,
             "cutall": free,
@@ -652,11 +670,21 @@ def fault(rng, kind, lane):
 
 def dealer(lane):
     rng = random.Random(A.seed * 100 + lane)
+    deck = A.faults.split(",")
+    cards = (card for _ in itertools.count() for card in rng.sample(deck, len(deck)))
     while not calm.wait(float(rng.choice(A.rest.split(",")))):
+        if A.aim:
+            moment.clear()
+            moment.wait(15)
+            time.sleep(rng.choice([0, 0, 0.1, 0.3, 0.6, 1.2]))
         try:
-            fault(rng, rng.choice(A.faults.split(",")), lane)
+            fault(rng, next(cards) if A.deck else rng.choice(deck), lane)
         except Exception:
             traceback.print_exc()
+        for k in range(N) if A.main else []:
+            if helpers[k].poll() is not None:
+                print("mirror", k, "exited", flush=True)
+                helpers[k] = checker("mirror", OUT / f"mirror{k}", "--folder", C.disk(k))
         for k, p in list(C.nodes.items()):
             if k not in busy and p.poll() is not None:
                 note("odd.jsonl", t=time.time(), text=f"node {k} exited by itself with {p.returncode}")
@@ -683,6 +711,19 @@ def spawn(f, *a):
     return t
 
 
+def checker(*words):
+    root = os.environ.get("REPO") or Path(__file__).resolve().parents[3]
+    return subprocess.Popen(["python", "-m", "checks.promises", *map(str, words), "--job=1"], cwd=root)
+
+
+if A.main:
+    JOBS["1"] = tomllib.loads(Path(A.main).read_text().replace("OUT", str(OUT)))
+    kinds.write_spec(JOBS["1"], OUT / "main.toml")
+    sent = {name: (kinds.PLUGINS / name).read_text() for name in kinds.files_of([JOBS["1"]])}
+    assert C.submit(JOBS["1"], sent, machines=N) == ["1"]
+    helpers = [checker("mirror", OUT / f"mirror{k}", "--folder", C.disk(k)) for k in range(N)]
+    helpers.append(checker("watch", OUT / "record", "--cluster", C.file, "--submit-every-s=120"))
+    C.until("1", lambda job: job["step"] > 0)
 rs = [spawn(researcher, who, A.seed * 1000 + i) for i, who in enumerate(names)]
 ws = [spawn(watcher, k) for k in range(N)] + [spawn(tokens), spawn(gauge)]
 time.sleep(10)
@@ -700,6 +741,19 @@ print(time.strftime("%T"), "calm", flush=True)
 calm_at = time.time()
 for t in rs:
     t.join(max(0, calm_at + A.calm - time.time()))
+if A.main:
+    time.sleep(max(0, calm_at + 20 - time.time()))
+    for p in helpers:
+        p.terminate()
+    for p in helpers:
+        p.wait()
+    for k in range(N):
+        shutil.copytree(OUT / f"mirror{k}/workers", OUT / f"record/workers/{k}")
+    C.cli("fetch", 1, "--out", OUT / "run")
+    shutil.copy(OUT / "run/metrics.jsonl", OUT / "record")
+    checker("recall", OUT / "record", "--cluster", C.file).wait()
+    insist(random.Random(2), "admin", "POST", "/api/jobs/1/cancel")
+    time.sleep(3)
 DONE.set()
 rng = random.Random(1)
 jobs = insist(rng, "eve", "GET", "/api/jobs", limit=20)[1]

@@ -21,6 +21,8 @@ OPS, FAULTS, FETCHES, CPU = (lines(OUT / f"{n}.jsonl") for n in ("ops", "faults"
 F = json.loads((OUT / "final.json").read_text())
 SPECS, N, K = F["specs"], F["machines"], F["keepers"]
 FINAL = {j["id"]: j for j in F["jobs"].get("jobs", [])}
+PROBE = {"workers": 4, "attack": [], "audit": {"expel": True}, "exchange": {"late": "drop"}}
+SPECS |= {job: PROBE for job, view in FINAL.items() if view["name"].startswith("probe-")}
 OVER = ("finished", "failed", "diverged", "cancelled")
 OK = sorted((o for o in OPS if o["status"] == 200), key=lambda o: o["t0"])
 RUNS = {
