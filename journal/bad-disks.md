@@ -27,7 +27,7 @@ The longest gap between commits, for 16 workers on four machines with a quarter 
 | ... with a write of 1.5 s losing the workers at once | 1.7 to 2.6 s in five tries: each keeper, the scheduler, the leader |
 
 We expected stepping out to be enough. But its 4 s come on top of the 5 s for which an absent machine keeps its workers. A leader that takes
-them off first gets their parents from the living host. A job on two machines compares nothing, so there a hung disk can still cost 4 s more than a kill.
+them off first gets their parents from the living host. Jobs on two machines [got that later](bugs/hung-disk-of-a-pair.md).
 
 ## Whose error it is
 

@@ -109,7 +109,8 @@ machine's share: 4.0 s at 150 Mbit/s above, while its keeper was catching up ove
 
 The simulator now checks the bound on every seed. Seed 1706 caught the first version, which forgot a host that returns
 exactly at the next mark. One case remains: attackers are shown a returning machine's inputs, and it fails again before
-that step commits. The answer is right, and the replay starts a mark earlier.
+that step commits. The answer is right, and the replay starts a mark earlier. That case has since gone: each attempt crafts anew, from
+[just the inputs that it seals](preview-and-seal.md), and the simulator checks that on every seed.
 
 ## Disk and time for 20,000 headline steps
 

@@ -11,6 +11,7 @@ from tests.simulation.workers import Liar
 from tests.simulation.world import World, simulate
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.timing import Timing
+from turncoat.queue.machine.fitness import HUNG_S
 from turncoat.spec.schema import AuditSpec, Spec
 
 MACHINES, WORKERS, FAULT_STEP = 6, 24, 20
@@ -70,6 +71,25 @@ def test_a_slow_machine_loses_its_stripes_then_its_workers_and_gets_them_back_on
 def test_a_long_healthy_past_does_not_count_as_probation():
     run = Watched(26, [Fault("crowd", 200, "Seal", 0, 4.0, PLAIN)])
     assert run.struck[0][0] > Timing.probation_s and run.named[-1] == [(PLAIN, "processor", "workers")]
+
+
+@pytest.mark.parametrize("hung", [[0], [1], [0, 1]], ids=str)
+def test_of_two_machines_one_whose_disk_hangs_loses_its_workers_before_its_node_sets_it_aside(hung):
+    setting = Setting(
+        Spec(workers=8, steps=10_000, audit=AuditSpec(peers=2, spot=1)), 8, [1] * 5, [2, 3, 4], [0, 1]
+    )
+    world = World(Scenario(0, setting, Timing(), {}, [], Timing.tick_s, 0.04, 0.001, 0.003))
+    while world.ledger.lead.step < FAULT_STEP:
+        world.clock.run_for(0.1)
+    for tenth in range(1, 10 * int(HUNG_S)):
+        for machine in hung:
+            world.disk_slowness[machine] = tenth / 10 / world.scenario.disk_s
+        world.clock.run_for(0.1)
+    assert set(world.nodes[0].agent.host._placement) == ({0, 1}.difference(hung) or {0, 1})
+    for machine in hung:
+        world.disk_slowness[machine] = 1
+    world.clock.run_for(2 * Timing.probation_s)
+    assert set(world.nodes[0].agent.host.begin.placement) == {0, 1} and world.records[-1].left_out == []
 
 
 def test_a_slow_disk_that_no_step_waits_for_is_only_named():

@@ -78,6 +78,7 @@ class Relief:
         # A large model's own work holds a host up for longer, and each change costs a longer step.
         self._slow_s, self._hopeless_s = timing.slow_s * timing.scale, timing.hopeless_s * timing.scale
         self._charts = {machine: _Chart(now) for machine in working_machines(setting)}
+        self._is_pair = len(self._charts) == 2  # of which only a hung disk is surely its own machine's
         for slow in known:
             if slow.machine in self._charts:
                 self._charts[slow.machine] = _Chart(now, slow=slow, score_s=self._slow_s, times=1)
@@ -141,6 +142,8 @@ class Relief:
             is_lossy = bool(self._losses.judge(machine, chart.is_named_for_link))
             self._trials.on_vitals(machine, vitals, others, wait_s, now, is_lossy)
             sign = self._sign(machine, vitals, usual, step_s)
+        elif self._is_pair and vitals.sync_s > HUNG_SYNC_S * self._timing.scale:
+            sign = self._disk_sign(machine, vitals, step_s, is_late=False)
         chart.is_ailing = sign.holds_up if sign else not before and self._trials.is_in_doubt(machine)
         if sign:
             self._on_sign(machine, chart, sign, vitals.over_s)
@@ -201,6 +204,9 @@ class Relief:
             return Sign(
                 "processor", f"its cores are {vitals.busy:.0%} busy, and the others' {usual.busy:.0%}"
             )
+        return self._disk_sign(machine, vitals, step_s, is_late)
+
+    def _disk_sign(self, machine: int, vitals: Vitals, step_s: float, is_late: bool) -> Sign | None:
         if vitals.sync_s > max(LEAST_SYNC_S, SYNC_SHARE * step_s):
             usual_s = self._usual_sync_s(machine)
             if vitals.sync_s > SYNC_FACTOR * usual_s:
@@ -221,7 +227,8 @@ class Relief:
         timing, before = self._timing, chart.slow
         chart.score_s = min(chart.score_s + min(over_s, 2 * timing.vitals_s), self._hopeless_s)
         chart.well_s = max(0.0, chart.well_s - SETBACK * over_s)
-        if chart.score_s < self._slow_s or not (before or 2 * (len(self.slow) + 1) < len(self._charts)):
+        is_minority = 2 * (len(self.slow) + 1) < len(self._charts) + (self._is_pair and sign.part == "disk")
+        if chart.score_s < self._slow_s or not (before or is_minority):
             return
         taken: Taken = before.taken if before else "nothing"
         if sign.is_hung:
