@@ -16,6 +16,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [short-sums](short-sums.md) | Where do the bytes between machines go, and how few can they be? |
 | [probes](probes.md) | What must a machine reproduce before it computes for a run? |
 | [repeaters](repeaters.md) | How is an input caught that depends on its process? |
+| [stalls-that-remain](stalls-that-remain.md) | Which stalls and gaps were left, and why? |
 | [step-speed](step-speed.md) | Where does a step's time go? |
 | [step-order](step-order.md) | In which order should a step's work get the cores, and how can that be measured? |
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |
