@@ -157,6 +157,14 @@ def test_a_node_that_was_paused_within_a_read_takes_no_old_commit_for_a_new_one(
     assert pace_now(job, Pace(5, "running"), table.heads[job.id], clock.now).state == "stalled"
 
 
+@pytest.mark.parametrize("steps_s", [[0.1] * 60 + [2.8] * 5, [0.9] * 20 + [1.4, 3.0], [0.5] * 20 + [4.5] * 9])
+def test_a_few_slow_steps_do_not_hide_a_stall(steps_s):
+    head, now = Sighting(0, 0.0, False), 0.0
+    for step, took_s in enumerate(steps_s, start=1):
+        head = head.after(step, now := now + took_s)
+    assert head.is_stalled(JOB, now + 3.1) and not head.is_stalled(JOB, now + 2.9)
+
+
 def test_one_stall_does_not_hide_the_next():
     head = Sighting(0, 0.0, False)
     for step, time_s in enumerate([1.0, 61.0, 61.1, 121.0], start=1):

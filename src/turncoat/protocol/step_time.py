@@ -20,6 +20,11 @@ class StepTime(NamedTuple):
     def is_known(self) -> bool:
         return self.steps >= 2  # the first may have waited for anything
 
+    @property
+    def typical_s(self) -> float:
+        """The usual time, unless only a few of the recent steps took that long."""
+        return min(self.usual_s, median_high(self.recent_s or [0.0]))
+
     def after(self, took_s: float, plausible_s: float) -> "StepTime":
         """Up to `plausible_s` is believed at once, and so is a time that no step has beaten."""
         shortest_s = min(took_s, self.shortest_s)

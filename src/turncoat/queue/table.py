@@ -102,7 +102,7 @@ class Sighting(Struct, frozen=True):
 
     def is_stalled(self, job: Job, now: float) -> bool:
         expected_s = job.step_s if self.step_time.is_known else ESTIMATE_ERROR * job.step_s
-        return now - self.since > max(STALL_S, STALL_STEPS * max(expected_s, self.step_time.usual_s))
+        return now - self.since > max(STALL_S, STALL_STEPS * max(expected_s, self.step_time.typical_s))
 
     def after(self, step: int, last_read_at: float) -> "Sighting":
         """A node that could not read for a while must not take an old commit for a new one."""

@@ -287,7 +287,7 @@ class Follower:
         ]
         gap_s, step, began = max(gaps, default=(0.0, 0, 0.0))
         text = f"{BLIND} ({self._heard.error or 'no keeper answers'})"
-        is_stall = gap_s > max(SILENCE_S, STALL_STEPS * self._heard.step_time.usual_s)
+        is_stall = gap_s > max(SILENCE_S, STALL_STEPS * self._heard.step_time.typical_s)
         with self._writing:
             if is_stall and self._logged.state == "running" and not self._closed.is_set():
                 self._log_state(
