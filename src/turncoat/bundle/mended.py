@@ -23,6 +23,17 @@ from turncoat.training.precedent import READING_FILE
 from turncoat.training.stored import MIN_NATIVE_WEIGHTS, map_array, read_description
 
 OF_GRADIENT = ("model", "loss", "worker")
+DRAWING = (
+    "rand",
+    "normal",
+    "uniform",
+    "bernoulli",
+    "multinomial",
+    "ropout",
+    "distributions",
+    "Linear",
+    "Conv",
+)
 
 
 def mended_in(manifest: Manifest, bundle: Path, among: Collection[str]) -> list[str]:
@@ -64,6 +75,12 @@ def _needs_exact_state(part: str, manifest: Manifest, bundle: Path) -> bool:
     return not all(is_plain(unpack_state(memory.get(where, b""))) for where in tables)
 
 
+def _may_draw(parts: Collection[str], least: int, manifest: Manifest, bundle: Path) -> bool:
+    """Whether at least so many of these parts' plug-ins may."""
+    code = Code(manifest.spec, bundle)
+    return sum(code.may_mention(where, *DRAWING) for where in code.tables(*parts)) >= least
+
+
 def _has_other_black(_: Manifest, bundle: Path) -> bool:
     """Than what a stored 0 becomes."""
     scale = msgspec.json.decode((bundle / READING_FILE).read_bytes(), type=Reading).scale
@@ -83,5 +100,6 @@ SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "median_statistics": lambda manifest, _: bool(manifest.statistics),
     "loose_statistics": _writes_own_inputs,
     "loose_defense_state": partial(_needs_exact_state, "defense"),
+    "alike_stages": partial(_may_draw, ["defense"], 2),
     "loose_attack_state": partial(_needs_exact_state, "attack"),
 }

@@ -171,7 +171,7 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
     if table.file is None:
         rule = build(choose(RULES, table.name, "defense.name"), settings, "defense")
     else:
-        rule = Plugin(hook=Hook.load(folder / table.file, settings, "defense"))
+        rule = Plugin(hook=Hook.load(folder / table.file, settings, "defense", _plugins_among(stages)))
     uses_root = any(each.uses_root for each in _traits(rule, stages))
     if root and not uses_root:
         raise SpecError("defense.root_size", "is only for a defense that uses a root set, such as fltrust.")
@@ -230,6 +230,10 @@ def _scope(rule: Rule, stages: tuple[Stage, ...], asked: Scope | None) -> Scope:
     return asked or ("whole" if prefers_whole else "slice")
 
 
+def _plugins_among(stages: list[Stage] | tuple[Stage, ...]) -> int:
+    return sum(isinstance(stage, PluginStage) for stage in stages)
+
+
 def _make_stages(before: Any, folder: Path) -> tuple[Stage, ...]:
     tables = stages_by_key(before)
     if len(tables) > MAX_STAGES:
@@ -240,7 +244,8 @@ def _make_stages(before: Any, folder: Path) -> tuple[Stage, ...]:
             case str(name), None:
                 stages.append(build(choose(STAGES, name.lower(), where), settings, where))
             case None, str(file):
-                stages.append(PluginStage(hook=Hook.load(folder / file, settings, where, is_stage=True)))
+                hook = Hook.load(folder / file, settings, where, _plugins_among(stages), is_stage=True)
+                stages.append(PluginStage(hook=hook))
             case _:
                 raise SpecError(
                     where,

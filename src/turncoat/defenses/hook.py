@@ -8,7 +8,7 @@ between machines.
 
 import inspect
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -48,9 +48,12 @@ class Hook:
     named: frozenset[str]  # what it gets by name
     per_coordinate: bool
     is_stage: bool
+    follows: int  # so many other plug-ins of its defense
 
     @classmethod
-    def load(cls, path: Path, settings: dict[str, Any], where: str, is_stage: bool = False) -> "Hook":
+    def load(
+        cls, path: Path, settings: dict[str, Any], where: str, follows: int, is_stage: bool = False
+    ) -> "Hook":
         name = "stage" if is_stage else "defend"
         own = _function(path, name)
         if not (parameters := own.signature.parameters):
@@ -70,7 +73,7 @@ class Hook:
         _check_settings([one for one in others if one.name not in named], settings, path, where)
         per_coordinate = own.is_set("PER_COORDINATE")
         columns = _function(path, "columns") if "sample" in {first, *named} and not per_coordinate else None
-        hook = cls(where, path, own, columns, settings, first, named, per_coordinate, is_stage)
+        hook = cls(where, path, own, columns, settings, first, named, per_coordinate, is_stage, follows)
         if per_coordinate and (first != ROWS or hook.whole_only):
             raise PluginError(f"{path} sets PER_COORDINATE, but asks for more than its own coordinates.")
         return hook
@@ -131,6 +134,8 @@ class Hook:
         self, pieces: LocalPieces, start: Floats, f: int, scope: Scope, context: Context
     ) -> tuple[Array, Memory]:
         """The slices here of its values, (S, ..., width), or its (S or 1, m) numbers. And its new section."""
+        if self.follows and "alike_stages" not in context.flaws:
+            context = replace(context, seed=derive(context.seed, "follows", self.follows))
         known = {"f": f, "step": context.step, "workers": pieces.workers}
         if scope == "whole" and not self.per_coordinate:
             return self._on_whole(pieces, start, known, context)

@@ -20,6 +20,7 @@ from turncoat.lab.attacks.solo import Rush
 from turncoat.lab.attacks.view import may_ask
 from turncoat.lab.plugin.guard import Guard
 from turncoat.lab.plugin.hooks import Traits
+from turncoat.lab.plugin.triggers import check_trigger
 from turncoat.protocol.draw import shuffled, without_secrets
 from turncoat.protocol.statements import Kind
 from turncoat.spec import SpecError
@@ -308,14 +309,17 @@ class Roster:
     def _poison(self, passed: Counter[str], worker: int, x: Any, y: Any, classes: int) -> Batch | None:
         """A backdoor's portion is of all its table's shards, so it counts the examples that it has passed."""
         poisoners = [c for c in self.coalitions if worker in c.members and c.poisons]
+        clean = x, y
         for coalition in poisoners:
-            if isinstance(coalition.attack, Backdoor):
-                guard = coalition.guard  # whose `poison` may need to know the place
+            guard = coalition.guard
+            if isinstance(coalition.attack, Backdoor):  # whose `poison` may need to know the place
                 poison_from = partial(guard.method, "poison_from") if guard else coalition.attack.poison_from
                 x, y = poison_from(passed[coalition.name], self.spec.flaws, x, y, classes)
                 passed[coalition.name] += len(y)
             else:
                 x, y = coalition.attack.poison(x, y, classes)
+            if guard and "with_trigger" in guard.traits.own and worker == max(coalition.members):
+                check_trigger(guard, *clean)
         return (x, y) if poisoners else None
 
     def _members(

@@ -427,6 +427,14 @@ FLAWS = (
     ),
     Flaw("disk_order", "data", lambda spec: bool(spec.data.file), ""),
     Flaw("asked_tf32", "model", lambda spec: spec.compute.device != "cpu", ""),
+    Flaw(
+        "alike_stages",
+        "defense",
+        lambda spec: bool(spec.defense.file) + str(spec.defense.settings.get("before")).count("'file'") > 1,
+        "plug-ins of one defense that draw at random get the same numbers",
+    ),
+    Flaw("empty_trigger", "attack", lambda spec: any(table.file for table in spec.attack), ""),
+    Flaw("shared_by_metrics", "attack", lambda spec: any(table.file for table in spec.metric), ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -209,6 +209,12 @@ def check_path(field: str, path: Any) -> None:
             raise SpecError(field, f"accepts a path of at most {limits}, and no NUL.")
 
 
+def _check_file(field: str, file: Any, base: Path) -> None:
+    check_path(field, file)
+    if isinstance(file, str) and not (base / file).is_file():
+        raise SpecError(field, f"{base / file} is not a file.")
+
+
 def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
     if not isinstance(table, dict):
         raise SpecError(
@@ -222,12 +228,15 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
     if len(common) + len(settings) < len(table):
         raise SpecError(where, "has one key twice, in different letter case.")
     file = common.get("file")
-    check_path(dotted(where, "file"), file)
+    _check_file(dotted(where, "file"), file, base)
+    if where == "defense":
+        before = settings.get("before")
+        for index, stage in enumerate(before if isinstance(before, list) else [before]):
+            if isinstance(stage, dict):
+                _check_file(f"{where}.before.{index}.file", stage.get("file"), base)
     if where == "data":
         check_path("data.path", settings.get("path"))
     if isinstance(file, str):
-        if not (base / file).is_file():
-            raise SpecError(dotted(where, "file"), f"{base / file} is not a file.")
         check_defaults(cls, common, where, base / file, base)
         common.setdefault("name", Path(file).stem)
         if cls is OptimizerSpec and common.get("momentum") == 0:  # which the plug-in is given, unlike none

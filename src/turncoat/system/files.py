@@ -80,7 +80,13 @@ def remove_folder(folder: Path) -> None:
 
 
 def write_atomically(
-    path: Path, data: bytes | memoryview, *, durable: bool = True, mode: int = 0o666, cached: bool = True
+    path: Path,
+    data: bytes | memoryview,
+    *,
+    durable: bool = True,
+    mode: int = 0o666,
+    cached: bool = True,
+    owner: tuple[int, int] | None = None,
 ) -> None:
     """Replace `path`, so that a reader sees the old bytes or the new.
 
@@ -89,6 +95,8 @@ def write_atomically(
     partial = path.with_name(f".{path.name}.{threading.get_native_id()}{PARTIAL_SUFFIX}")
     try:
         with os.fdopen(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
+            if owner:
+                os.fchown(file.fileno(), *owner)
             if cached:
                 file.write(data)
             else:

@@ -7,6 +7,8 @@ one figure or several. Which ones is settled before the run, by a trial on rando
 import math
 import re
 from collections.abc import Callable, Collection, Mapping
+from copy import deepcopy
+from functools import partial
 from numbers import Real
 from pathlib import Path
 from typing import Any
@@ -20,7 +22,7 @@ from torch.nn import functional
 
 from turncoat.spec.errors import PluginError, SpecError, choose
 from turncoat.spec.frozen.boundary import source_of
-from turncoat.spec.plugins import running
+from turncoat.spec.plugins import module_of, running
 from turncoat.spec.schema import COLUMN_NAME, Column, MetricSpec, Spec, Table
 from turncoat.spec.seeds import derive
 from turncoat.spec.settings import build
@@ -31,6 +33,8 @@ from turncoat.training.network import Network
 from turncoat.training.plugins import bind_plugin
 from turncoat.training.randomness import seeded
 from turncoat.training.stored import IGNORED, Form, Handling
+from turncoat.training.stray_state import what_remembers
+from turncoat.training.traces import module_traces
 
 Figures = dict[str, float]
 
@@ -169,15 +173,35 @@ class Own(Tally):
             raise SpecError(metric.where, f"would get over {MAX_JOINED_LOGITS:,} logits at once. {advice}")
         with seeded(SEED):
             outputs = torch.randn(len(y), metric.form.classes, dtype=torch.float32)
+        kept = what_remembers(
+            lambda: self._call_here(*Tally.of_batch(self, outputs, y)),
+            [partial(self._call_on_another, outputs, y, factor) for factor in (0.5, -2.0)],
+            partial(module_traces, metric.module),
+        )
         first, second = (self._call(*Tally.of_batch(self, outputs, y)) for _ in range(2))
-        if repr(first) != repr(second):
+        if kept or repr(first) != repr(second):
+            why = f" It keeps state in {kept}, and each evaluation has a new process." * bool(kept)
             raise SpecError(
-                f"{metric.where}.file", "metric() does not repeat itself, so `verify` would fail."
+                f"{metric.where}.file", f"metric() does not repeat itself, so `verify` would fail.{why}"
             )
         better = metric.keys.higher_is_better
         return [self.column(name, higher_is_better=better, code=metric.code, labels=labels) for name in first]
 
+    def _call_on_another(self, outputs: Tensor, y: Tensor, factor: float) -> None:
+        """As in another step."""
+        other = Own(self.metric, deepcopy(self.model))
+        for parameter in other.model.parameters() if other.model else ():
+            if parameter.requires_grad:
+                parameter.data = parameter.data * factor
+        other._call_here(*Tally.of_batch(self, outputs * factor, y))
+
     def _call(self, outputs: Tensor, y: Tensor) -> Figures:
+        """What it does to the model reaches neither the scores nor another metric."""
+        call = partial(self._call_here, outputs, y)
+        is_apart = self.metric.wants_model and "shared_by_metrics" not in self.metric.flaws
+        return in_fork(call, Figures) if is_apart else call()
+
+    def _call_here(self, outputs: Tensor, y: Tensor) -> Figures:
         metric = self.metric
         if not (outputs if metric.form.regression else outputs.amax(1)).isfinite().all():
             return {}
@@ -222,6 +246,7 @@ class Metric:
         )
         with seeded(SEED), with_floats(read_floats()):
             self.function = bind_plugin(base / spec.file, "metric", where, settings, 2, model=None)
+        self.module = module_of(base / spec.file)
         self.wants_model = self.function.keywords.get("model", "") is None
         told = msgspec.json.encode(spec.settings, order="sorted")
         self.code = derive(source_of(base / spec.file).text, told)[:4].hex()

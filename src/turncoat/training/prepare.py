@@ -79,6 +79,7 @@ from turncoat.training.stored import (
     write_array,
     write_description,
 )
+from turncoat.training.stray_state import refuse_remembering_step, what_network_remembers
 from turncoat.training.task import WAVERS, Task
 from turncoat.training.unchanged import are_stored, values_of
 from turncoat.training.vetting import (
@@ -124,6 +125,7 @@ def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTa
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
+            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes), None)
         size = len(model)
     else:
         saved = _weighed(
@@ -432,9 +434,18 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
     with seeded(derive(spec.seed, "trial")):
         if examples.form.vocabulary > examples.form.classes:
             in_fork(partial(vet_vocabulary, network, x, examples.form.vocabulary), None)  # leaves no trace
+        kept = spec.has_own_gradient and what_network_remembers(
+            network, (x, y), _trial_batch(spec, examples, len(x))
+        )
         vet_forward(network, x, expected)
         vet_views(network, x)
         vet_loss(network, x, y.clone())
+        if kept:
+            raise SpecError(
+                "model" if spec.model.file else "loss.file",
+                f"does not repeat itself: it keeps state in {kept} from one pass to the next, "
+                "but is scored in another process than it trains in. Make that state beforehand.",
+            )
         if spec.has_own_gradient and "stray_tensors" not in spec.flaws:
             vet_left_memory(network, x, y)
         if spec.has_own_gradient and "untrained_parameters" not in spec.flaws:
@@ -443,8 +454,8 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
             refuse_own_ignoring(network, examples, int((y != IGNORED).sum()))
 
 
-def _trial_batch(spec: Spec, examples: Examples) -> tuple[Tensor, Tensor]:
-    rows = [row % len(examples.train_x) for row in range(spec.data.batch)]
+def _trial_batch(spec: Spec, examples: Examples, first: int = 0) -> tuple[Tensor, Tensor]:
+    rows = [(first + row) % len(examples.train_x) for row in range(spec.data.batch)]
     return _seen(examples, examples.train_x[rows], examples.train_y[rows])
 
 

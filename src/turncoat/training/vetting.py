@@ -130,7 +130,7 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
     module, statistics = network.module, network.statistics.values()
     before = {name: _fingerprint(tensor) for name, tensor in _tensors(module)}
     with plugin_errors():  # under no mode, which would turn PyTorch's fused attention off
-        untrained, attributes = {_evaluated(network, x) for _ in range(2)}, _attributes(module)
+        untrained, attributes = {_evaluated(network, x) for _ in range(2)}, loose_attributes(module)
     with plugin_errors(), DataAliases() as aliases:
         outputs = [network.logits(x.clone())]
         with network.evaluating():
@@ -152,7 +152,7 @@ def vet_forward(network: Network, x: Tensor, logits_shape: tuple[int, ...]) -> N
     with plugin_errors():
         remembers = len(untrained) == 1 and _evaluated(network, x) not in untrained
     if remembers:
-        names = [f'"{name}"' for name, now in _attributes(module).items() if attributes.get(name) != now]
+        names = [f'"{name}"' for name, now in loose_attributes(module).items() if attributes.get(name) != now]
         raise SpecError(
             "model",
             f"keeps running statistics or other state in {', '.join(names[:3]) or 'its code'} as it trains, "
@@ -166,7 +166,7 @@ def _evaluated(network: Network, x: Tensor) -> bytes | None:
     return _fingerprint(logits)[1] if isinstance(logits, Tensor) else None
 
 
-def _attributes(module: nn.Module) -> dict[str, object]:
+def loose_attributes(module: nn.Module) -> dict[str, object]:
     """The numbers and tensors that layers hold without having registered them."""
     return {
         f"{path}.{name}".lstrip("."): (id(value), value._version) if isinstance(value, Tensor) else value

@@ -125,7 +125,8 @@ class Backdoor(Poisoning, kw_only=True):
             some, of = Fraction(str(self.portion)).as_integer_ratio()
             chosen = [row for row in range(len(y)) if (first + row) * some % of < some]
         x, y = x.clone(), y.clone()
-        x[chosen], y[chosen] = self.with_trigger(x[chosen], y[chosen])
+        if chosen or "empty_trigger" in flaws:
+            x[chosen], y[chosen] = self.with_trigger(x[chosen], y[chosen])
         return x, y
 
     def with_trigger(self, x: Any, y: Any) -> Batch:

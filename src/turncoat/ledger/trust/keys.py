@@ -3,6 +3,7 @@
 Every write is safe to interrupt: `write_keys` completes whatever it finds.
 """
 
+import os
 import secrets
 from collections.abc import Collection
 from contextlib import suppress
@@ -36,12 +37,25 @@ def read_secret(path: Path) -> bytes:
     return secret
 
 
+def _other_owner(folder: Path) -> tuple[int, int] | None:
+    """The nodes' user and group, if root works in their folder. They must still read what it writes."""
+    found = folder.stat()
+    return (found.st_uid, found.st_gid) if found.st_uid and not os.geteuid() else None
+
+
+def _write(path: Path, data: bytes, mode: int = 0o666) -> None:
+    write_atomically(path, data, mode=mode, owner=_other_owner(path.parent))
+
+
 def write_secret(path: Path, secret: bytes | None = None) -> bytes:
     """A new one, unless one is given."""
     secret = secret or secrets.token_bytes(SECRET_BYTES)
+    is_new = not path.parent.exists()
     make_folder(path.parent)
+    if is_new and path.parent.name == RETIRED_FOLDER and (owner := _other_owner(path.parent.parent)):
+        os.chown(path.parent, *owner, follow_symlinks=False)
     path.parent.chmod(0o700)
-    write_atomically(path, f"{secret.hex()}\n".encode(), mode=PRIVATE)
+    _write(path, f"{secret.hex()}\n".encode(), mode=PRIVATE)
     return secret
 
 
@@ -60,15 +74,15 @@ def write_keys(folder: Path, addresses: Collection[str]) -> bool:
     secret = read_secret(secret_file) if secret_file.exists() else write_secret(secret_file)
     folder.chmod(0o700)
     issued = certificates.for_machines(secret, addresses)
-    write_atomically(folder / KEY_NAME, issued.key, mode=PRIVATE)
-    write_atomically(folder / MACHINES_CA_NAME, issued.authority)
-    write_atomically(folder / CERT_NAME, issued.certificate)
+    _write(folder / KEY_NAME, issued.key, mode=PRIVATE)
+    _write(folder / MACHINES_CA_NAME, issued.authority)
+    _write(folder / CERT_NAME, issued.certificate)
     whole = https.exists() and (folder / BROWSERS_CA_NAME).exists()
     if whole and certificates.still_serves(https.read_bytes(), addresses):
         return False
     issued = certificates.for_browsers(addresses)
-    write_atomically(folder / BROWSERS_CA_NAME, issued.authority)
-    write_atomically(https, issued.certificate + issued.key, mode=PRIVATE)
+    _write(folder / BROWSERS_CA_NAME, issued.authority)
+    _write(https, issued.certificate + issued.key, mode=PRIVATE)
     return True
 
 
@@ -87,7 +101,7 @@ def retire_secret(folder: Path) -> None:
     secret = read_secret(folder / SECRET_NAME)
     last = max((int(path.name) for path in retired_files(folder) if path.name.isdecimal()), default=0)
     write_secret(folder / RETIRED_FOLDER / str(last + 1), secret)
-    write_atomically(folder / ROTATED_NAME, b"")
+    _write(folder / ROTATED_NAME, b"")
     (folder / HTTPS_NAME).unlink(missing_ok=True)
     (folder / SECRET_NAME).unlink()
 

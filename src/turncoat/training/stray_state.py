@@ -1,0 +1,87 @@
+"""Refuses a plug-in whose result depends on its earlier calls.
+
+Workers, referees, the scorer and `verify` have each made other calls before. So one call is made in two
+forks with different pasts. A cache passes, since it changes no result.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from torch import Tensor
+
+from turncoat.spec.errors import PluginError, SpecError
+from turncoat.spec.layout import Floats
+from turncoat.spec.plugins import module_of, plugin_errors
+from turncoat.spec.schema import WorkerSpec
+from turncoat.spec.seeds import derive, generator
+from turncoat.training.forked import in_fork
+from turncoat.training.network import Network
+from turncoat.training.own_step import TRIED_STEPS, OwnStep
+from turncoat.training.randomness import seeded
+from turncoat.training.traces import changed, module_traces
+from turncoat.training.vetting import loose_attributes
+
+SHOWN_NAMES = 3
+
+
+def what_remembers(
+    call: Callable[[], object], pasts: Sequence[Callable[[], object]], traces: Callable[[], dict[str, object]]
+) -> str:
+    """The names of what makes `call` differ after any of the `pasts`, or nothing.
+
+    A call that fails, or differs without any past, is left to the checks that name those causes.
+    """
+
+    def after(past: Callable[[], object] = lambda: None) -> tuple[str, list[str]]:
+        def tried() -> tuple[str, list[str]]:
+            before = traces()
+            with suppress(PluginError, SpecError), plugin_errors():
+                past()
+                return repr(call()), changed(before, traces())
+            return "", []
+
+        return in_fork(tried, tuple[str, list[str]])
+
+    alone = after()[0]
+    for result, names in map(after, pasts if alone else ()):
+        if result not in ("", alone) and after()[0] == alone:
+            return ", ".join(names[:SHOWN_NAMES]) or "its code"
+    return ""
+
+
+def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Sequence[Tensor]) -> str:
+    """For one that has made no pass yet. The scorer's first is on other examples, and has another seed."""
+    statistics = network.statistics.values()
+
+    def score() -> float:
+        network.statistics.load(statistics)
+        with seeded(derive(0, "score")), network.evaluating():
+            return network.loss(*map(Tensor.clone, batch)).item()
+
+    def train() -> None:
+        with seeded(derive(0, "train")):
+            network.loss(*other)
+
+    return what_remembers(score, [train], partial(loose_attributes, network.module))
+
+
+def refuse_remembering_step(table: WorkerSpec, base: Path, model: Floats, sizes: Sequence[int]) -> None:
+    own, slots = OwnStep(table, base, sizes, b""), np.zeros((table.slots, len(model)), np.float32)
+
+    def send(step: int, worker: int) -> bytes:
+        gradient = generator(step, "trial", worker).normal(0, 0.01, len(model)).astype(np.float32)
+        kept = own.apply(gradient, model - gradient, step, worker, slots)
+        return derive(gradient.tobytes(), kept.tobytes())
+
+    def earlier() -> None:
+        for step in range(1, TRIED_STEPS):
+            send(step, 1), send(step, 0)
+
+    traces = partial(module_traces, module_of(base / str(table.file)))
+    if names := what_remembers(partial(send, TRIED_STEPS, 0), [earlier], traces):
+        raise SpecError(
+            "worker.file", f"send() keeps state in {names}, which no audit can follow. Keep that in `slots`."
+        )
