@@ -274,6 +274,7 @@ class Adversary(Lab):
         return View(
             *(self._spec, self.defense, step, coalition.seed, pieces, start, sorted(senders)),
             members=coalition.members,
+            resting=len(coalition.members.difference(senders, self._absent(step, before))),
             convicted=frozenset(before.convicted),
             section=before.context.memory.get(coalition.name, b""),
             context=before.context,

@@ -141,6 +141,14 @@ def _may_lack_z(spec: Spec, table: AttackSpec) -> bool:
     return str(z).lower() == "auto" and (spec.is_partial or is_few)
 
 
+def _may_rest(spec: Spec, table: AttackSpec) -> bool:
+    """Whether some of its members may send its vector while others do not."""
+    overlaps = any(each.ids or "same_as" in each.settings for each in spec.attack) and len(spec.attack) > 1
+    return bool(
+        table.file or overlaps or table.name == "sleeper" or "strikers" in table.settings or table.chance < 1
+    )
+
+
 def _has_several_searches(spec: Spec) -> bool:
     built_in = [table for table in spec.attack if not table.file]
     names = {t.name for t in built_in if t.name == "fang_krum" or "tuned" in str(t.settings).lower()}
@@ -435,6 +443,14 @@ FLAWS = (
     ),
     Flaw("empty_trigger", "attack", lambda spec: any(table.file for table in spec.attack), ""),
     Flaw("shared_by_metrics", "attack", lambda spec: any(table.file for table in spec.metric), ""),
+    Flaw(
+        "z_of_strikers",
+        "attack",
+        lambda spec: (
+            spec.is_partial and any(_may_lack_z(spec, t) and _may_rest(spec, t) for t in spec.attack)
+        ),
+        "an automatic z counts only those of the drawn attackers who strike",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -53,7 +53,8 @@ def standard_z(workers: int, attackers: int, flaws: Collection[str] = ()) -> flo
 
 def _auto_z(view: View) -> float:
     spec = view.spec
-    return standard_z(spec.drawn, len(view.senders) if spec.is_partial else view.coalition_size, spec.flaws)
+    drawn = len(view.senders) + view.resting * ("z_of_strikers" not in spec.flaws)
+    return standard_z(spec.drawn, drawn if spec.is_partial else view.coalition_size, spec.flaws)
 
 
 class Alie(CraftedAttack, kw_only=True):

@@ -115,6 +115,7 @@ class View:
     known_mean: Floats | None = None
     company: Pieces | None = None  # the inputs seen and those that other attackers send, if any are known
     unseen: Sequence[int] = ()  # attackers whose inputs are not known yet
+    resting: int = 0  # members who take part in the step, and are not among the senders
 
     @property
     def coalition_size(self) -> int:

@@ -1,0 +1,127 @@
+"""What one call of a plug-in draws, keeps or changes gives no other call a wrong number."""
+
+from statistics import NormalDist
+
+import numpy as np
+import pytest
+import torch
+
+from tests.lab.small_runs import simulated, small_spec, verdict
+from tests.plugins.files import write
+from turncoat import Run, SpecError, aggregate
+from turncoat.spec import PluginError
+
+MODEL = """
+class Lazy(nn.Linear):
+    shift = None
+    def forward(self, x):
+        if self.shift is None:
+            self.shift = {}
+        return super().forward(x - self.shift)
+def build(shape, classes): return Lazy(shape[0], classes)
+"""
+SEND = """
+KEPT = dict()
+def send(gradient, slots, worker, model): return gradient + (model - KEPT.setdefault(worker, {})) / 10
+"""
+METRIC = """
+KEPT = []
+def metric(outputs, labels, model):
+    KEPT.append({})
+    return {}
+"""
+TRIGGER = """
+from turncoat.lab.attacks.poison import Backdoor
+KEPT = {}
+class attack(Backdoor):
+    def with_trigger(self, x, y):
+        KEPT[:] = KEPT or [{}]
+        return x.view(len(x), -1) + KEPT[0], 0 * y
+"""
+SIZE = "sum(each.square().sum() for each in model.parameters())"
+
+
+def table_of(base, part, source):
+    table = {"file": write(base, f"own_{part}", source)} | (
+        {"count": 2, "via": "data"} if part == "attack" else {}
+    )
+    return {part: [table] if part in ("attack", "metric") else table}
+
+
+@pytest.mark.parametrize(
+    ("part", "source", "words"),
+    [
+        ("model", MODEL.format("torch.randn(40)"), "state in shift"),
+        ("model", MODEL.format("x.mean(0)"), "state in shift"),
+        ("worker", SEND.format("model.copy()"), "state in KEPT"),
+        ("metric", METRIC.format(SIZE, "KEPT[-1] - KEPT[0]"), "state in KEPT"),
+        ("metric", METRIC.format("outputs.std()", "min(KEPT)"), "state in KEPT"),
+        ("attack", TRIGGER.format("[]", "torch.randn(40)"), "state in KEPT"),
+        ("attack", TRIGGER.format("[torch.randn(40)]", ""), "not repeat itself"),
+    ],
+    ids=["drawn", "of_a_batch", "anchor", "drift", "best", "lazy_trigger", "random_trigger"],
+)
+def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, source, words):
+    with pytest.raises((SpecError, PluginError), match=words):
+        simulated(tmp_path, steps=1, **table_of(tmp_path, part, source))
+
+
+def test_each_may_keep_a_cache(tmp_path):
+    sources = {
+        "model": MODEL.format("torch.arange(40) / 40"),
+        "worker": SEND.format("np.zeros_like(model)"),
+        "metric": METRIC.format("2", f"KEPT[0] * {SIZE}"),
+        "attack": TRIGGER.format("[]", "torch.ones(40)"),
+    }
+    tables = {part: table_of(tmp_path, part, source)[part] for part, source in sources.items()}
+    run, summary = simulated(tmp_path, steps=2, **tables)
+    assert summary.state == "finished" and verdict(run)[0]
+
+
+def test_what_a_metric_does_to_the_model_reaches_no_other_score(tmp_path):
+    zeroing = "def metric(outputs, labels, model): return len([p.data.zero_() for p in model.parameters()])"
+    size = f"def metric(outputs, labels, model): return {SIZE}"
+    metrics = [
+        {"file": write(tmp_path, "zeroing", zeroing), "by_batch": True},
+        {"file": write(tmp_path, "size", size)},
+    ]
+    run, summary = simulated(tmp_path, steps=1, metric=metrics)
+    true = sum(each.square().sum().item() for each in Run(run).state_dict(1).values())
+    assert summary.metrics["size"] == pytest.approx(true, rel=1e-5)
+
+
+def test_a_trigger_gets_no_empty_batch(tmp_path):
+    attack = {"file": write(tmp_path, "mine", TRIGGER.format("[3.0]", "")), "count": 2, "portion": 0.05}
+    assert simulated(tmp_path, steps=4, attack=[attack], audit={"expel": False})[1].state == "finished"
+
+
+def test_the_plug_ins_of_one_defense_draw_numbers_of_their_own(tmp_path):
+    halved = "2 * rows * (np.random.rand(*rows.shape) < 0.5)"
+    (file := tmp_path / "halving.py").write_text(
+        f"import numpy as np\ndef stage(rows): return {halved}\ndef defend(rows): return stage(rows).mean(0)"
+    )
+    before = [{"file": str(file)}] * 2
+    assert aggregate(np.ones((5, 20_000)), file, before=before).mean() == pytest.approx(1, abs=0.05)
+
+
+@pytest.mark.parametrize("before", [{"file": "lacking.py"}, [{"file": "lacking.py"}]])
+def test_a_stages_missing_file_is_refused_by_its_key(tmp_path, before):
+    with pytest.raises(SpecError, match=r"defense\.before\.0\.file"):
+        small_spec(tmp_path, defense={"name": "mean", "before": before})
+
+
+@pytest.mark.parametrize("is_own", [False])
+def test_an_automatic_z_counts_the_drawn_attackers_who_rest(tmp_path, is_own):
+    source = "class attack(Alie):\n    def craft(self, view): return super().craft(view)"
+    file = write(tmp_path, "mine", source, "from turncoat.lab.attacks.shifts import Alie")
+    attack = ({"file": file} if is_own else {"name": "alie"}) | {"count": 8, "strikers": 2}
+    tables = {
+        "worker": {"participation": 0.95},
+        "exchange": {"encoding": "float32"},
+        "audit": {"expel": False},
+    }
+    folder, summary = simulated(tmp_path, workers=20, steps=1, attack=[attack], **tables)
+    inputs = (run := Run(folder)).inputs(1)
+    honest = torch.stack([each for worker, each in inputs.items() if worker not in summary.attackers])
+    z = (honest.mean(0) - inputs[run.metrics.struck[1][0]]).norm() / honest.std(0).norm()
+    assert z.item() == pytest.approx(NormalDist().inv_cdf(9 / len(honest)), abs=0.002)
