@@ -6,4 +6,4 @@
 - **Fix:** It counts in the choice of the scheduler, and a successor takes it over from the board. A job gets such a machine only if the cluster has too few others for its width.
 - **Rejected:** moving its other jobs at once. Each goes on without it, or loses it by the same rule if it leads there.
 - **Cost:** A machine that has healed stands idle for up to ten minutes, and each change of scheduler begins them anew.
-- **Test:** the last two of tests/service/test_scheduler.py, and the last of test_bookings.py.
+- **Test:** the last two of tests/service/test_scheduler.py, and test_bookings.py.

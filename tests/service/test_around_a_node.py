@@ -19,6 +19,9 @@ from tests.support import eventually
 root, mount = Path(sys.argv[1]), ctypes.CDLL(None).mount
 """
 HUNG_HOME = """
+from turncoat.ledger.quorum.member import find_etcd
+
+os.environ["PATH"] += f":{find_etcd().parent}"  # or it would be fetched into the new home
 (homes := root / "homes").mkdir(), (homes / "ann").mkdir(), (root / "home").symlink_to("homes/ann")
 for name in ("XDG_STATE_HOME", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "HF_HOME", "TORCH_HOME"):
     os.environ.pop(name, None)

@@ -61,3 +61,9 @@ def test_a_job_waits_for_a_busy_machine_rather_than_go_to_one_that_cannot_commit
     jobs = [running(Resources(24), (0, 1, 2)), queued(2, "ann", Resources(8))]
     (table := table_of(jobs)).board = Board(shunned=shunned)
     assert Outlook(CLUSTER, table, jobs, {}).plan().start == ({"2": (3,)} if starts else {})
+
+
+def test_an_idle_machine_that_is_short_of_disk_does_not_keep_a_newcomer_from_pausing_a_long_job():
+    jobs = [running(Resources(24), (0, 1, 2)), queued(2, "bob", Resources(8, host_disk_bytes=9 * GB))]
+    (table := table_of(jobs, m3={"disk_free_bytes": GB})).board = Board(usage={"ann": 1.0})
+    assert Outlook(CLUSTER, table, jobs, {"1": Pace(9, "running", worked_s=999)}).plan().pause == {"1": "2"}

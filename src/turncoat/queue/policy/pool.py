@@ -133,14 +133,16 @@ class MachinePool:
         if not (kept or wanted):
             return "GPUs" if task.need.gpus else "machines"
         others[wanted:] = [machine for machine in others[wanted:] if machine not in self._capacity.shunned]
+        lacking = "disk"  # unless a machine that has the disk lacks something that a pause would free
         while True:
             machines = self._seat(task, kept, others[:wanted])
             lacks = self._lacks(task.need, machines, limits)
             short = sum(self._is_short(task, machine) for machine in machines)
             if not (lacks or task.machines) and short > most_without_disk(len(machines)):
-                return "disk"
+                return lacking
             if not lacks:
                 return replace(task, machines=machines)
+            lacking = max((lacks[m] for m in lacks if not self._is_short(task, m)), default=lacking)
             others = [machine for machine in others if machine not in lacks]
             if len(others) < wanted or not lacks.keys().isdisjoint(kept):
                 return max(lacks.values())
