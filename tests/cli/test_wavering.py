@@ -142,13 +142,13 @@ def is_far_in_the_repeats(x):
 """ + wavering.SOURCE.format(when="is_far_in_the_repeats(x)")
 
 
-def test_steps_go_on_during_a_slow_models_repeats_and_only_the_last_waits_for_their_result(experiment):
+def test_no_conviction_commits_before_a_slow_models_repeats_since_a_restart_would_drop_them(experiment):
     experiment.add('[[attack]]\nname = "sign_flip"\nids = [1]\nfrom_step = 3\n')
     flags = "--set=steps=5", "--set=audit.spot=8", "--set=exchange.late=wait", "--machines=1"
     experiment.run(plug_in(experiment, "model", SLOW_AND_ODD_AT_LAST), *flags, code=1)
     summary = experiment.read("summary")
-    assert summary["steps"] in (3, 4) and "referees got different results" in summary["reason"]
-    assert summary["convicted"] == [] and [each["worker"] for each in summary["void_convictions"]] == [1]
+    assert summary["steps"] == 2 and "referees got different results" in summary["reason"]
+    assert summary["convicted"] == summary["void_convictions"] == []
 
 
 ONCE_ODD = """

@@ -139,24 +139,23 @@ def test_a_referee_that_waits_for_a_core_does_not_hang(monkeypatch):
     assert not bench.failures and bench.answer([TRUE]) == 1 and bench.heard == [TRUE]
 
 
-def test_a_slow_models_disputes_hold_no_step_for_long_and_all_their_repeats_are_still_made(monkeypatch):
-    bench, made = Bench(monkeypatch, **PLUGINS["audit"]), 0
-    for step in (1, 2):
-        live = bench.dispute("audit", step=step)
-        made += bench.answer([TRUE] * 20, each_s=0.1)
-        assert bench.heard == [TRUE] * step and len(bench.asked) == 1
-        live.withdrawn = True
-        bench.referees.forget(step)
+def test_only_repeats_beyond_the_least_number_trail_and_all_of_them_are_made(monkeypatch):
+    bench = Bench(monkeypatch, **PLUGINS["audit"])
+    live = bench.dispute("audit")
+    bench.answer([TRUE] * (FIRST.least - 1), each_s=0.004)
+    assert bench.heard == []
+    bench.answer([TRUE] * 10, each_s=0.004)
+    assert bench.heard == [TRUE] and len(bench.asked) == 1
+    live.withdrawn = True
     assert bench.referees.wind_up() and len(bench.asked) == 3
-    made += bench.answer(itertools.repeat(TRUE), each_s=0.1)
-    assert 0 <= made - FIRST.least - LATER.least < 3
-    assert not bench.referees.wind_up() and not bench.failures and len(bench.heard) == 2
+    bench.answer(itertools.repeat(TRUE), each_s=0.004)
+    assert bench.now >= FIRST.time_s and not bench.referees.wind_up() and not bench.failures
 
 
-def test_an_odd_result_in_the_last_trailing_repeat_fails_the_run(monkeypatch):
+def test_an_odd_result_in_a_trailing_repeat_fails_the_run(monkeypatch):
     bench = Bench(monkeypatch, **PLUGINS["audit"])
     bench.dispute("audit")
-    bench.answer([TRUE] * (FIRST.least - 1) + [ODD], each_s=0.1)
+    bench.answer([TRUE] * 2 * FIRST.least + [ODD], each_s=0.004)
     assert bench.heard == [TRUE] and "does not repeat itself" in bench.failures[0]
 
 
@@ -169,9 +168,10 @@ def test_no_repeats_trail_behind_the_last_step_or_a_slice(monkeypatch, kind, ste
     assert bench.answer(itertools.repeat(TRUE), each_s=0.1) < 10 and bench.heard == [TRUE]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slice's pieces do not outlast its seal")
-def test_a_slow_defenses_first_dispute_holds_no_step_for_ten_seconds(monkeypatch):
-    bench = Bench(monkeypatch, **PLUGINS["slice"])
-    bench.dispute("slice")
+@pytest.mark.parametrize("kind", PLUGINS)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeats that trail do not outlast a restart")
+def test_a_slow_plugins_first_dispute_holds_no_step_for_ten_seconds(monkeypatch, kind):
+    bench = Bench(monkeypatch, **PLUGINS[kind])
+    bench.dispute(kind)
     bench.answer([TRUE] * 100, each_s=0.1)
     assert bench.heard

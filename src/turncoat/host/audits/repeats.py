@@ -3,7 +3,8 @@
 If a plug-in is wrong in a share p of its calls, an honest worker's one odd result against two referees
 who agree looks exactly like a lie. K repeats miss such a plug-in with a probability of (1 − p)^K. All
 disputes of a step pay into one count, which outlasts a new seal. None is decided until it is paid, or has
-held the step for `HOLD_S`. The rest is then paid beside the next steps, and before the run's last commits.
+reached its least number and held the step for `HOLD_S`. The rest is paid beside the next steps, unless the
+host restarts. So the stated bound rests only on repeats that are made before the conviction.
 """
 
 from collections import deque
@@ -27,6 +28,7 @@ class Repeats:
         self._done, self._spent_s = 0, 0.0  # on the first of those
         self._step = 0  # of the latest dispute
         self._hold_s = 0.0  # that is left of its time
+        self._least = 0  # likewise
 
     @property
     def owed(self) -> bool:
@@ -34,12 +36,12 @@ class Repeats:
 
     @property
     def is_overdue(self) -> bool:
-        return self._hold_s <= 0
+        return self._hold_s <= 0 and self._least <= 0
 
     def on_dispute(self, step: int) -> None:
         if step != self._step:
             self._unpaid.append(quota := LATER if self._step else FIRST)
-            self._step, self._hold_s = step, min(HOLD_S, quota.time_s)
+            self._step, self._hold_s, self._least = step, min(HOLD_S, quota.time_s), quota.least
 
     def on_repeat(self, took_s: float) -> None:
         """`took_s` is the repeat's share of the time, when several run at once."""
@@ -48,6 +50,7 @@ class Repeats:
         self._done += 1
         self._spent_s += took_s
         self._hold_s -= took_s
+        self._least -= 1
         quota = self._unpaid[0]
         if self._done >= (quota.most if self._spent_s < quota.time_s else quota.least):
             self._unpaid.popleft()
