@@ -39,7 +39,7 @@ class LostMarks:
         self._new: set[int] = set()  # those among them whose host before may have owed a mark
         self._under_way: list[int] = []  # marks
         self._scale, self._ends_at = scale, 0.0
-        self._stood_in_for: set[int] = set()  # workers of machines that are away at the end
+        self._stood_in_for: set[int] = set()  # workers whose machine or parent is away at the end
 
     def place(self, workers: Collection[int]) -> None:
         self._here, self._new = set(workers), set(workers) - (self._here - self._new)
@@ -61,8 +61,9 @@ class LostMarks:
 
     def wind_up(self, standing: Standing, absent: Collection[int]) -> bool:
         """Whether the last step must wait. The `absent` workers have no host that could store theirs."""
-        self._new |= set(absent) - self._stood_in_for
-        self._stood_in_for.update(absent)
+        unserved = {*absent, *self._recovery.lacking(standing, self._here)}
+        self._new |= unserved - self._stood_in_for
+        self._stood_in_for |= unserved
         self._mend_new(standing, standing.step + 1)
         self._ends_at = self._ends_at or time.monotonic() + WIND_UP_S * self._scale
         return bool(self._under_way) and time.monotonic() < self._ends_at

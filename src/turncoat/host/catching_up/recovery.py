@@ -82,6 +82,11 @@ class Recovery:
             self._quick.awaited.update(workers)
         start_thread("recover", self._recover, standing, workers, then)
 
+    def lacking(self, standing: Standing, workers: Collection[int]) -> list[int]:
+        """Those whose parent is not here."""
+        parents = standing.parents
+        return [w for w in workers if parents[w] != NOTHING and self._inputs.find(w, parents[w]) is None]
+
     def on_committed(self, standing: Standing, begin: Begin) -> None:
         """Have the parents of a machine that stays away replayed, before it returns or its workers move."""
         self._latest, self._failed_at = standing, {}
