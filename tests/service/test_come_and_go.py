@@ -1,6 +1,7 @@
 """Machines join a running cluster and are removed from it, with faults in the middle."""
 
 import signal
+import socket
 import subprocess
 from contextlib import ExitStack, closing, suppress
 from types import SimpleNamespace
@@ -15,7 +16,14 @@ from tests.service.lasting import ENDLESS, Lasting, lasting_cluster
 from tests.service.test_scheduler import RUNNING, table_of
 from tests.support import eventually
 from turncoat import Run
-from turncoat.ledger.cluster import FIXED_PORTS, load_cluster, port_claim, reserve_ports, write_local_cluster
+from turncoat.ledger.cluster import (
+    FIXED_PORTS,
+    PORTS_PER_MACHINE,
+    load_cluster,
+    port_claim,
+    reserve_ports,
+    write_local_cluster,
+)
 from turncoat.queue.errors import Forbidden
 from turncoat.queue.job import Pace
 from turncoat.queue.machine.hosts import Hosts
@@ -36,8 +44,10 @@ def without_3(tmp_path):
     return cluster
 
 
-def changes_to(job, cluster, is_up, step=0):
+def changes_to(job, cluster, is_up, step=0, listed=()):
     table, paces = table_of([job]), {job.id: Pace(step, "running")}
+    for machine, count in enumerate(listed):
+        table.healths[machine] = replace(table.healths[0], listed=count)
     if not is_up:
         del table.healths[3]
     office = Scheduler(cluster, table, SimpleNamespace(index=0), None)
@@ -60,6 +70,19 @@ def changes_to(job, cluster, is_up, step=0):
 def test_a_job_leaves_a_removed_machine_unless_only_that_has_the_memory(without_3, placed, gib, is_up, moves):
     changes = changes_to(replace(RUNNING, machines=placed, need=Resources(1, gib << 30)), without_3, is_up)
     assert [(change["machines"], change["leaving"]) for change in changes] == moves
+
+
+@pytest.mark.parametrize(
+    ("joined", "listed", "is_up", "moves"),
+    [(True, 5, True, [(4,)]), (True, 4, True, []), (True, 4, False, [(0,)]), (False, 4, True, [(0,)])],
+)
+def test_a_job_on_a_removed_machine_that_works_waits_until_all_have_heard_of_a_joiner(
+    without_3, joined, listed, is_up, moves
+):
+    """A machine that was appended to some cluster files may never be known to all."""
+    without_3.machines.append(replace(without_3.machines[3], joined=joined))
+    changes = changes_to(replace(RUNNING, machines=(3,)), without_3, is_up, listed=[5, listed, 5, 5, 5])
+    assert [change["machines"] for change in changes] == moves
 
 
 @pytest.mark.parametrize("is_up", [True, False])
@@ -103,6 +126,22 @@ def test_a_cluster_of_up_starts_a_restored_machine_again(tmp_path):
 
 
 @pytest.mark.cluster
+def test_no_cluster_gets_a_removed_machines_ports_and_it_returns_once_another_program_frees_them(tmp_path):
+    with lasting_cluster(tmp_path, "--machines", "2") as lab, closing(Claims()) as claims:
+        machine, log = load_cluster(lab.out / "cluster.toml").machines[1], lab.out / "node1.log"
+        lab.admin.remove_machine(1)
+        eventually(lambda: "has been removed" in log.read_text())
+        assert not claims.take(map(port_claim, range(machine.port, machine.port + PORTS_PER_MACHINE)))
+        with socket.create_server((machine.address, machine.http_port)):
+            lab.admin.restore_machine(1)
+            eventually(lambda: str(machine.http_port) in log.read_text().rpartition("has been removed")[2])
+            [job] = lab.admin.submit(lab.spec)
+            lab.await_job(job, lambda job: job.state == "finished")
+        eventually(lambda: log.read_text().count("machine 1 serves") > 1)
+        eventually(lambda: [each.up for each in lab.admin.machines()] == [True, True])
+
+
+@pytest.mark.cluster
 def test_machines_come_and_go_under_a_job_that_keeps_its_bits(tmp_path):
     def flags(port, folder=None):
         return ["node", "--join", f"127.0.0.1:{port}", "--folder", tmp_path / f"disks/{folder or port}"]
@@ -129,10 +168,9 @@ def test_machines_come_and_go_under_a_job_that_keeps_its_bits(tmp_path):
         goes_on([3])
         joined = {port: join(port) for port in reserve_ports(2)}
         ports = eventually(lambda: len(found := up()) == 6 and found)
-        eventually(lambda: not any("gets no work" in each.problem for each in lab.admin.machines()))
-        # A removed machine's ports lie idle for over a minute, and another test's cluster must not get them.
+        # The ports of `--join` are the operator's to keep free, and other tests' clusters look for some.
         claims = nodes.enter_context(closing(Claims()))
-        eventually(lambda: claims.take(port_claim(port + FIXED_PORTS) for port in ports.values()))
+        eventually(lambda: claims.take(port_claim(port + FIXED_PORTS) for port in joined))
 
         assert "replace-keeper" in lab.on("machine", "remove", "1", code=2)
         assert "no machine 6" in lab.on("machine", "remove", "6", code=1)

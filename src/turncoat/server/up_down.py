@@ -20,10 +20,12 @@ import psutil
 from turncoat.client.connection import Connection
 from turncoat.ledger.cluster import (
     FILE_NAME,
+    FIXED_PORTS,
     Cluster,
     generate_keys,
     load_cluster,
     local_keepers,
+    port_claim,
     write_local_cluster,
 )
 from turncoat.ledger.errors import ClusterError, Unavailable
@@ -186,8 +188,10 @@ def supervise(folder: Path) -> None:
         stays_removed = partial(_stays_removed, cluster, index, stop)
         nodes[disk] = Supervised(command, folder / f"node{index}.log", exited=stays_removed)
         nodes[disk].start()
-    listed = None
+    listed, claims = None, Claims()
     while not all(node.done for node in nodes.values()):
+        # Nothing listens on a removed machine's ports. One claim keeps other clusters off all of them.
+        claims.take(port_claim(machine.port + FIXED_PORTS) for machine in cluster.machines)
         if stop.is_set():
             for node in nodes.values():
                 node.stop(NODE_GRACE_S)

@@ -255,14 +255,23 @@ class Scheduler:
         benched = [(key, s.machine) for key, pace in paces.items() for s in pace.slow if s.taken == "workers"]
         for_s = min(SILENT_S, now - self._watching_since)
         self._absences.note(now, dict.fromkeys(silent | unable, for_s), benched + self._blocked.lasting(now))
+        # All nodes hear of a joiner within seconds, and it may be meant to replace a removed machine.
+        known = min((health.listed for health in up.values()), default=0)
+        joiners = {
+            index for index, each in enumerate(self._cluster.machines) if each.joined and index >= known
+        }
         has_moved, earlier, self._stranded_since = False, self._stranded_since, {}
         for job in running:
             with self._failures.noted(job.id, "finding it a spare"):
                 task, pace = outlook.running[job.id], paces[job.id]
                 swap = self._absences.swap(task, pace, outlook.capacity.ailing)
                 removed = [machine for machine in task.machines if machine in outlook.capacity.removed]
+                is_sound = not (swap.lost or self._refusals(job)) and all(
+                    map(outlook.capacity.removed.get, removed)
+                )
+                can_wait = is_sound and not joiners.isdisjoint(up)
                 swap = Swap([*self._refusals(job), *removed, *swap.lost], {*swap.barred, *unable})
-                if machines := outlook.mend(job.id, swap):
+                if not can_wait and (machines := outlook.mend(job.id, swap)):
                     self._move(job, outlook, machines, pace.step)
                     has_moved = True
                 elif job.leaving and (
