@@ -61,3 +61,9 @@ def experiment(tmp_path):
     experiment = Experiment(folder / "spec.toml", folder / "out")
     yield experiment
     experiment.kill_launched()
+
+
+@pytest.fixture(params=[4, None], ids=["four hosts", "by default"])
+def any_hosts(request, experiment):
+    """Runs a fault test also on the one host that `run` has by default."""
+    experiment.machines = request.param

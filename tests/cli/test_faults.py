@@ -30,8 +30,10 @@ SCRIPTS = {
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("name", SCRIPTS)
-def test_each_fault_strikes_once_and_the_bits_stay_the_same(experiment, name):
+@pytest.mark.parametrize(("name", "machines"), [("workers", 4), *((name, None) for name in SCRIPTS)])
+def test_each_fault_strikes_once_and_the_bits_stay_the_same(experiment, name, machines):
+    """By default the workers' script has one host, and the others four."""
+    experiment.machines = machines
     flags = (*WAIT, "--set", "fault=[" + ", ".join(f"{{{table}}}" for table in SCRIPTS[name]) + "]")
     experiment.run(*flags)
 

@@ -193,19 +193,16 @@ def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_
         after = len(experiment.lines("steps"))
         eventually(lambda: any(line["inputs"] == 15 for line in experiment.lines("steps")[after + 5 :]))
 
-    def liar_is_between_copies():
-        """A copy of its very last input would leave nothing to replay."""
-        names = (path.name for path in experiment.out.glob(f"machines/*/runs/*/{FOLDER}/*"))
-        copied = max((int(found[1]) for name in names if (found := re.match(r"(\d+)_8_", name))), default=0)
-        return copied < len(experiment.lines("steps")) < (copied // COPY_PERIOD + 1) * COPY_PERIOD - 5
-
     def lose(machine):
+        """Returns the steps whose lies had a copy when the machine's workers moved."""
         (host := experiment.listed(role="host", machine=machine)[0]).suspend()
         eventually(lambda: len(experiment.listed(role="worker", worker=3 * machine)) == 2)
+        names = [path.name for path in experiment.out.glob(f"machines/*/runs/*/{FOLDER}/*")]
         await_everyone()
         host.kill()
         eventually(lambda: all(len(experiment.listed(role="worker", machine=m)) == 3 for m in range(5)))
         await_everyone()
+        return {int(found[1]) for name in names if (found := re.match(r"\d+_8_(\d+)_", name))}
 
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     experiment.add(ATTACKS + '[[attack]]\nname = "sign_flip"\nids = [8]\n')
@@ -214,13 +211,29 @@ def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_
     lose(3)
     assert re.search(r"replayed \d+ parents over \d+ steps after \S+ s\n", host_logs(experiment))
     assert "has fetched its workers' parents" in host_logs(experiment)
-    eventually(liar_is_between_copies)
-    lose(2)
+    before = len(experiment.lines("steps"))
+    copied = lose(2)
     launcher.terminate()
     launcher.wait()
 
-    assert "planned after" in host_logs(experiment) and "failed" not in host_logs(experiment)
+    missed = next(line["step"] for line in experiment.lines("metrics")[before:] if 8 in line["left_out"])
+    assert "planned after" in host_logs(experiment) or missed - 1 in copied  # which leaves nothing to replay
+    assert "failed" not in host_logs(experiment)
     assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)
+
+
+def test_a_liars_machine_is_lost_in_each_step_around_its_copy(experiment, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    experiment.add(ATTACKS + '[[attack]]\nname = "sign_flip"\nids = [8]\n')
+    steps = range(COPY_PERIOD - 2, 5 * COPY_PERIOD + 3, COPY_PERIOD + 1)
+    for step in steps:
+        experiment.add(f'[[fault]]\naction = "kill"\ntarget = "host"\nmachine = 2\nstep = {step}\n')
+    flags = *FLAGS, "--set=workers=15", f"--set=steps={steps[-1] + 5}", "--set=exchange.late=wait"
+    experiment.run(*flags, "--machines", 5)
+
+    assert [event["step"] for event in experiment.lines("events") if event["kind"] == "fault"] == [*steps]
+    assert "failed" not in host_logs(experiment)
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
 
 
 def test_an_attack_that_dies_of_a_shortcuts_made_up_state_is_replayed_in_full(experiment):

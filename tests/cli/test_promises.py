@@ -104,6 +104,7 @@ def test_verify_names_the_cause_when_a_model_that_does_not_repeat_itself_gave_ot
     assert "because the run failed: the model does not repeat itself" in printed
 
 
+@pytest.mark.usefixtures("any_hosts")
 def test_one_worker_too_few_stalls_the_run_until_it_is_back(experiment):
     experiment.add('[[attack]]\nname = "silent"\nids = [1, 4]\n')
     experiment.launch(ENDLESS)

@@ -56,6 +56,7 @@ def test_any_cluster_gives_the_bits_of_a_simulation(experiment, machines):
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL], ids=["ctrl-c", "killed"])
+@pytest.mark.usefixtures("any_hosts")
 def test_a_stopped_run_leaves_nothing_and_resumes_elsewhere_on_other_ports(experiment, number):
     experiment.add(GATE.format(step=8))
     launcher = experiment.launch(*WAIT)
@@ -78,6 +79,7 @@ def test_a_stopped_run_leaves_nothing_and_resumes_elsewhere_on_other_ports(exper
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*WAIT)
 
 
+@pytest.mark.usefixtures("any_hosts")
 def test_ctrl_c_pressed_again_and_again_leaves_nothing_and_loses_nothing(experiment, capfd):
     experiment.add(GATE.format(step=8))
     launcher = experiment.launch(*WAIT)
@@ -121,6 +123,7 @@ def test_a_live_run_lists_its_processes_restarts_them_and_refuses_company(experi
 
 
 @pytest.mark.quick
+@pytest.mark.usefixtures("any_hosts")
 def test_status_names_a_ledger_without_a_quorum_and_the_run_goes_on_by_itself(experiment):
     experiment.launch(*ENDLESS)
     experiment.await_step(2)

@@ -13,6 +13,22 @@ from tests.support import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.cluster
 
+FAILS_ON_MACHINE_3 = """
+import errno, psutil
+
+ON_MACHINE_3 = any("--machine=3" in each.cmdline() for each in psutil.Process().parents())
+
+def defend(rows, step):
+    if step > 3 and ON_MACHINE_3:
+        raise OSError(errno.EIO, "Input/output error")
+    return rows.mean(axis=0)
+"""
+READS_ITSELF = """
+def defend(rows):
+    with open(__file__) as source:
+        assert not source.read().endswith("#")
+    return rows.mean(axis=0)
+"""
 RAISES_ONCE = """
 import os
 
@@ -79,5 +95,28 @@ def test_an_error_that_one_machines_disk_causes_in_a_plugin_fails_no_run(
     )
     experiment.await_step(len(experiment.lines("steps")) + 20)
     assert not flag.exists()
+    launcher.terminate()
+    launcher.wait()
+
+
+def test_a_lasting_disk_error_in_a_plugin_on_one_machine_fails_no_run(experiment):
+    experiment.spec.with_name("own.py").write_text(FAILS_ON_MACHINE_3)
+    experiment.run("--set=defense={file='own.py'}", "--set=exchange.late=wait")
+    assert experiment.read("summary")["state"] == "finished"
+    assert any("Input/output" in event["text"] for event in experiment.lines("events") if "text" in event)
+
+
+def test_a_plugin_that_reads_itself_while_its_copy_rots_fails_no_run(experiment):
+    experiment.spec.with_name("own.py").write_text(READS_ITSELF)
+    launcher = experiment.launch("--set=defense={file='own.py'}", "--set=steps=20000")
+    experiment.await_step(2)
+    [copy] = experiment.out.glob("machines/3/runs/*/bundle/**/own.py")
+    copy.write_text(READS_ITSELF + "#")
+    experiment.await_step(len(experiment.lines("steps")) + 5)
+    experiment.listed(role="host", machine=3)[0].kill()  # only a new host's plug-ins read that copy
+    eventually(lambda: launcher.poll() is not None or copy.read_text() == READS_ITSELF)
+    mended_at = len(experiment.lines("steps"))
+    experiment.await_step(mended_at + 5)
+    eventually(lambda: any(line["inputs"] == 8 for line in experiment.lines("steps")[mended_at + 5 :]))
     launcher.terminate()
     launcher.wait()
