@@ -85,6 +85,7 @@ def submit(nodes: list[Node], path: Path, every_s: float, stop: threading.Event)
     """Sends each submission to one node after another, until two have acknowledged it."""
     turns = itertools.cycle(nodes)
     while not stop.wait(every_s):
+        path.touch()
         name, receipts = f"probe-{time.time_ns()}", 0
         body = {"format": 1, "specs": [{"name": name, **SMALL_SPEC}]}
         while receipts < 2 and not stop.wait(PAUSE_S):

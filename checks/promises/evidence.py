@@ -116,6 +116,7 @@ class Evidence:
     away_s: float = Timing.away_s  # before the cluster restarts a machine's workers elsewhere
     waits_for_all: bool = False  # as with late = "wait"
     participation: float = 1.0
+    has_submitted: bool = False  # whether or not a node acknowledged it
 
     @property
     def drawn(self) -> int:
@@ -163,4 +164,5 @@ def read_evidence(
         {str(path.relative_to(folder)): salvage_lines(path, Rejoin) for path in rejoins},
         waits_for_all=waits_for_all,
         participation=participation,
+        has_submitted=(folder / RECEIPTS).exists(),
     )

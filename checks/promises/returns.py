@@ -59,7 +59,8 @@ class Absences:
         return set(self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.drawn else []))
 
     def away(self, step: Step) -> set[int]:
-        return {*self.left_out(step), *self._moved.get(step.step, ())}
+        """An attacker may stay out of its own accord."""
+        return {*(self.left_out(step) - self._evidence.attackers), *self._moved.get(step.step, ())}
 
     def _away_since_the_last(self, fault: Fault, before: list[Step]) -> set[int]:
         """The workers whom an earlier fault's figure is still following, if that one is counted."""

@@ -28,6 +28,10 @@ def complete(evidence: Evidence) -> Iterator[str]:
         yield "no step was committed"
     if not any(answer.steps for answers in evidence.answers.values() for answer in answers):
         yield "no client was told of a step"
+    if not evidence.metrics:
+        yield "no step has metrics"
+    if evidence.has_submitted and not evidence.receipts:
+        yield "no submission was acknowledged"
     logged = {int(PurePath(name).stem) for name, log in evidence.adoptions.items() if log}
     if missing := set(range(evidence.workers)) - logged:
         yield f"{len(missing)} workers have no log, the first being {min(missing)}"

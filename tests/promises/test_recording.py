@@ -12,7 +12,16 @@ from typer.testing import CliRunner
 
 from checks.promises import clients, pauses
 from checks.promises.__main__ import app
-from checks.promises.evidence import RECALL, RECEIPTS, WORKERS, Receipt, read_evidence, read_lines, read_log
+from checks.promises.evidence import (
+    METRICS,
+    RECALL,
+    RECEIPTS,
+    WORKERS,
+    Receipt,
+    read_evidence,
+    read_lines,
+    read_log,
+)
 from checks.promises.mirror import Mirror
 from checks.promises.rules import live
 from tests.service.lasting import ENDLESS, lasting_cluster
@@ -79,6 +88,8 @@ def test_a_real_record_passes_until_it_is_doctored(tmp_path):
         for folder in cluster.out.glob("machines/*"):
             Mirror(folder, record / WORKERS, job).catch_up()
         invoke("recall", "--cluster", cluster_file, "--job", job)
+        cluster.admin.cancel(job)
+        (cluster.admin.fetch(job, tmp_path / "run") / METRICS).rename(record / METRICS)
 
     verdict = invoke("check", "--spec", cluster.spec).output
     for promise in ("Complete record", "Durable", "Ordered", "Fair", "Bounded"):  # the others are timed

@@ -100,6 +100,18 @@ def return_late(evidence):
     evidence.away_s = 60
 
 
+@pytest.mark.parametrize("silent_until", [20, 99])
+@pytest.mark.parametrize(("away_until", "breaches"), [(8, set()), (19, {"Live"})])
+def test_a_silent_attacker_neither_makes_a_return_late_nor_hides_a_late_one(
+    evidence, silent_until, away_until, breaches
+):
+    return_late(evidence)
+    for k in range(6, 23):
+        left_out = [0] * (k <= away_until) + [ATTACKER] * (k <= silent_until)
+        evidence.metrics.append(Measured(k, [], None, None, left_out))
+    assert broken(evidence) == breaches
+
+
 def recalled(evidence, **fields):
     evidence.recall = replace(evidence.recall, **fields)
 
@@ -108,6 +120,8 @@ DOCTORINGS = {
     "Complete record": {
         "a worker has no log": lambda e: log_of(e),
         "no client heard anything": lambda e: e.answers.clear(),
+        "the metrics were forgotten": lambda e: e.metrics.clear(),
+        "no submission got through": lambda e: vars(e).update(has_submitted=True, receipts=[]),
     },
     "Durable": {
         "a record changed": lambda e: change(e.answers["client"][0].steps, 1, record_hash="ff" * 32),
