@@ -122,6 +122,8 @@ class Combining:
         sealed.on_built(Built(state, state, own.get, 0, took_s))
         if self._scenario.traits.awaits_lull:
             yield from self._threads.sleep(MOST_WAIT_S * world.random.random())
+        if self._scenario.traits.starved:
+            yield self._scenario.traits.starved
         if not owners_go_first:
             yield from _gather(group, "owners", [])
             sealed.on_combined(slices, own)

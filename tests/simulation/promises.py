@@ -21,7 +21,8 @@ from turncoat.protocol.participation import line
 from turncoat.protocol.record import contents_of, decode_lab, quorum, stores_inputs, stores_snapshot
 from turncoat.protocol.statements import NOTHING, hash_of
 
-RECOVERY_S = 20.0  # from the end of the last fault to a commit, or to a status that says why there is none
+RECOVERY_S = 10.0  # from the end of the last fault to a commit, or to a status that says why there is none
+SLOW_INPUTS_S = 10.0  # the most by which slow workers that a step cannot do without put that off
 STALL_WATCH_S = 4.0  # for which a run that may stall is watched, to see that nothing wrong is committed
 
 
@@ -264,6 +265,12 @@ class Live(Checker):
         scenario = world.scenario
         lasting = any(fault.lasts for fault in scenario.faults)
         self._limit_s = RECOVERY_S + lasting * scenario.timing.away_s
+        self._slow_until = 0.0
+
+    def on_slow_input(self, wait_s):
+        """A worker who holds back an input that is needed is a fault, which ends as it is sent."""
+        if self.world.scenario.needs_slow_workers:
+            self._slow_until = max(self._slow_until, self.world.clock.now + wait_s)
 
     def on_decided(self, ticket, decision):
         """Members who differ wait for each other until the leader gives the attempt up."""
@@ -278,9 +285,11 @@ class Live(Checker):
             return True
         if world.faults.passing:
             return False
-        waited_s = world.clock.now - max(self.committed_at, world.faults.changed_at)
+        since = max(self.committed_at, world.faults.changed_at)
+        waited_s = world.clock.now - since
         may_stall = not (world.scenario.must_finish and world.ledger.is_healthy())
         if may_stall and status.state == "stalled" and waited_s > STALL_WATCH_S:
             return True
-        self.require(waited_s < self._limit_s, f"no commit for {waited_s:.0f} s, with {status}")
+        limit_s = self._limit_s + min(SLOW_INPUTS_S, max(0.0, self._slow_until - since))
+        self.require(waited_s < limit_s, f"no commit for {waited_s:.0f} s, with {status}")
         return False

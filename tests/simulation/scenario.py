@@ -73,8 +73,15 @@ class Scenario:
     @property
     def must_finish(self):
         """Whether enough workers are left for a seal, even if every liar who can be expelled is."""
+        return self._has_quorum_without(ABSENCES)
+
+    @property
+    def needs_slow_workers(self):
+        return self.setting.spec.exchange.late == "wait" or not self._has_quorum_without([*ABSENCES, "slow"])
+
+    def _has_quorum_without(self, habits):
         spec = self.setting.spec
-        costly = {*ABSENCES, *(LIES if spec.audit.expel else ())}
+        costly = {*habits, *(LIES if spec.audit.expel else ())}
         lost = sum(not costly.isdisjoint(liar.habits) for liar in self.liars.values())
         lost += sum(fault.kind == "stop_worker" and fault.lasts for fault in self.faults)
         return spec.workers - lost >= quorum(spec.workers)

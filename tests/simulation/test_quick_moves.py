@@ -40,13 +40,15 @@ def test_the_promises_hold(first):
             raise
 
 
+@pytest.mark.parametrize("success", [1.0, 0.9, 0.5])
 @pytest.mark.parametrize("aim", ["leader", 6])
 @pytest.mark.parametrize("seed", range(3))
-def test_workers_are_out_only_while_their_parents_are_replayed(monkeypatch, seed, aim):
-    monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", 1.0)
+def test_workers_are_out_only_while_their_parents_are_replayed(monkeypatch, seed, aim, success):
+    """A replay takes up to three steps. It can fail as they leave, or as they come home."""
+    monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", success)
     world, _ = run([Fault("lose_power", 8, "Seal", 0, 2.0, aim)], 70, seed)
     short = [record.step for record in world.records if record.left_out]
-    assert short and short[-1] <= 8 + 4
+    assert short and sum(step > 8 + 4 for step in short) <= 3 * world.failed_replays
     assert len(set(last_begin(world).placement)) == 8
 
 

@@ -10,12 +10,13 @@ from random import Random
 import pytest
 
 from tests.simulation import ledger_calls
-from tests.simulation.faults import Fault, Faults
+from tests.simulation.faults import LASTING, Fault, Faults
 from tests.simulation.ledger import Ledger
+from tests.simulation.network import UNACKNOWLEDGED_S
 from tests.simulation.node import Node
 from tests.simulation.scenario import Scenario
 from tests.simulation.workers import Liar
-from tests.simulation.world import World, simulate
+from tests.simulation.world import RESTART_S, World, simulate
 from turncoat.protocol.lead import Status
 from turncoat.protocol.leader import Leader
 from turncoat.protocol.ports import Setting
@@ -26,6 +27,7 @@ WORKERS = 16  # a seal needs 11
 MOMENTS = ["Arrived", "Seal", "Report", "Propose", "Stored", "commit"]
 FAULT_STEP = 6
 SEEDS = range(3)
+REPLAY_S = 0.18  # the most that a simulated one takes
 
 
 def run(seed, steps, faults=(), liars=None, late="drop", expel=True):
@@ -80,6 +82,30 @@ def test_commits_resume_soon_without_a_machine_and_its_workers_return(kind, mome
         last_short = max(record.step for record in world.records if record.left_out)
         out_s = commit_times(events)[last_short - 1] - next(event[0] for event in events if event[1] == kind)
         assert last_short < 49 and out_s <= MOST_OUT_S[kind][MOMENTS.index(moment)][seed]
+
+
+@pytest.mark.parametrize("kind", MOST_OUT_S)
+def test_on_any_seed_workers_return_in_the_time_that_their_host_needs(kind):
+    """Once it is heard, it reads etcd, waits for a step to end, and replays, also during a step."""
+    workers_s, step_s = 0.4, 0.15
+    heard_s = UNACKNOWLEDGED_S if kind == "lose_power" else 2.0 + RESTART_S + workers_s
+    for seed in range(3, 15):
+        world, events = run(seed, 55, [Fault(kind, FAULT_STEP, MOMENTS[seed % len(MOMENTS)], 0, 2.0)])
+        assert max(after - before for before, after in pairwise(commit_times(events))) < 1.5
+        last_short = max(record.step for record in world.records if record.left_out)
+        out_s = commit_times(events)[last_short - 1] - next(event[0] for event in events if event[1] == kind)
+        assert last_short < 55
+        assert out_s < heard_s + Timing.poll_s + 2 * step_s + (1 + world.failed_replays) * REPLAY_S
+
+
+@pytest.mark.parametrize("aim", ["leader", 1, 6])
+@pytest.mark.parametrize("kind", sorted({*LASTING, "freeze", "cut_off_minority"} - {"partition"}))
+def test_steps_commit_while_the_fault_of_a_minority_lasts(kind, aim):
+    """Past the moment when its workers move."""
+    world, events = run(0, 90, [Fault(kind, FAULT_STEP, "Seal", 0, None, aim)])
+    assert len(world.records) == 90
+    most_s = Timing().cold_floor_s + 0.2 if kind == "stop_worker" else 1.5  # a new worker is awaited so long
+    assert max(after - before for before, after in pairwise(commit_times(events))) < most_s
 
 
 def test_an_election_in_etcd_does_not_delay_the_successor_of_a_leader_that_nobody_hears(monkeypatch):
@@ -187,9 +213,10 @@ def test_silence_stalls_a_run_only_from_a_third_on_and_visibly(silent, state, se
         assert "10 usable inputs, and a seal needs 11 of 16" in status.reason
 
 
+@pytest.mark.parametrize("success", [1.0, 0.9, 0.5])
 @pytest.mark.parametrize(("seed", "failures"), [*((seed, 0) for seed in SEEDS), (0, 1), (1, 2), (2, 3)])
 def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_workers(
-    monkeypatch, seed, failures
+    monkeypatch, seed, failures, success
 ):
     """A replay that fails costs its own time, and no more."""
 
@@ -199,20 +226,22 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
         at_hand = all(any(node.inputs.has(w, standing.parents[w]) for node in nodes) for w in workers)
         tries[self.machine] += not at_hand
         if at_hand or tries[self.machine] > failures:
-            self.process.later(0 if at_hand else replay_s, real, self, standing, workers)
+            is_long = not at_hand and tries[self.machine] <= failures + 2  # which bounds the run's length
+            self.process.later(is_long * replay_s, real, self, standing, workers)
         else:
             self.process.later(replay_s, self.agent.host.on_parents_recovered, workers)
 
     real, replay_s, tries = Node.recover_parents, 4.0, Counter()
     monkeypatch.setattr(Node, "recover_parents", recover_parents)
-    monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", 1.0)  # so that there are just these failures
+    monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", success)  # of those that are not planted
     fault = Fault("lose_power", FAULT_STEP, "Seal", 0, Timing.away_s + 2, 5)
-    world, events = run(seed, 150 + 80 * failures, [fault])
+    world, events = run(seed, 150 + 80 * (failures + (success < 1)), [fault])
     short = [
         time for time, record in zip(commit_times(events), world.records, strict=True) if record.left_out
     ]
     back = next(time for time in commit_times(events) if time > short[0] and time not in short)
-    assert back - short[0] < Timing.away_s + (1 + failures) * replay_s + 0.5
+    by_chance_s = bool(world.failed_replays) * replay_s + world.failed_replays * REPLAY_S
+    assert back - short[0] < Timing.away_s + (1 + failures) * replay_s + 0.5 + by_chance_s
     assert world.records[-1].left_out == [] and 5 in world.nodes[5].agent.host.begin.placement
 
 

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from itertools import takewhile
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -25,6 +26,16 @@ def test_the_promises_hold(first):
         except Exception as error:
             error.add_note(f"replay it with: python -m tests.simulation {seed}")
             raise
+
+
+@pytest.mark.parametrize("first", GUESSING_SEEDS[:300:100])
+def test_they_hold_when_the_thread_that_combines_is_starved_after_its_candidate(first):
+    for seed in range(first, first + 100):
+        if starved := Random(f"lull {seed}").choice([0, 2, 10]):
+            scenario = make_scenario(seed)
+            scenario.traits = scenario.traits._replace(awaits_lull=False, starved=starved)
+            print("seed", seed)
+            simulate(scenario)
 
 
 def test_a_member_cut_off_from_the_other_keepers_does_not_stall_a_step_that_stores_inputs():

@@ -135,6 +135,8 @@ class Workers:
         wait_s = max(0.0, self._started_at[claim.signer] - self._world.clock.now)
         if "slow" in habits:
             wait_s += self.patience_s * random.uniform(0.6, 3 if claim.signer in self.held else 1.2)
+            if claim.kind == "input":
+                self._world.live.on_slow_input(wait_s)
         size = 0 if "hasty" in habits else 0.1 if claim.kind == "slice" else 1
         self._node.process.later(wait_s + self._node.work_s(size), self._answer, request, habits, crafted)
 
