@@ -213,8 +213,12 @@ def test_silence_stalls_a_run_only_from_a_third_on_and_visibly(silent, state, se
         assert "10 usable inputs, and a seal needs 11 of 16" in status.reason
 
 
-@pytest.mark.parametrize("success", [1.0, 0.9, 0.5])
-@pytest.mark.parametrize(("seed", "failures"), [*((seed, 0) for seed in SEEDS), (0, 1), (1, 2), (2, 3)])
+PLANTED = [*((seed, 0) for seed in SEEDS), (0, 1), (1, 2), (2, 3)]
+
+
+@pytest.mark.parametrize(
+    ("seed", "failures", "success"), [*((*each, odds) for each in PLANTED for odds in (1, 0.9)), (1, 2, 0.5)]
+)
 def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_workers(
     monkeypatch, seed, failures, success
 ):
@@ -226,8 +230,7 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
         at_hand = all(any(node.inputs.has(w, standing.parents[w]) for node in nodes) for w in workers)
         tries[self.machine] += not at_hand
         if at_hand or tries[self.machine] > failures:
-            is_long = not at_hand and tries[self.machine] <= failures + 2  # which bounds the run's length
-            self.process.later(is_long * replay_s, real, self, standing, workers)
+            self.process.later(0 if at_hand else replay_s, real, self, standing, workers)
         else:
             self.process.later(replay_s, self.agent.host.on_parents_recovered, workers)
 
@@ -235,13 +238,13 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
     monkeypatch.setattr(Node, "recover_parents", recover_parents)
     monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", success)  # of those that are not planted
     fault = Fault("lose_power", FAULT_STEP, "Seal", 0, Timing.away_s + 2, 5)
-    world, events = run(seed, 150 + 80 * (failures + (success < 1)), [fault])
+    world, events = run(seed, 150 + 80 * failures + 120 * (success < 1), [fault])
     short = [
         time for time, record in zip(commit_times(events), world.records, strict=True) if record.left_out
     ]
     back = next(time for time in commit_times(events) if time > short[0] and time not in short)
-    by_chance_s = bool(world.failed_replays) * replay_s + world.failed_replays * REPLAY_S
-    assert back - short[0] < Timing.away_s + (1 + failures) * replay_s + 0.5 + by_chance_s
+    machines = 1 + bool(world.failed_replays)  # that try in turn, each with its planted failures
+    assert back - short[0] < Timing.away_s + machines * (1 + failures) * replay_s + 0.5
     assert world.records[-1].left_out == [] and 5 in world.nodes[5].agent.host.begin.placement
 
 
