@@ -7,7 +7,6 @@ import pytest
 
 from tests.cli.test_run import ENDLESS
 from tests.support import eventually
-from tests.test_known_issues import holds, known
 
 
 def flip_last_row(experiment, name="arrays/train_x.npy"):
@@ -76,12 +75,14 @@ def test_tokens_that_rot_during_a_run_stall_it_and_convict_nobody(experiment):
     assert not any(line["convicted"] for line in experiment.lines("metrics"))
 
 
-@known("the process that finds the rot is killed, and no other copy is there")
 def test_a_simulation_names_tokens_that_rot(experiment):
     use_tokens(experiment)
     command = experiment.start("simulate", experiment.spec, "--out", experiment.out, *ENDLESS, "--cores=1")
     experiment.await_step(1)
-    flip_last_row(experiment)
+    path, sound = flip_last_row(experiment)
     eventually(lambda: command.poll() is not None)
-    holds("signal 9" not in (reason := experiment.read("summary")["reason"]))
-    assert "train_x.npy has changed" in reason
+    summary = experiment.read("summary")
+    assert "train_x.npy has changed" in summary["reason"]
+    path.write_bytes(sound)
+    experiment.start("simulate", experiment.spec, "--out", experiment.out, *ENDLESS, "--cores=1")
+    experiment.await_step(summary["steps"] + 3)

@@ -12,6 +12,7 @@ from turncoat.kernels.examine import examine
 from turncoat.process.fork_pool import ForkPool
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Layout
+from turncoat.system.failures import Failure
 from turncoat.system.gpus import CHOSEN, VISIBLE, hiding_gpus, with_gpus
 from turncoat.training.forked import in_fork
 from turncoat.worker.arena import Arena
@@ -220,3 +221,21 @@ def test_a_state_in_a_reused_block_has_a_new_edition():
     del state
     second = arena.ref(arena.take((2, 256), np.float32))
     assert second.offset == first.offset and second.edition > first.edition
+
+
+def test_a_request_ends_if_its_device_process_is_always_killed(tmp_path, monkeypatch):
+    (tmp_path / "failing.py").write_text(FAILING)
+    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+    monkeypatch.setattr("turncoat.training.served.hang_limit_s", lambda: 0)
+
+    def work():
+        task, _ = served_task(tmp_path / "task", "cpu-process", model={"file": tmp_path / "failing.py"})
+        order.write_text("raise ValueError('it does not fit, and is out of memory')")
+        with pytest.raises(PluginError, match="ValueError"):  # its words are no shortage
+            task.probe()
+        order.write_text("os.kill(os.getpid(), 9)\n" * 20)
+        with pytest.raises(PluginError, match="killed before it answers") as raised:
+            task.probe()
+        assert Failure.of(raised.value).blame == "machine"
+
+    in_fork(work)

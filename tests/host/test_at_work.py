@@ -3,7 +3,9 @@
 import asyncio
 import mmap
 import os
+import signal
 import subprocess
+import sys
 from contextlib import contextmanager
 from types import SimpleNamespace
 
@@ -12,6 +14,7 @@ import pytest
 
 from tests.host.rig import WORKER, Rig, until
 from tests.support import eventually
+from tests.system.test_hangs import AT_A_DISK
 from turncoat.host.requests import script_watch, starving
 from turncoat.host.requests.roll_call import PATIENCE
 from turncoat.host.requests.script_watch import LOOK_S, STILL_S, ScriptWatch
@@ -151,3 +154,15 @@ def test_a_starved_process_is_not_awaited_until_it_runs_again(
     assert share_for(2, own, others) == is_awaited
     assert share_for(10, own, 1.0) == is_awaited  # the steps go on meanwhile
     assert share_for(0.3, 1.0, 1.0)
+
+
+def test_a_process_that_waits_for_swap_is_starved_too(tmp_path, monkeypatch):
+    monkeypatch.setattr(starving, "WINDOW_S", 0.1)
+    program = "import os" + AT_A_DISK.format(str(tmp_path / "pipe"))
+    watch, body = starving.Starving(), psutil.Popen([sys.executable, "-c", program], process_group=0)
+    try:
+        eventually(lambda: body.children() and body.status() == psutil.STATUS_DISK_SLEEP)
+        eventually(lambda: watch.on_look(LOOK_S, body.pid, 0, int) or watch.is_starved)
+    finally:
+        os.killpg(body.pid, signal.SIGKILL)
+        body.wait()

@@ -1,68 +1,75 @@
 """Only a step on which a host crashes again and again ends the run."""
 
+import socket
+from types import SimpleNamespace
+
 import pytest
 
-from turncoat.host.health.crash_loop import CRASH_FILE, MAX_CRASHES, CrashLoop
+from turncoat.host.health.crash_loop import MAX_CRASHES, CrashLoop
+from turncoat.launch.machine import Machine, SupervisedHost
+from turncoat.process.exits import exit_code
+from turncoat.process.supervised import Supervised
 
-SEGFAULT = "was killed by signal 11"
+SEGFAULT = -11, ""
+
+
+def supervising(folder):
+    with Machine(folder / "cluster.toml", 0, folder / "disk", keeper=False) as machine:
+        pass
+    child = Supervised([], folder / "log")
+    machine._hosts["run"] = SupervisedHost(folder, folder, child, SimpleNamespace(read_new=list))
+    return machine, child
 
 
 def verdicts(folder, lives):
-    for head, works, crash in lives:
+    """Each life ends with an exit code and a last line."""
+    machine, child = supervising(folder)
+    for head, works, (code, words) in lives:
         loop = CrashLoop(folder)
         yield loop.on_head(head)
         if works:
             loop.on_work()
-        if crash:
-            (folder / CRASH_FILE).write_text(crash)
+        child.last_logged = words.strip
+        machine._on_host_exit("run", code)
 
 
 @pytest.mark.parametrize(
     "crash",
     [
         SEGFAULT,
-        "exited with code 1 (FileNotFoundError: [Errno 2] No such file or directory: 'table')",
-        "exited with code 1 (PermissionError: [Errno 13] Permission denied: 'table')",
+        (1, "FileNotFoundError: [Errno 2] No such file or directory: 'table'"),
+        (1, "PermissionError: [Errno 13] Permission denied: 'table'"),
+        (1, "ConnectionRefusedError: [Errno 111] Connection refused"),
+        (exit_code(ValueError("[Errno 28] No space left on device")), "the fork server died"),
     ],
 )
-def test_crashes_on_one_step_end_the_run(tmp_path, crash):
+def test_crashes_on_one_step_end_the_run_whatever_was_printed(tmp_path, crash):
     *before, last = verdicts(tmp_path, [(9, True, crash)] * (MAX_CRASHES + 1))
-    assert not any(before) and "step 10" in last and crash in last
+    assert not any(before) and "step 10" in last and (crash[1] or "signal 11") in last
 
 
 @pytest.mark.parametrize(
     "lives",
     [
-        [(9, True, None)] * 20,
+        [(9, True, (-9, ""))] * 20,
         [(9, False, SEGFAULT)] * 20,
         [(head, True, SEGFAULT) for head in range(20)],
-        [(9, True, "exited with code 70 (OSError: [Errno 28] No space left on device)")] * 20,
     ],
-    ids=["killed", "before any work", "the run goes on", "a full disk"],
+    ids=["killed", "before any work", "the run goes on"],
 )
 def test_other_deaths_do_not(tmp_path, lives):
     assert not any(verdicts(tmp_path, lives))
 
 
 @pytest.mark.parametrize(
-    "words",
+    "error",
     [
-        "OSError: [Errno 122] Disk quota exceeded",
-        "FileNotFoundError: [Errno 2] No usable temporary directory found in ['/tmp']",
-        "OSError: [Errno 30] Read-only file system",
-        "PermissionError: [Errno 13] Permission denied: 'steps'",
-        "OSError: [Errno 5] Input/output error",
-        "OSError: [Errno 12] Cannot allocate memory",
-        "OSError: [Errno 24] Too many open files",
-        "OSError: [Errno 98] Address already in use",
-        "socket.gaierror: [Errno -3] Temporary failure in name resolution",
+        *(OSError(number, "words") for number in (28, 122, 30, 13, 5, 12, 24, 98)),
+        FileNotFoundError(2, "No usable temporary directory found in ['/tmp']"),
+        socket.gaierror(-3, "Temporary failure in name resolution"),
+        MemoryError(),
     ],
+    ids=repr,
 )
-def test_an_error_of_the_machine_ends_nothing(tmp_path, words):
-    assert not any(verdicts(tmp_path, [(9, True, f"exited with code 70 ({words})")] * 20))
-
-
-@pytest.mark.xfail(strict=True, reason="nothing tells a plug-in's lost peer from the host's")
-def test_a_plug_in_that_exits_for_a_refused_connection_ends_the_run(tmp_path):
-    crash = "exited with code 1 (ConnectionRefusedError: [Errno 111] Connection refused)"
-    assert any(verdicts(tmp_path, [(9, True, crash)] * 20))
+def test_an_error_of_the_machine_ends_nothing(tmp_path, error):
+    assert not any(verdicts(tmp_path, [(9, True, (exit_code(error), ""))] * 20))

@@ -22,4 +22,4 @@ def test_only_a_hang_outlasts_its_job(tmp_path, monkeypatch, is_abandoned, body,
     run, *arguments = pool.submit.call_args.args
     run(*arguments)
     assert fail.called == (words == "hung" or not is_abandoned)
-    assert all(words in call.args[0] for call in fail.call_args_list)
+    assert all(words in call.args[0].text for call in fail.call_args_list)

@@ -1,14 +1,17 @@
 """A job whose hosts only crash goes to other machines, and fails once all have turned it away."""
 
+import errno
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from tests.host.test_crash_loop import supervising
 from tests.service.test_scheduler import RUNNING, table_of
 from turncoat.launch import machine as machines
 from turncoat.launch.machine import Machine, SupervisedHost
 from turncoat.ledger.cluster import load_cluster, write_local_cluster
+from turncoat.process.exits import exit_code
 from turncoat.process.supervised import Supervised
 from turncoat.queue.job import Pace
 from turncoat.queue.machine import crash_loops
@@ -25,10 +28,11 @@ from turncoat.system import room
         (-11, "", "", "signal 11"),
         (1, "ValueError: no", "", "ValueError: no"),
         (1, "FileNotFoundError: [Errno 2] No such file or directory", "", "No such file"),
-        (1, "OSError: [Errno 12] Cannot allocate memory", "", "allocate memory"),
+        (exit_code(OSError(12, "")), "OSError: [Errno 12] Cannot allocate memory", "", "allocate memory"),
         (-9, "", "the kernel kills", "ran out of memory"),
         (-9, "", "", ""),
-        (1, "OSError: [Errno 28] No space left on device", "", ""),
+        (exit_code(OSError(28, "")), "", "", ""),
+        (1, "OSError: [Errno 28] as a plug-in may print", "", "may print"),
         (-11, "", "others commit", ""),
         (-11, "", "the keepers are away", ""),
     ],
@@ -58,12 +62,11 @@ def test_a_machine_turns_a_job_away_only_for_crashes_of_its_own_that_last(
     assert [bool(each) for each in told] == [False] * 6 + [bool(reason)] * 2 and reason in told[-1]
 
 
-@pytest.mark.parametrize(
-    ("words", "is_loop"), [("[Errno 2] No such file", True), ("[Errno 28] No space left on device", False)]
-)
-def test_quick_crashes_are_a_loop_unless_their_error_may_pass(words, is_loop):
-    machine = SimpleNamespace(_hosts={"run": SimpleNamespace(child=SimpleNamespace(trouble=words))})
-    assert bool(Machine.crash_loop(machine, "run")) == is_loop
+@pytest.mark.parametrize(("number", "counts"), [(errno.ENOENT, True), (errno.ENOSPC, False)])
+def test_a_start_that_fails_is_a_crash_unless_its_error_may_pass(tmp_path, number, counts):
+    machine, _ = supervising(tmp_path)
+    machine._on_unstarted("run", False, OSError(number, "words"))
+    assert len(machine.crashes("run")) == counts
 
 
 def test_a_job_that_is_turned_away_tries_every_machine_and_then_fails_with_the_cause(tmp_path):

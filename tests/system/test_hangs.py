@@ -6,11 +6,14 @@ import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 
+from tests.support import eventually
 from turncoat.system import hangs
 from turncoat.system.family import processor_ns
 from turncoat.system.hangs import HangClock
+from turncoat.system.processes import programs
 
 SPIN = "while True: pass"
 
@@ -72,3 +75,26 @@ def test_a_paused_process_is_not_charged(start):
     for _ in range(5):
         time.sleep(0.1)
         assert not clock.look(pid)
+
+
+# A parent of vfork(2) waits as at a disk, here until its child has opened a pipe that nobody writes to.
+AT_A_DISK = """
+os.mkfifo({0!r})
+os.posix_spawn("/bin/true", ["true"], {{}}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, {0!r}, os.O_RDONLY, 0)])
+"""
+
+
+def test_a_wait_for_a_disk_is_excused_for_longer_and_then_blamed_on_the_machine(start, tmp_path, monkeypatch):
+    monkeypatch.setattr(hangs, "FILE_PATIENCE", 2, raising=False)
+    pid, clock = start(AT_A_DISK.format(str(tmp_path / "pipe"))), HangClock(0.5)
+    eventually(lambda: psutil.Process(pid).status() == psutil.STATUS_DISK_SLEEP)
+    assert eventually(lambda: clock.look(pid)) == "waited for a disk for more than 2 s" and clock.is_held_up
+
+
+def test_a_killed_process_that_does_not_go_is_left_behind(monkeypatch):
+    monkeypatch.setattr(programs, "VANISH_S", 0.2)
+    with subprocess.Popen(["sleep", "600"]) as body:
+        process = programs.Process(body.pid, body)
+        process.send_signal = lambda number: None
+        assert process.end() is None and process.wait() == -signal.SIGKILL
+        assert programs.Process(body.pid, body).end() == -signal.SIGKILL

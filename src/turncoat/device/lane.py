@@ -170,7 +170,7 @@ class Lane:
             loss, scales, squares, digest = (each.numpy() for each in self._results)
             scales = scales.view(np.float32)
             norm = math.sqrt(np.cumsum(scales.astype(np.float64) ** 2 * squares)[-1])  # in the codec's order
-            return Told("", float(loss[0]), digest.tobytes(), norm, [Array.carrying(scales)])
+            return Told(None, float(loss[0]), digest.tobytes(), norm, [Array.carrying(scales)])
 
         return finish
 
@@ -180,7 +180,7 @@ class Lane:
         found = encode_and_hash(
             layout, parts, out, ask.rounding, parent, self._momentum, "norm" if is_8_bit else "input"
         )
-        return lambda: Told("", self._loss.item(), *found, [Array.carrying(layout.scales(out))])
+        return lambda: Told(None, self._loss.item(), *found, [Array.carrying(layout.scales(out))])
 
     def _streaming(self) -> torch.cuda.StreamContext | nullcontext[None]:
         return torch.cuda.stream(self._stream) if self._stream else nullcontext()

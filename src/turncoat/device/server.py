@@ -5,6 +5,7 @@ place at once. Besides, a worker signs the digest that is found here, so damaged
 """
 
 import contextlib
+import errno
 import os
 import selectors
 import socket
@@ -21,17 +22,16 @@ from torch import Tensor
 
 from turncoat.device.host_memory import HostMemory
 from turncoat.device.lane import Lane, logits_of
-from turncoat.spec.errors import PluginError, as_reason
+from turncoat.spec.errors import PluginError
+from turncoat.system.failures import Failure, errno_of
 from turncoat.system.hangs import hang_limit_s
 from turncoat.system.packets import receive_whole, send_whole
-from turncoat.system.room import NO_MEMORY
 from turncoat.system.vigil import Vigil
 from turncoat.training.arithmetic import use_native_instructions
 from turncoat.training.device_frames import Array, Ask, Setup, Told, refusal
 from turncoat.training.stored import read_description
 from turncoat.training.task import load_network
 
-NO_ROOM = "does not fit"
 MOST_LANES = 8
 LANES_SHARE = 0.5  # of the memory that is free, for all lanes but the first
 KEPT_MODELS = 3  # audits of one step overlap the inputs of the next, whose candidate may lose
@@ -118,10 +118,10 @@ class DeviceServer:
                 self._add_lane(model, ask)
             finish = self._idle[-1].begin(model, ask)
         except PluginError as error:
-            if _is_out_of_memory(error):
+            if errno_of(error) == errno.ENOMEM:
                 raise
             self._synchronize()  # which raises if the device is broken
-            return _answer(connection, Told(as_reason(str(error))))
+            return _answer(connection, Told(Failure.of(error)))
         target = (ask.out.file, ask.out.offset) if ask.out else None
         self._flights.append(_Flight(connection, target, self._idle.pop(), finish))
 
@@ -153,14 +153,12 @@ class DeviceServer:
             with self._vigil.limit(self._limit_s):
                 yield
         except Exception as error:
-            if not _is_out_of_memory(error):
+            if errno_of(error) != errno.ENOMEM:
                 raise
             told = self._description
-            what = (
-                f"a model of {told.size:,} parameters with a batch of {told.batch:,} {NO_ROOM} {told.device}."
-            )
+            what = f"a model of {told.size:,} parameters with a batch of {told.batch:,} does not fit"
             said = ". ".join(str(error.__cause__ or error).strip().partition("\n")[0].split(". ")[:3])
-            raise refusal(f"{what} {self._free_at_first}{said}".strip()) from error
+            raise refusal(f"{what} {told.device}. {self._free_at_first}{said}".strip()) from error
 
 
 def _hold_to_repeatable_kernels() -> None:
@@ -175,14 +173,6 @@ def _hold_to_float32() -> None:
     torch.set_float32_matmul_precision("highest")
     for operation in ("conv", "rnn"):
         getattr(torch.backends.cudnn, operation).fp32_precision = "ieee"
-
-
-def _is_out_of_memory(error: Exception) -> bool:
-    """The driver and cuBLAS say so only in words."""
-    cause = error.__cause__ or error
-    if isinstance(cause, MemoryError) or NO_MEMORY.search(str(cause)):
-        return True
-    return any(words in str(cause) for words in ("out of memory", "ALLOC_FAILED"))
 
 
 def _answer(connection: socket.socket, told: Told) -> None:

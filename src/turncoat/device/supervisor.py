@@ -7,6 +7,7 @@ under way on its device, before the next is forked. This process never touches a
 """
 
 import contextlib
+import errno
 import itertools
 import os
 import select
@@ -18,8 +19,9 @@ import traceback
 from dataclasses import dataclass
 from pathlib import Path
 
-from turncoat.device.server import NO_ROOM, DeviceServer
+from turncoat.device.server import DeviceServer
 from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.system.failures import errno_of
 from turncoat.system.gpus import gpu_names
 from turncoat.system.processes import fork, raise_open_files_limit
 from turncoat.system.processes.programs import PAUSE_S, take_handed
@@ -100,7 +102,7 @@ class Supervisor:
         except BaseException as error:
             cause = str(error) if isinstance(error, PluginError) else traceback.format_exc()
             cause = error.message if isinstance(error, SpecError) else cause
-            self._board.on_end(as_reason(cause), is_crash=NO_ROOM not in cause)
+            self._board.on_end(as_reason(cause), is_crash=errno_of(error) != errno.ENOMEM)
         return EXPLAINED
 
     def _look(self, index: int, passed_s: float) -> None:

@@ -1,31 +1,23 @@
 """How work leaves the event loop's thread and comes back. The state machines run only on that thread."""
 
 import asyncio
-import os
 import queue
 import threading
-import traceback
 from collections import deque
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from turncoat.process.exits import crash
+
 T = TypeVar("T")
-
-CRASHED = 70
-
-
-def crash() -> None:
-    """End the process over a bug of ours. Its supervisor restarts it, and the ledger has all that counts."""
-    traceback.print_exc()
-    os._exit(CRASHED)
 
 
 def start_thread(name: str, work: Callable[..., object], *args: Any) -> None:
     def guarded() -> None:
         try:
             work(*args)
-        except Exception:
-            crash()
+        except Exception as error:
+            crash(error)
 
     threading.Thread(target=guarded, name=name, daemon=True).start()
 

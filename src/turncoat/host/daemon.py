@@ -7,16 +7,16 @@ import os
 import signal
 import sys
 import time
-import traceback
 from functools import lru_cache, partial
 from typing import Any, NoReturn
 
 import uvloop
 
-from turncoat.exchange.threads import CRASHED, Latest
-from turncoat.host.health.crash_loop import ENDED, FAILED_HERE, FORK_SERVER_DIED, TURNED_AWAY
+from turncoat.exchange.threads import Latest
+from turncoat.host.health.crash_loop import ENDED, FAILED_HERE, TURNED_AWAY
 from turncoat.host.real_ports import Config, RealPorts
 from turncoat.kernels.parallel import set_threads
+from turncoat.process.exits import CRASHED_ASIDE, crash
 from turncoat.process.output import drop_backlog
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
@@ -24,6 +24,7 @@ from turncoat.system.family import is_runnable
 from turncoat.system.files import write_atomically
 from turncoat.system.heap import keep_freed_memory
 from turncoat.system.milestones import reached, start_log
+from turncoat.system.pauses import Waker
 from turncoat.system.processes import ProcessEntry, raise_open_files_limit, write_processes
 from turncoat.system.stopwatch import Stopwatch
 from turncoat.worker.adoptions import ADOPTED_FOLDER, last_adopted
@@ -34,6 +35,7 @@ FAREWELL_S = 2.0  # for the last step to arrive, and then for each next worker t
 RETELL_S = 0.25
 CHORES_S = 0.1
 GARBAGE_S = 3.0
+ONLY_LATE = "worker", "referee"  # if they are paused, which a scripted fault may want
 SWITCH_S = 0.0002  # for which a thread that comes back from a kernel waits for the GIL, while the cores idle
 
 
@@ -52,6 +54,7 @@ class HostDaemon:
         self._loop.add_signal_handler(signal.SIGTERM, self._stop)
         self._tick()
         self._do_chores()
+        Waker(os.getpid(), lambda: {each.pid for each in self._entries if each.role in ONLY_LATE})
         self._loop.call_later(GARBAGE_S, self._collect_garbage)
 
     def _tick(self) -> None:
@@ -83,7 +86,7 @@ class HostDaemon:
         self._loop.call_later(CHORES_S, self._do_chores)
         drop_backlog()
         node = self._node
-        entries = self._processes(node.agent.leader is not None, node.fork_server.changes)
+        self._entries = entries = self._processes(node.agent.leader is not None, node.fork_server.changes)
         spent = node.agent.host.host_seal is not None and node.agent.host.host_seal.proposed is not None
         milestones = self._milestones()
 
@@ -166,10 +169,10 @@ class HostDaemon:
 
     def _leave(self, refusal: str | None) -> NoReturn:
         if refusal is None:
-            print(FORK_SERVER_DIED, file=sys.stderr, flush=True)
+            print("the fork server died", file=sys.stderr, flush=True)
             if self._node.fork_server.was_killed:  # which the supervisor then judges as a kill of the host
                 os.kill(os.getpid(), signal.SIGKILL)
-            self._exit(CRASHED)
+            self._exit(CRASHED_ASIDE)
         write_atomically(self._config.folder / REFUSAL_FILE, refusal.encode())
         self._exit(FAILED_HERE if self._node.host_workers.pids else TURNED_AWAY)
 
@@ -182,8 +185,7 @@ class HostDaemon:
 
 def _crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     print(context["message"], file=sys.stderr)
-    traceback.print_exception(context.get("exception"))
-    os._exit(CRASHED)
+    crash(context.get("exception") or RuntimeError(context["message"]))
 
 
 def serve(config: Config) -> None:

@@ -11,9 +11,11 @@ from turncoat.exchange.group import Group
 from turncoat.exchange.mailbox import Abandoned, Refused
 from turncoat.exchange.threads import Inbox, ThreadPool
 from turncoat.host.aggregation.room_ahead import MOST_AHEAD
-from turncoat.plugins.process import never_answered, set_patience
+from turncoat.plugins.process import set_patience
 from turncoat.protocol.messages import Attempt
 from turncoat.spec import PluginError, SpecError
+from turncoat.spec.errors import Hindered, Unanswered
+from turncoat.system.failures import Failure
 
 THREADS = MOST_AHEAD + 4  # for those steps, the next two, a hashing, and a job that is just abandoned
 
@@ -23,7 +25,7 @@ class Jobs:
         self,
         inbox: Inbox,
         scale: float,
-        fail: Callable[[str], None],
+        fail: Callable[[Failure], None],
         on_spoilt: Callable[[Attempt, list[int]], None],
     ) -> None:
         set_patience(scale)
@@ -86,7 +88,8 @@ class TicketJob:
         except Abandoned:
             pass
         except (PluginError, SpecError, Miscomputed) as error:
-            if never_answered(str(error)):  # whether or not it was abandoned meanwhile
-                self._jobs.inbox.post(self._jobs.fail, str(error))
-            tell = partial(self.reporter(self._jobs.fail, waits=False), str(error))
+            failure = Failure.of(error)
+            if isinstance(error, Unanswered | Hindered):  # whether or not it was abandoned meanwhile
+                self._jobs.inbox.post(self._jobs.fail, failure)
+            tell = partial(self.reporter(self._jobs.fail, waits=False), failure)
             self._jobs.inbox.post(self._jobs.on_failure, self._step, tell)

@@ -15,7 +15,7 @@ import numpy as np
 
 from turncoat.exchange.mailbox import Part
 from turncoat.exchange.mesh import Directory, Mesh
-from turncoat.exchange.threads import CRASHED, Inbox, ThreadPool, start_thread
+from turncoat.exchange.threads import Inbox, ThreadPool, start_thread
 from turncoat.exchange.timeline import Timeline
 from turncoat.host.aggregation.combining import Combining
 from turncoat.host.aggregation.room_ahead import with_room_ahead
@@ -59,6 +59,7 @@ from turncoat.ledger.files.window import hosts_hold_window
 from turncoat.ledger.network.link_priority import precedence
 from turncoat.ledger.network.wire import Channel
 from turncoat.plugins.process import is_in_plugin
+from turncoat.process.exits import exit_code
 from turncoat.protocol.agent import PAUSE_S, Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.draw import without_secrets
@@ -93,7 +94,8 @@ from turncoat.protocol.stalls import MENDING, REPEATING
 from turncoat.protocol.statements import Signed, Statement
 from turncoat.protocol.timing import Timing
 from turncoat.spec.errors import as_reason
-from turncoat.system.disk import names_disk_error, require_working
+from turncoat.system.disk import require_working
+from turncoat.system.failures import Failure
 from turncoat.system.scheduling import confine_threads
 from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, Rejoin, begin_logs, log_rejoin
 from turncoat.worker.arena import Arena, free_outbox
@@ -341,20 +343,24 @@ class RealPorts:
             worker, key, self._lab.script(worker), str(self._config.folder / ADOPTED_FOLDER / f"{worker}.log")
         )
 
-    def _fail(self, reason: str) -> None:
-        """A machine's own disk fails no run. Not on another thread, or a step could commit meanwhile."""
+    def _fail(self, reason: Failure | str) -> None:
+        """A machine's own disk fails no run. Not on another thread, or a step could commit meanwhile.
+
+        A mere sentence is the host's own verdict on the experiment.
+        """
         if self._has_failed:
             return
+        failure = reason if isinstance(reason, Failure) else Failure(as_reason(reason))
         try:
             require_working(self._config.folder)
             self._config.check_code()
         except OSError as error:  # the supervisor mends the bundle, and waits for the disk
             print(reason, error, sep="\n", file=sys.stderr, flush=True)
-            os._exit(CRASHED)
-        if names_disk_error(reason):  # of another disk, perhaps. The run ends once all machines say so
-            self._leave(as_reason(reason))
+            os._exit(exit_code(error))
+        if failure.blame == "machine":  # as for another disk. The run ends once all machines say so
+            self._leave(failure.text)
         self._has_failed = True
-        self.agent.on_failure(Status("failed", as_reason(reason)))
+        self.agent.on_failure(Status("failed", failure.text))
 
     def _at(self, step: int, phase: Phase) -> None:
         def roles() -> Roles:

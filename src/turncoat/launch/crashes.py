@@ -1,24 +1,28 @@
-"""When a host's crashes amount to a loop, however long each of its processes lives."""
+"""When a machine is given up for its host's crashes, under `run` and in a job alike.
 
-import errno
+Crashes that a step causes have failed the run by then (host/health/crash_loop.py).
+"""
+
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from turncoat.host.health.passing_errors import may_pass
+from turncoat.host.health.crash_loop import MAX_CRASHES
 
-CRASHES = 4  # without a commit
+PATIENCE_S = 60.0  # from the first crash to the last
 FORGOTTEN_S = 300.0  # after the last
-NO_MEMORY = f"[Errno {errno.ENOMEM}]"
+MAX_REASON_LENGTH = 1000
 
 
 class Crash(NamedTuple):
+    """An end for an error that may pass, such as a full disk, is none."""
+
     at: float  # on time.monotonic()
     how: str
 
 
-def loop_in(crashes: Iterable[Crash], since: float, now: float) -> list[Crash]:
-    """The crashes after `since`, if they are a loop. An error that may pass, as a full disk, is none."""
-    own = [
-        crash for crash in crashes if crash.at > since and (not may_pass(crash.how) or NO_MEMORY in crash.how)
-    ]
-    return own if len(own) >= CRASHES and now - own[-1].at < FORGOTTEN_S else []
+def crash_loop(crashes: Iterable[Crash], since: float, now: float) -> str:
+    """How the host last ended, if its crashes after `since` are a loop."""
+    own = [crash for crash in crashes if crash.at > since]
+    if len(own) > MAX_CRASHES and own[-1].at - own[0].at >= PATIENCE_S and now - own[-1].at < FORGOTTEN_S:
+        return f"it {own[-1].how[:MAX_REASON_LENGTH]}"
+    return ""

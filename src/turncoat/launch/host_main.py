@@ -17,6 +17,7 @@ from turncoat.lab.adversary import make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.launch.briefing import Briefing
 from turncoat.ledger.local.local_disks import disk_of
+from turncoat.process.exits import crash
 from turncoat.protocol.manifest import hold_manifest
 from turncoat.replay.lost_parents import ParentReplay
 from turncoat.spec import PluginError
@@ -39,6 +40,13 @@ def main() -> None:
     parser.add_argument("--home", type=json.loads, default=[], help="processors for the host itself")
     parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/copies/left_parents.py")
     arguments = parser.parse_args()
+    try:
+        _serve_or_refuse(arguments)
+    except Exception as error:
+        crash(error)
+
+
+def _serve_or_refuse(arguments: argparse.Namespace) -> None:
     try:
         _serve(arguments)
     except PluginError as error:

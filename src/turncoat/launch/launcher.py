@@ -17,7 +17,7 @@ import msgspec
 import psutil
 
 from turncoat.bundle.rot import check_arrays
-from turncoat.launch.crashes import loop_in
+from turncoat.launch.crashes import crash_loop
 from turncoat.launch.machine import Machine
 from turncoat.launch.standby import Standby
 from turncoat.ledger.client import Ledger
@@ -41,7 +41,6 @@ from turncoat.worker.adoptions import ADOPTED_FOLDER, last_adopted
 MACHINES_FOLDER = "machines"
 FALSE_START_FILE = ".starting"  # exists until there is a bundle, and says that the files beside it are ours
 INTERRUPTS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-CRASHING_S = 60.0  # for which all hosts may be in a loop of crashes. Those in a step end the run sooner
 
 Cpus = Sequence[Sequence[int]]  # the processors of each machine; empty if all share all
 Watch = Callable[[Status, Progress], bool | None]
@@ -122,7 +121,7 @@ class Launcher:
     def _await_end(
         self, manifest: Manifest, genesis: bytes, ledger: Ledger, follower: Follower, watch: Watch
     ) -> Status:
-        crashing, step, committed_at = Stopwatch(), follower.step, time.monotonic()
+        step, committed_at = follower.step, time.monotonic()
         while not follower.status.ended:
             # A ledger that has lost a run with committed steps must not begin it again.
             if follower.lead is None and follower.step == 0:
@@ -134,11 +133,10 @@ class Launcher:
                 return Status(
                     "stopped", f"every machine was turned away: {self._hosting[0].refusal(manifest.run)}"
                 )
-            committed_at = committed_at if follower.step == step else time.monotonic()
-            crashes = [_crash_loop(machine, manifest.run, committed_at) for machine in able]
-            if not all(crashes) or follower.step != step:
-                crashing, step = Stopwatch(), follower.step
-            elif crashing.read() > CRASHING_S:
+            if follower.step != step:
+                step, committed_at = follower.step, time.monotonic()
+            now = time.monotonic()
+            if all(crashes := [crash_loop(each.crashes(manifest.run), committed_at, now) for each in able]):
                 return Status("stopped", f"every machine's host keeps failing: {crashes[0]}")
             if stuck := follower.stuck:
                 return Status("stopped", stuck)
@@ -208,14 +206,6 @@ class Launcher:
             with suppress(OSError):  # a full disk stalls the run, and must not end it
                 write_processes(self._out, entries)
                 self._listed = entries
-
-
-def _crash_loop(machine: Machine, run_id: str, since: float) -> str:
-    """The last words of a host that keeps crashing, quickly or slowly."""
-    if words := machine.crash_loop(run_id):
-        return words
-    loop = loop_in(machine.crashes(run_id), since, time.monotonic())
-    return f"it {loop[-1].how}" if loop else ""
 
 
 @contextmanager

@@ -25,7 +25,6 @@ import msgspec
 from turncoat.faults.script import STRIKES_FILE, Strike
 from turncoat.faults.strikes import Strikes
 from turncoat.host.health.crash_loop import CRASH_FILE, ENDED, FAILED_HERE, TURNED_AWAY
-from turncoat.host.health.passing_errors import may_pass
 from turncoat.host.health.troubles import read_trouble
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
@@ -36,11 +35,13 @@ from turncoat.ledger.cluster import Machine as Listed
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.trust.permit import permit_for
+from turncoat.process.exits import CRASHED_ASIDE, MET_PASSING_ERROR, may_pass
 from turncoat.process.supervised import OUTSIDE_ENDS, StartTerms, Supervised
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.results.events import Event
 from turncoat.spec.flaws import EDITION
 from turncoat.system.disk import require_working
+from turncoat.system.failures import Failure
 from turncoat.system.family import await_death, family, is_paused
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, remove_folder, sync, write_atomically
 from turncoat.system.processes import ProcessEntry, Role, read_processes
@@ -159,7 +160,8 @@ class Machine:
             is_job = bool(machines)  # only the queue places a run
             prepare = partial(self._prepare_host, run_id, check, is_job, edition, listed)
             exited = partial(self._on_host_exit, run_id)
-            child = Supervised(command, folder / "host.log", prepare, exited, self._cpus, warm=True)
+            unstarted = partial(self._on_unstarted, run_id, is_job)
+            child = Supervised(command, folder / "host.log", prepare, exited, self._cpus, True, unstarted)
             strikes = Strikes(folder, (lambda: child.pid) if is_job else None)
             self._hosts[run_id] = SupervisedHost(
                 folder, bundle.resolve(), child, strikes, standby=standby, pause_s=pause_s
@@ -227,11 +229,6 @@ class Machine:
     def release_host(self, run_id: str) -> None:
         """Let a host start that a fault keeps down."""
         self._hosts[run_id].child.held_until = 0.0
-
-    def crash_loop(self, run_id: str) -> str:
-        """The last words of a host that keeps crashing, unless they name an error that may pass."""
-        trouble = (host := self._hosts.get(run_id)) and host.child.trouble
-        return trouble if trouble and not may_pass(trouble) else ""
 
     def crashes(self, run_id: str) -> list[Crash]:
         """A host's last ends by itself, or for want of memory."""
@@ -326,6 +323,11 @@ class Machine:
         )
         return terms._replace(are_outdated=watch_rules(cluster, sandbox, self.folder)) if sandbox else terms
 
+    def _on_unstarted(self, run_id: str, is_job: bool, error: Exception) -> None:
+        """A job waits for its node to be mended, since it could not be resumed."""
+        if not (is_job or may_pass(Failure.of(error))):
+            self._hosts[run_id].crashes.append(Crash(time.monotonic(), f"cannot start ({error})"))
+
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]
         before, host.memory_kills = host.memory_kills, memory_kills()
@@ -339,10 +341,11 @@ class Machine:
                     self._notify(Event(kind="exit", machine=self.index, text=f"turned away: {refusal}"))
         elif code == -signal.SIGKILL and host.memory_kills > before:
             host.crashes.append(Crash(time.monotonic(), "was killed as its machine ran out of memory"))
-        elif code not in OUTSIDE_ENDS:
-            host.crashes.append(Crash(time.monotonic(), _how(host.child, code)))
-            with suppress(OSError):
-                write_atomically(host.folder / CRASH_FILE, _how(host.child, code).encode(), durable=False)
+        elif code not in (*OUTSIDE_ENDS, MET_PASSING_ERROR):
+            host.crashes.append(Crash(time.monotonic(), how := _how(host.child, code)))
+            if code != CRASHED_ASIDE:
+                with suppress(OSError):
+                    write_atomically(host.folder / CRASH_FILE, how.encode(), durable=False)
         return host.outcome is not None or self._on_exit("host", host.child, code)
 
     def _on_keeper_exit(self, code: int) -> bool:

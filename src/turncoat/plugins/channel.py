@@ -4,7 +4,6 @@ Each side writes its messages into a file in memory of its own, and the socket o
 A message is MessagePack, so neither side can make the other run anything but what it offers.
 """
 
-import builtins
 import fcntl
 import math
 import mmap
@@ -19,8 +18,8 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.spec.layout import aligned
+from turncoat.system.failures import Failure
 
 Offers = Mapping[str, Callable[..., Any]]
 
@@ -109,7 +108,7 @@ class Channel:
             if kind == _RETURN:
                 return value
             if kind == _RAISE:
-                raise _error(name, value)
+                raise msgspec.convert(value, Failure).exception(MISUSE)
             self._answer(offers[name], value)
 
     def close(self) -> None:
@@ -128,8 +127,7 @@ class Channel:
         self._send(_RETURN, "", result)
 
     def _send_error(self, error: Exception) -> None:
-        words = [error.field, error.message] if isinstance(error, SpecError) else [str(error)]
-        self._send(_RAISE, type(error).__name__, list(map(as_reason, words)))
+        self._send(_RAISE, "", Failure.of(error, MISUSE))
 
     def _send(self, *message: object) -> None:
         try:
@@ -181,12 +179,3 @@ class Channel:
 
             return torch.tensor(array)
         return array if kind == _LENT else array.copy()
-
-
-def _error(name: str, words: list[str]) -> Exception:
-    if name == SpecError.__name__:
-        return SpecError(*words)
-    kind: type[Exception] = (
-        getattr(builtins, name) if name in (each.__name__ for each in MISUSE) else PluginError
-    )
-    return kind(*words)

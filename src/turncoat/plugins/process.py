@@ -24,12 +24,14 @@ import numpy as np
 from turncoat.plugins import server
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
 from turncoat.plugins.lending import Address, Lender
-from turncoat.spec.errors import PluginError
+from turncoat.spec.errors import Hindered, PluginError, Unanswered
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import floats
+from turncoat.system.failures import Failure
 from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.system.installation import own_folders
+from turncoat.system.packets import PACKET_BYTES
 from turncoat.system.plugin_process import OURS, first_surroundings
 from turncoat.system.processes.programs import (
     PRINTS_ANYTHING,
@@ -43,7 +45,6 @@ from turncoat.training.arithmetic import worker_environment
 
 T = TypeVar("T")
 
-HUNG, DIED = "hung for more than", "times in a row"  # in the error of every call that ended so
 MAX_DEATHS = 8  # in one call
 PAUSED_LOOKS = 20  # in a row, after which a process is replaced
 KEPT_LOADERS = 8  # of plug-ins that nothing refers to
@@ -67,6 +68,10 @@ _shown: Shown | None = None
 class Died(BaseException):
     """A plug-in's process has ended. Not an Exception, so that nothing but `Plugin.run` stops it."""
 
+    def __init__(self, how: str, is_killed: bool = False) -> None:
+        super().__init__(how)
+        self.is_killed = is_killed
+
 
 def plugin_at(path: Path) -> "Plugin":
     """A file that has changed is another plug-in. When it is tried out, so is one whose modules have."""
@@ -89,11 +94,6 @@ def plugin_at(path: Path) -> "Plugin":
 
 def _stamp(file: str | Path) -> tuple[int, ...]:
     return (found := Path(file).stat()).st_ino, found.st_size, found.st_mtime_ns
-
-
-def never_answered(error: str) -> bool:
-    """Whether this is the error of a call that hung, or ended its processes."""
-    return HUNG in error or DIED in error
 
 
 def show(descriptor: int, memory: memoryview) -> None:
@@ -141,7 +141,6 @@ class PluginServer(Channel):
         try:
             return self.ask("handle", handler.__module__, handler.__name__, *arguments, offers=offers)
         except EOFError:
-            self._process.send_signal(signal.SIGKILL)  # it may only have closed its socket
             raise _death(self._process, self._last_words) from None
 
     def close(self) -> None:
@@ -199,10 +198,10 @@ class _OwnLoader(_Loader):
         if not self._is_ready:
             clock = HangClock(LOADING_PATIENCE * hang_limit_s())
             _await(self._requests, self._process, clock, self.name, self._last_words)
-            if not (word := self._requests.recv(MAX_LAST_WORDS_BYTES)):
+            if not (word := self._requests.recv(PACKET_BYTES)):
                 raise _death(self._process, self._last_words)
             if word != server.READY:
-                raise OSError(*msgspec.msgpack.decode(word))
+                raise msgspec.msgpack.decode(word, type=Failure).exception()
             self._is_ready = True
 
 
@@ -272,9 +271,8 @@ class Plugin:
             while True:  # they may have died with it, and must not each count
                 self.idle.pop().close()
         if deaths >= MAX_DEATHS:
-            is_killed = f"signal {signal.SIGKILL:d}." in str(death)
-            what = "is killed before it answers, perhaps for its memory" if is_killed else "crashes"
-            raise PluginError(f"{self.path.name} {what}: {deaths} {DIED}. Its last process {death}")
+            what = "is killed before it answers, perhaps for its memory" if death.is_killed else "crashes"
+            raise Unanswered(f"{self.path.name} {what}: {deaths} times in a row. Its last process {death}")
 
     @contextmanager
     def server(self, anew: bool = False, keep: bool = True) -> Iterator[PluginServer]:
@@ -338,19 +336,20 @@ def _await(sock: socket.socket, process: Process, clock: HangClock, name: str, l
         if how := clock.look(process.pid):
             process.send_signal(server.WHERE)
             waiting.poll(1000)
-            raise PluginError(f"{_read(last_words)}\n{name} {how}.".lstrip())
+            kind = Hindered if clock.is_held_up else Unanswered
+            raise kind(f"{_read(last_words)}\n{name} {how}.".lstrip())
         if is_there:
             return
         paused_looks = paused_looks + 1 if process.is_paused() else 0
         if paused_looks > PAUSED_LOOKS or process.has_ended():
-            process.send_signal(signal.SIGKILL)
             raise _death(process, last_words)
 
 
 def _death(process: Process, last_words: IO[bytes]) -> Died:
-    code = process.wait()
+    """It may be paused, or only have closed its socket."""
+    code = -signal.SIGKILL if (ended := process.end()) is None else ended
     how = f"signal {-code}" if code < 0 else f"exit code {code}"
-    return Died(f"ended with {how}.\n{_read(last_words)}".strip())
+    return Died(f"ended with {how}.\n{_read(last_words)}".strip(), code == -signal.SIGKILL)
 
 
 def _read(last_words: IO[bytes]) -> str:

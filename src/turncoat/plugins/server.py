@@ -26,10 +26,11 @@ import msgspec
 import numpy as np
 
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
-from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.old_patches import patching
 from turncoat.spec.plugins import load_plugin, module_of, plugin_errors
+from turncoat.system.failures import Failure
 from turncoat.system.floats import make_usual
 from turncoat.system.processes.starter import Starter
 from turncoat.system.scheduling import give_way
@@ -63,7 +64,7 @@ def load(folder: str, path: str, is_for_workers: bool) -> None:
     except (PluginError, SpecError):
         pass
     except OSError as error:  # of this machine, since the plug-in's own come as a PluginError
-        sock.send(msgspec.msgpack.encode((error.errno, as_reason(f"{error.strerror}: {path}"))))
+        sock.send(msgspec.msgpack.encode(Failure.of(OSError(error.errno, f"{error.strerror}: {path}"))))
         return
     _flush()
     gc.freeze()  # or the servers' collections would copy every page of objects that they share

@@ -15,7 +15,6 @@ import os
 import signal
 import socket
 import sys
-import traceback
 from collections.abc import Callable, Collection
 from functools import partial
 from multiprocessing.connection import Connection
@@ -25,17 +24,15 @@ from typing import Any, Self, TypeVar, get_type_hints
 import msgspec
 
 from turncoat.process.output import Output
-from turncoat.protocol.audit import Diverged, NotRepeatable
-from turncoat.protocol.manifest import FormatError
-from turncoat.spec.errors import PluginError, SpecError, as_reason
 from turncoat.system import vigil
+from turncoat.system.failures import Failure, carried
 from turncoat.system.hangs import hang_limit_s
+from turncoat.system.pauses import Waker
 from turncoat.system.processes.programs import call_command, start_program
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
 from turncoat.training.arithmetic import pin, worker_environment
-from turncoat.training.stored import Rotten
 
 T = TypeVar("T")
 
@@ -48,57 +45,24 @@ _last_words: int | None = None
 _watching = True
 
 
+@carried("machine")
 class CannotReproduce(Exception):
     """This machine's arithmetic is not the run's, which says nothing against the run."""
 
 
+@carried("turncoat")
 class Crashed(Exception):
     """A computing process hung, died, or met a bug."""
 
 
+@carried("experiment")
 class Hung(Crashed):
     """It ran for longer than its limit, so another try is of no use."""
 
 
+@carried("machine")
 class Killed(Crashed):
-    """From outside, as for want of memory, which says nothing against what it computed."""
-
-
-_CARRIED = (
-    PluginError,
-    FormatError,
-    Diverged,
-    NotRepeatable,
-    CannotReproduce,
-    Hung,
-    Killed,
-    Crashed,
-    Rotten,
-    OSError,
-)
-
-
-class Failure(msgspec.Struct, array_like=True):
-    """An exception on its way to another process."""
-
-    kind: str
-    words: list[str]
-
-    def __post_init__(self) -> None:
-        self.words = list(map(as_reason, self.words))
-
-    @classmethod
-    def of(cls, error: BaseException) -> "Failure":
-        if isinstance(error, SpecError):
-            return cls("SpecError", [error.field, error.message])
-        for kind in _CARRIED:
-            if isinstance(error, kind):
-                return cls(kind.__name__, [str(error)])
-        return cls("Crashed", ["".join(traceback.format_exception(error))])
-
-    def exception(self) -> Exception:
-        kinds: dict[str, type[Exception]] = {kind.__name__: kind for kind in (SpecError, *_CARRIED)}
-        return kinds[self.kind](*self.words)
+    """From outside, or for a disk that hangs. That says nothing against what it computed."""
 
 
 def watch_only_if(has_plugins: bool) -> None:
@@ -130,6 +94,10 @@ def death(code: int, last_words: int | None = None, verdict: str = "") -> Crashe
     return kind(f"{reason}\n{words.decode(errors='replace')}".strip())
 
 
+def held_up(watch: Vigil) -> Killed:
+    return Killed(f"a computation {watch.verdict}")
+
+
 class CleanProcess:
     """A clean process that answers one call at a time. It is killed if, during a call, it `must_end`.
 
@@ -156,7 +124,8 @@ class CleanProcess:
                 env={**worker_environment(flaws), "PYTHONDONTWRITEBYTECODE": "1"},
                 sandbox=sandbox,
             )
-        self._connection = Connection(mine.detach())
+        self._connection, self._waker = Connection(mine.detach()), Waker(self._process.pid)
+        self.is_gone = False  # once it is closed, unless a disk that hangs keeps it
 
     def __enter__(self) -> Self:
         return self
@@ -197,8 +166,8 @@ class CleanProcess:
         self._process.send_signal(signal.SIGKILL)
 
     def close(self) -> None:
-        self.kill()
-        self._process.wait()
+        self._waker.close()
+        self.is_gone = self._process.end() is not None
         self._connection.close()
         self._last_words.close()
         for output in self._outputs:
@@ -207,6 +176,8 @@ class CleanProcess:
     def _receive(self) -> Any:
         while not self._connection.poll(TICK_S):
             self._vigil.look(self._process.pid)
+            if self._vigil.is_held_up:
+                raise held_up(self._vigil)
             if self._must_end():
                 self.kill()
         try:

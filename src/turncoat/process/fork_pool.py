@@ -28,8 +28,9 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from turncoat.process.clean_process import Crashed, Failure, death, watched
+from turncoat.process.clean_process import Crashed, death, held_up, watched
 from turncoat.system import room, vigil
+from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
@@ -114,7 +115,9 @@ class ForkPool:
             if self._codes[process] == _UNREAPED:
                 with suppress(ProcessLookupError):
                     os.kill(self._pids[process], signal.SIGKILL)
-        if self._codes[founder] == _UNREAPED:
+        if any(each.is_held_up for each in self._vigils):  # it would wait as long as the disk
+            os.kill(self._pids[founder], signal.SIGKILL)
+        elif self._codes[founder] == _UNREAPED:
             os.kill(self._pids[founder], signal.SIGCONT)
             self._reap_founder()
         for connection in self._connections:
@@ -163,6 +166,8 @@ class ForkPool:
             while not (answered := wait(list(busy), TICK_S)):
                 for each in busy.values():
                     self._vigils[each].look(int(self._pids[each]))
+                    if self._vigils[each].is_held_up:
+                        raise held_up(self._vigils[each])
             for connection in answered:
                 assert isinstance(connection, Connection)
                 try:

@@ -49,7 +49,7 @@ class StartTerms(NamedTuple):
 class Supervised:
     """Runs `command` until it is stopped, or until `exited(code)` says that it is done.
 
-    `prepare` is called before each start. An error from it counts as a crash. Only a `warm` child
+    `prepare` is called before each start. `unstarted` hears of its errors. Only a `warm` child
     is forked from this process's starter, if there is one, and has the starter's fixed arithmetic either way.
     """
 
@@ -61,11 +61,12 @@ class Supervised:
         exited: Callable[[int], bool] = lambda code: False,
         cpus: Collection[int] | None = None,
         warm: bool = False,
+        unstarted: Callable[[Exception], None] = lambda error: None,
     ) -> None:
         self._command, self._warm = command, warm
         self._log = log
         self._prepare = prepare
-        self._exited = exited
+        self._exited, self._unstarted = exited, unstarted
         self._cpus = cpus
         self._lock = threading.Lock()  # while held, `pid` is not reaped and so names our child
         self._stopping = threading.Event()
@@ -126,11 +127,13 @@ class Supervised:
                 code = self._run_once()
             except OSError as error:
                 self._count_crash(str(error))
+                self._unstarted(error)
                 continue
             except Exception as error:  # or this thread would end, and nothing would say why
                 if repr(error) != self._last_words:
                     log.exception("%s could not be started", self._log.with_suffix(""))
                 self._count_crash(repr(error))
+                self._unstarted(error)
                 continue
             if code is None or self.stopping or self._exited(code):
                 return

@@ -29,6 +29,7 @@ from turncoat.protocol.record import (
 )
 from turncoat.protocol.statements import NOTHING, Signed
 from turncoat.spec.schema import Spec
+from turncoat.system.failures import carried
 
 MALFORMED_CHECKS = 2  # malformed inputs recomputed per seal, to tell a model that raises from a broken worker
 NOT_REPEATABLE = "does not repeat itself"  # in the reason of every run that fails for that
@@ -38,10 +39,12 @@ class Ending(Exception):
     """The run cannot go on, and nobody is to blame."""
 
 
+@carried("experiment")
 class Diverged(Ending):
     """Inputs overflow, and too few are left for a seal."""
 
 
+@carried("experiment")
 class NotRepeatable(Ending):
     """Two clean processes got different results from the same function."""
 

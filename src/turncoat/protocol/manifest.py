@@ -10,6 +10,7 @@ from turncoat.protocol.statements import Hash, hash_of
 from turncoat.spec.flaws import EDITION, as_of, is_sorted
 from turncoat.spec.layout import FEW_STRIPES, Layout, Norm, layout_of
 from turncoat.spec.schema import MAX_STEPS, Column, Spec
+from turncoat.system.failures import carried
 
 FORMAT = 1
 FILE_NAME = "manifest.json"
@@ -17,6 +18,7 @@ SIMULATION = "simulation"  # its `run`, in place of a cluster's id
 EXTENSIONS_FILE = "extensions.json"  # each larger `steps` that the run has been given since
 
 
+@carried("turncoat")
 class FormatError(ValueError):
     """Stored bytes are not what their format allows."""
 

@@ -1,10 +1,12 @@
 """Runs an experiment with no cluster, into the same folder that `run` would leave.
 
-The caller holds the folder's lock, and a clean process does the work (`loop`). If that process
-hangs or dies, the caller writes the results of the steps that were committed.
+The caller holds the folder's lock, and a clean process does the work (`loop`). If that process or a
+fork of it is killed, a new one resumes the run. If it hangs, crashes or keeps being killed, the caller writes
+the results of the steps that were committed.
 """
 
 import signal
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -15,19 +17,21 @@ import msgspec
 from turncoat.bundle.bundle import check_here, check_sources, open_bundle, with_encoding
 from turncoat.bundle.extending import check_extension, extend, prepare_to_extend, undone_if_it_fails
 from turncoat.bundle.needs import check_new_run, check_simulation_room
-from turncoat.bundle.rot import refuse_rotten
+from turncoat.bundle.rot import check_arrays, refuse_rotten
 from turncoat.ledger.files.history import FolderHistory
-from turncoat.process.clean_process import Crashed, run_apart
-from turncoat.protocol.manifest import Manifest, flaws_in
+from turncoat.process.clean_process import CleanProcess, Crashed, Killed
+from turncoat.protocol.manifest import Manifest, flaws_in, read_manifest
 from turncoat.replay.branching import Fork, with_origin
 from turncoat.replay.unprobed import refuse_other_bits
-from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
+from turncoat.results.files import BUNDLE, STEPS_FILE, SUMMARY_FILE, Progress, StepLine, Summary, read_summary
 from turncoat.results.score import Scorer
 from turncoat.simulate.states import RUN_ID, conclude
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.boundary import making_steps, tidy_up
-from turncoat.system.files import lock_folder
+from turncoat.system.files import lock_folder, salvage_lines
 from turncoat.system.room import usable_cores
+
+MAX_KILLS = 4  # at one step
 
 
 def simulate(
@@ -61,15 +65,33 @@ def _simulate_apart(
 ) -> Summary:
     if ended := _ended_already(spec, base, out):
         return ended
-    flaws = flaws_in(out / BUNDLE) or spec.flaws
+    flaws, kills = flaws_in(out / BUNDLE) or spec.flaws, Counter[int]()
+    while True:
+        process = CleanProcess(flaws=flaws)
+        try:
+            with process:
+                return process.call(_simulate, spec, base, out, cores, fork and fork.run, hear=hear)
+        except Crashed as error:
+            is_killed, rot = isinstance(error, Killed), _rot_in(out / BUNDLE)
+            kills[steps := len(salvage_lines(out / STEPS_FILE, StepLine))] += 1
+            if is_killed and not rot and process.is_gone and kills[steps] < MAX_KILLS:
+                continue
+            if not any(out.glob("machines/0/store/*/*")):
+                raise
+            scorer = Scorer(out)
+            scorer.catch_up(FolderHistory(out))
+            reason = rot or (f"its machine does not let it go on: {error}" if is_killed else str(error))
+            return conclude(out, scorer, "stopped" if is_killed or rot else "failed", reason)
+
+
+def _rot_in(bundle: Path) -> str:
+    """A process that meets rot ends without a word (training/data/checked_rows.py)."""
     try:
-        return run_apart(_simulate, spec, base, out, cores, fork and fork.run, hear=hear, flaws=flaws)
-    except Crashed as error:
-        if not any(out.glob("machines/0/store/*/*")):
-            raise
-        scorer = Scorer(out)
-        scorer.catch_up(FolderHistory(out))
-        return conclude(out, scorer, "failed", str(error))
+        if bundle.exists():
+            check_arrays(bundle, read_manifest(bundle)[0])
+    except OSError as error:
+        return str(error)
+    return ""
 
 
 def _ended_already(spec: Spec, base: Path, out: Path) -> Summary | None:

@@ -17,7 +17,7 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.items import StepFiles
 from turncoat.ledger.files.store import Store, store_folder
 from turncoat.ledger.files.versions import stored_version
-from turncoat.process.clean_process import CannotReproduce, Crashed, tell
+from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, tell
 from turncoat.protocol.audit import NotRepeatable
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import planned_ends, read_manifest
@@ -33,6 +33,7 @@ from turncoat.simulate.resuming import resume
 from turncoat.simulate.states import RUN_ID, announce, conclude
 from turncoat.simulate.voices import Voices
 from turncoat.spec import PluginError, Spec, SpecError
+from turncoat.spec.errors import Hindered
 from turncoat.spec.layout import Bytes
 from turncoat.spec.seeds import derive
 from turncoat.system.files import as_bytes
@@ -89,6 +90,10 @@ class Simulation:
             head = self._resume(engine)
             announce(self._out, "running", self._head)
             return self._play(engine, voices, head, scorer)
+        except Killed:
+            raise  # the caller begins again
+        except Hindered as error:
+            return Status("stopped", str(error))
         except (NotRepeatable, PluginError, SpecError, Crashed, OSError) as error:
             return Status("failed", str(error))
 

@@ -4,11 +4,13 @@ import difflib
 from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
+from turncoat.system.failures import as_reason as as_reason
+from turncoat.system.failures import carried
+
 T = TypeVar("T")
 
-MAX_REASON_CHARACTERS = 4000
 
-
+@carried("experiment")
 class SpecError(ValueError):
     """A spec or a flag asks for something that cannot be done. `field` is its dotted name."""
 
@@ -21,16 +23,24 @@ class SpecError(ValueError):
         return f"{self.field}: {self.message}" if self.field else self.message
 
 
+@carried("experiment")
 class PluginError(Exception):
     """A researcher's code failed. The text is its traceback, or the reason."""
 
 
-def as_reason(text: str) -> str:
-    """An error's text, fit to be sent and stored. It may be huge, or name a file that is not UTF-8."""
-    text, half = text.encode(errors="backslashreplace").decode(), (MAX_REASON_CHARACTERS - 5) // 2
-    if len(text) > MAX_REASON_CHARACTERS:  # a traceback says most at its ends
-        return f"{text[:half]}\n...\n{text[-half:]}"
-    return text
+@carried("experiment")
+class Unanswered(PluginError):
+    """It hung, or ended its processes again and again."""
+
+
+@carried("experiment")
+class Wavers(PluginError):
+    """It gave two results for the same arguments."""
+
+
+@carried("machine")
+class Hindered(PluginError):
+    """Its machine did not let it finish, which says nothing against it."""
 
 
 def suggestion(name: str, known: Iterable[str]) -> str:

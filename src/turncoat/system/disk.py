@@ -2,7 +2,6 @@
 
 import errno
 import os
-import re
 import tempfile
 from pathlib import Path
 
@@ -33,7 +32,3 @@ def require_working(folder: Path) -> None:
     """Call it before an error counts against a researcher's code."""
     require_disk(folder, 0)
     add_block(folder)
-
-
-def names_disk_error(words: str) -> bool:
-    return any(int(number) in (*FULL, *UNREADABLE) for number in re.findall(r"\[Errno (\d+)\]", words))

@@ -3,6 +3,9 @@
 A call is charged for the time in which its process, with its threads and descendants, computes or sleeps.
 It is not charged while one of them waits for a core, disk or device, or is paused, nor while the watcher is.
 Sleep is sampled at each look, and processor time is read exactly.
+
+No excuse lasts for ever. A pause is ended by pauses.py, and a device has its own limits. A call that only
+waits for files is given up much later, and its machine gets the blame.
 """
 
 import ctypes
@@ -19,6 +22,7 @@ from turncoat.system.stopwatch import TICK_S
 HANG_LIMIT_VARIABLE = "TURNCOAT_HANG_LIMIT_S"
 DEFAULT_HANG_LIMIT_S = 120.0
 SLEEP_LIMIT_S = 30.0  # or a quarter of the hang limit, if that is more
+FILE_PATIENCE = 20  # times the limit for sleep
 WAKING_S = 1.0  # of processor time, which a loop that only polls does not reach within the limit
 WAKING_BYTES = 1 << 16  # written, as by a slow download
 LONGEST_GAP_S = 1.0  # between looks: after a longer one only processor time counts
@@ -28,8 +32,8 @@ _TIMES = slice(
     11, 15
 )  # its own and its reaped children's, among the fields after the name in proc_pid_stat(5)
 _HELD_UP = {b"R", b"D", b"T", b"t"}  # a thread that is running is charged through its processor time
-# Where a process waits as if asleep: in a frozen cgroup, or for the thread of file_calls.py in a paused one.
-_FROZEN = re.compile(rb"do_freezer_trap|get_signal|seccomp")
+# Where a process waits as if asleep: in a frozen cgroup, or for the thread of file_calls.py.
+_FROZEN, _AT_FILE_CALL = re.compile(rb"do_freezer_trap|get_signal"), b"seccomp"
 _HELD_UP_NAME, PR_SET_NAME = b"awaits-device", 15
 _prctl = ctypes.CDLL(None).prctl
 
@@ -66,11 +70,13 @@ class _Use:
             for thread in (process / "task").iterdir():
                 with suppress(OSError):
                     head, _, fields = (thread / "stat").read_bytes().rpartition(b")")
-                    self.states.add(b"D" if head.endswith(_HELD_UP_NAME) else fields.split()[0])
+                    self.states.add(b"R" if head.endswith(_HELD_UP_NAME) else fields.split()[0])
                     for child in (thread / "children").read_bytes().split():
                         self.add(int(child))
-            if _FROZEN.search((process / "wchan").read_bytes()):
+            if _FROZEN.search(place := (process / "wchan").read_bytes()):
                 self.states.add(b"T")
+            elif _AT_FILE_CALL in place:
+                self.states.add(b"D")
             self.written_bytes += int((process / "io").read_bytes().split()[3])
 
 
@@ -85,11 +91,16 @@ class HangClock:
         self._limit_s, self._looked_at = limit_s, time.monotonic()
         self._last: _Use | None = None
         self._awake: _Use | None = None  # as it last gave a sign of work
-        self.charged_s = self._slept_s = 0.0
+        self.charged_s = self._slept_s = self._at_files_s = 0.0
+
+    @property
+    def is_held_up(self) -> bool:
+        """Whether the verdict is against the machine."""
+        return self._at_files_s > FILE_PATIENCE * sleep_limit_s()
 
     def on_progress(self) -> None:
         """A part of the call has ended, so it does not sleep for good."""
-        self._awake, self._slept_s = self._last, 0.0
+        self._awake, self._slept_s, self._at_files_s = self._last, 0.0, 0.0
 
     def look(self, pid: int) -> str:
         """Call it at least once a second. Returns how the call hangs, as "hung for ...", if it does."""
@@ -102,9 +113,12 @@ class HangClock:
                 self._slept_s += passed_s
             else:
                 self.charged_s += min(passed_s, max(0.0, use.ran_s - last.ran_s))
+                self._at_files_s += min(passed_s, LONGEST_GAP_S) * (b"D" in use.states)
             ran_s, written = use.ran_s - self._awake.ran_s, use.written_bytes - self._awake.written_bytes
             if ran_s >= WAKING_S or written >= WAKING_BYTES:
                 self.on_progress()
+        if self.is_held_up:
+            return f"waited for a disk for more than {FILE_PATIENCE * sleep_limit_s():g} s"
         if self.charged_s > self._limit_s:
             return f"hung for more than {self._limit_s:g} s"
         return f"hung for more than {sleep_limit_s():g} s, asleep" if self._slept_s > sleep_limit_s() else ""

@@ -6,7 +6,6 @@ A container or a batch job is limited by its cgroup and by every group above it,
 import errno
 import math
 import os
-import re
 import shutil
 from collections.abc import Iterator
 from contextlib import suppress
@@ -24,10 +23,6 @@ MEMORY_FILES = [  # a limit, the usage, and the prefix of the statistics that in
     ("memory.high", "memory.current", ""),
     ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 ]
-NO_MEMORY = re.compile(  # PyTorch, the loader and other processes tell of it only in words
-    r"MemoryError\b|Cannot allocate memory|can't allocate memory|std::bad_alloc|can't start new thread"
-    r"|failed to map segment from shared object|cannot map zero-fill pages|\[Errno 12\]"
-)
 
 
 def free_disk_bytes(folder: Path) -> int:

@@ -35,6 +35,7 @@ class Vigil:
         self._block, self._part = (0.0, 0.0), 0.0
         self._clock = HangClock(0.0)
         self.verdict = ""  # how the process hung
+        self.is_held_up = False  # by its machine, so that no signal may end it
 
     @contextlib.contextmanager
     def limit(self, limit_s: float) -> Iterator[None]:
@@ -55,7 +56,7 @@ class Vigil:
         if (block, limit_s) != self._block or not limit_s:  # the limit may be new before the count is
             self._block, self._clock = (block, limit_s), HangClock(limit_s)
         elif verdict := self._clock.look(pid):
-            self.verdict = verdict
+            self.verdict, self.is_held_up = verdict, self._clock.is_held_up
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGALRM)
 

@@ -8,6 +8,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
+from turncoat.system.failures import Failure
 
 FIELD = "compute.device"
 AUDITS, INPUTS, ONE_SCORE = b"a", b"i", b"s"  # what a new connection is for
@@ -62,7 +63,7 @@ class Ask(Struct, array_like=True, gc=False):
 
 
 class Told(Struct, array_like=True, gc=False):
-    error: str = ""
+    failure: Failure | None = None
     loss: float = 0.0
     digest: bytes = b""
     norm: float = 0.0  # of an 8-bit input

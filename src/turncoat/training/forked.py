@@ -7,7 +7,6 @@ raised here, and if it dies, so does the caller. Its answer is MessagePack, with
 import os
 import signal
 import sys
-import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from typing import IO, Any, NoReturn, TypeVar
@@ -15,16 +14,13 @@ from typing import IO, Any, NoReturn, TypeVar
 import msgspec
 import numpy as np
 
-from turncoat.spec.errors import PluginError, SpecError, as_reason
+from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
 from turncoat.training.randomness import get_states, set_states
 
 T = TypeVar("T")
 
-_CARRIED: dict[str, type[Exception]] = {
-    kind.__name__: kind for kind in (SpecError, PluginError, OSError, MemoryError, RuntimeError)
-}
 _AWAITED = {signal.SIGCHLD, signal.SIGALRM}
 
 
@@ -48,9 +44,9 @@ def in_fork(work: Callable[[], T], kind: Any = None, kills: int = 0) -> T:
         answer.seek(0), arrays.seek(0)
         if code or not (said := answer.read()):
             _die(code)
-        result, error, words, is_missing = msgspec.msgpack.decode(said, ext_hook=lambda *_: np.load(arrays))
-    if error:
-        raise _CARRIED[error](*words) from FileNotFoundError() if is_missing else None
+        result, failure = msgspec.msgpack.decode(said, ext_hook=lambda *_: np.load(arrays))
+    if failure:
+        raise msgspec.convert(failure, Failure).exception((MemoryError,))
     converted: T = msgspec.convert(result, kind, dec_hook=lambda _, array: array)
     return converted
 
@@ -70,21 +66,11 @@ def _answer(work: Callable[[], object], answer: IO[bytes], arrays: IO[bytes]) ->
         return msgspec.msgpack.Ext(0, b"")
 
     try:
-        said = msgspec.msgpack.encode((work(), "", (), False), enc_hook=set_aside)
+        said = msgspec.msgpack.encode((work(), None), enc_hook=set_aside)
     except BaseException as error:
-        is_missing = isinstance(error.__cause__, FileNotFoundError)
-        said = msgspec.msgpack.encode((None, *_described(error), is_missing))
+        said = msgspec.msgpack.encode((None, Failure.of(error, (MemoryError,))))
     _flush()
     answer.write(said)
-
-
-def _described(error: BaseException) -> tuple[str, list[Any]]:
-    if isinstance(error, SpecError):
-        return "SpecError", [as_reason(error.field), as_reason(error.message)]
-    for kind in (PluginError, OSError, MemoryError):
-        if isinstance(error, kind):
-            return kind.__name__, [as_reason(str(error))]
-    return "RuntimeError", [as_reason(traceback.format_exc())]
 
 
 def _exit_code(pid: int) -> int:

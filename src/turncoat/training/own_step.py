@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from turncoat.kernels.combine import scale_and_add
-from turncoat.spec.errors import PluginError, SpecError
+from turncoat.spec.errors import PluginError, SpecError, Wavers
 from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import load_plugin, plugin_errors, running
 from turncoat.spec.schema import WorkerSpec
@@ -61,7 +61,7 @@ class OwnStep:
         if not all(
             np.array_equal(a.view(np.uint32), b.view(np.uint32)) for a, b in zip(first, second, strict=True)
         ):
-            raise PluginError(
+            raise Wavers(
                 f"The worker's step does not repeat itself: {self._path.name} has two results for step "
                 f"{step}. Keep all that it remembers in `slots`, and draw only from the global generators."
             )
@@ -90,7 +90,8 @@ def vet_own_step(table: WorkerSpec, base: Path, model: Floats, sizes: Sequence[i
         try:
             slots = own.apply(gradient, model, step, 0, slots)
         except PluginError as error:
-            if table.slots or "for axis 0 with size 0" not in str(error):
+            cause = error.__cause__  # NumPy tells which index only in words
+            if table.slots or not (isinstance(cause, IndexError) and "axis 0 with size 0" in str(cause)):
                 raise
             raise SpecError(
                 "worker.slots", "is 0, and send() uses a slot. Set it to their number."

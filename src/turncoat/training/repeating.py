@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from turncoat.kernels.parallel import parallel
 from turncoat.plugins import server
 from turncoat.plugins.process import PluginServer, plugin_at
-from turncoat.spec.errors import PluginError
+from turncoat.spec.errors import PluginError, Wavers
 from turncoat.spec.seeds import derive
 from turncoat.training.randomness import seed_globals
 from turncoat.training.traces import changed, module_traces
@@ -85,7 +85,7 @@ class Function:
 
     def wavers(self, step: int) -> PluginError:
         kept = ", ".join(self._kept[:SHOWN_NAMES])
-        return PluginError(
+        return Wavers(
             f"{self._what} does not repeat itself: {self._plugin.path.name} has two results for step {step}. "
             f"{f'It keeps state in {kept}. ' * bool(kept)}{self._advice}"
         )

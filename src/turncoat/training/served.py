@@ -13,6 +13,7 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from functools import cached_property
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +22,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from turncoat.kernels._switchboard import address_of
-from turncoat.spec.errors import PluginError, SpecError
+from turncoat.spec.errors import Hindered, SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import ComputeSpec
 from turncoat.system.gpus import gpu_names, with_gpus
@@ -48,6 +49,7 @@ from turncoat.training.stored import Description, Digests
 
 PROCESSOR = "the processor"  # as a kind of device
 MAX_CRASHES = 5  # of device processes, while one request waits
+MAX_KILLS = 8  # likewise. They must also go on for the hang limit
 PATIENCE = 5  # times the hang limit, for which a request waits for a device with room
 
 _told = msgspec.msgpack.Decoder(Told)
@@ -134,7 +136,8 @@ class Served:
             self._board.on_served()
         crashes, shortages = self._board.crashes, self._board.shortages
         deadline = time.monotonic() + (0 if self._is_on_trial else PATIENCE * hang_limit_s())
-        while True:
+        killed_until = time.monotonic() + hang_limit_s()
+        for losses in count(1):
             with contextlib.suppress(ConnectionError):
                 connection = self._connections.get(key) or self._connect(key)
                 send_whole(
@@ -142,8 +145,8 @@ class Served:
                     msgspec.msgpack.encode(replace(ask, model=None) if connection is holder else ask),
                 )
                 if frame := _answer_on(connection):
-                    if (told := _told.decode(frame)).error:
-                        raise PluginError(told.error)
+                    if (told := _told.decode(frame)).failure:
+                        raise told.failure.exception()
                     return told
             if lost := self._connections.pop(key, None):
                 lost.close()
@@ -152,6 +155,10 @@ class Served:
                 board.shortages > shortages and time.monotonic() > deadline
             ):
                 raise refusal(board.cause)
+            kills = losses - (board.crashes - crashes) - (board.shortages - shortages)
+            if kills >= MAX_KILLS and time.monotonic() > killed_until:
+                break
+        raise Hindered(f"the device process is killed before it answers, perhaps for memory: {kills} times")
 
     @contextlib.contextmanager
     def on_trial(self) -> Iterator[None]:

@@ -19,6 +19,7 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import ALIGN, Bytes, Floats, Layout, Norm
 from turncoat.spec.schema import ComputeSpec, Encoding, LossSpec, ModelSpec, Spec, WorkerSpec
 from turncoat.spec.seeds import derive
+from turncoat.system.failures import carried
 
 FORMAT = 1
 TASK_FILE = "task.json"
@@ -38,6 +39,7 @@ Shortcuts = Literal["loose", "checked", "watched", "copied", "none"]
 Augmentation = Literal["crop", "flip"]
 
 
+@carried("machine")
 class Rotten(OSError):
     """A file of the bundle is not what the run began with."""
 

@@ -25,7 +25,7 @@ from torch import Tensor
 
 from turncoat.kernels.codec import MAX_FACTOR_ROWS, Need, Parts, encode_and_hash, encode_parts
 from turncoat.kernels.examine import examine, hash_rows
-from turncoat.spec.errors import PluginError
+from turncoat.spec.errors import Wavers
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.old_patches import patching
 from turncoat.spec.plugins import plugin_errors
@@ -187,7 +187,7 @@ class Task:
         with self.auditing():
             found = digest()
         if found != committed and (self._repeats or self.device) and digest() != found:
-            raise PluginError(WAVERS)
+            raise Wavers(WAVERS)
         return found
 
     @contextmanager
@@ -327,7 +327,7 @@ class Task:
             self._report(model, out)
         with self.auditing():
             if hash_rows(out[None])[0] != self.hash_input(model, 4, 1, parent, out, "digest")[0]:
-                raise PluginError(WAVERS) if self._is_own else refusal("the device does not repeat its bits.")
+                raise Wavers(WAVERS) if self._is_own else refusal("the device does not repeat its bits.")
 
     @contextmanager
     def _once(self, local_steps: int) -> Iterator[None]:
@@ -452,7 +452,7 @@ class Task:
             ask.wants, ask.out = "input", device.placed(out)
         told = device.ask(ask, self._audits)
         if first and first.digest != told.digest:
-            raise PluginError(WAVERS)
+            raise Wavers(WAVERS)
         if not ask.out:
             out[: len(told.arrays[0].data)] = told.arrays[0].data
         return told
@@ -497,7 +497,7 @@ class Task:
                 torch.set_num_threads(threads)
             once()
             if hash_rows(out[None]) != first:
-                raise PluginError(WAVERS)
+                raise Wavers(WAVERS)
         return loss
 
     def _dense(self, differentiate: Pass) -> tuple[Floats, float]:
@@ -570,7 +570,7 @@ def load_network(folder: Path, description: Description, digests: Digests | None
     fixed = network.fixed_tensors()
     shapes = [{name: tensor.shape for name, tensor in tensors.items()} for tensors in (stored, fixed)]
     if network.size != description.size or shapes[0] != shapes[1]:
-        raise PluginError("The model does not repeat itself: building it again gave other shapes.")
+        raise Wavers("The model does not repeat itself: building it again gave other shapes.")
     for name, tensor in fixed.items():
         tensor.data = stored.pop(name).clone()  # for its alignment
     return network

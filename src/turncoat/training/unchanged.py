@@ -4,6 +4,7 @@ Values are compared, not files, so a table that was only saved again is still th
 with room for rounding, since another processor may draw and standardise them slightly differently.
 """
 
+import errno
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from importlib import import_module
@@ -14,6 +15,7 @@ import numpy as np
 
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.schema import Spec
+from turncoat.system.failures import errno_of
 from turncoat.training.data.examples import Examples
 from turncoat.training.data.names import Array, blocks_of
 from turncoat.training.data.sources import load_examples
@@ -51,7 +53,7 @@ def data_has_changed(spec: Spec, base: Path, bundle: Path) -> bool:
             examples = load_examples(spec.data, base, base, spec.flaws, before)
     except (SpecError, PluginError) as error:
         path = base / Path(str(spec.data.settings.get("path", ""))).expanduser()
-        is_gone = not path.exists() or isinstance(error.__cause__, FileNotFoundError)
+        is_gone = not path.exists() or errno_of(error) == errno.ENOENT
         return not (is_gone or is_earlier)
     if is_earlier and examples.was_misread:
         return False

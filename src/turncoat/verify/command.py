@@ -4,7 +4,7 @@ First everything that needs no gradient (`stored_files`): every stored byte, the
 files. Only if that is sound does it run the bundle's code to recompute steps and convictions (`recheck`).
 """
 
-import traceback
+import errno
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -14,8 +14,10 @@ from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
+from turncoat.spec.errors import Hindered
 from turncoat.spec.frozen.boundary import tidy_up
-from turncoat.system.room import NO_MEMORY, free_memory_bytes, usable_cores
+from turncoat.system.failures import errno_of
+from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.verify.stored_files import StoredFiles
 
 __all__ = ["CannotReproduce", "sample_steps", "verify"]
@@ -86,8 +88,9 @@ def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
     try:
         return _problems(run, named, cores)
     except (MemoryError, OSError, ImportError, RuntimeError, PluginError, Crashed) as error:
-        last_line = "".join(traceback.format_exception_only(error)).strip().splitlines()[-1]
-        if not isinstance(error, MemoryError) and not NO_MEMORY.search(last_line):
+        if isinstance(error, Hindered):
+            raise Killed(str(error)) from error
+        if errno_of(error) != errno.ENOMEM:
             raise
         raise CannotReproduce(
             "The check was refused memory, as under `ulimit -v`. That says nothing against the run."

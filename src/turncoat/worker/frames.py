@@ -5,6 +5,8 @@ host rebuilds the statement from its own copy, so an answer can be about nothing
 """
 
 import math
+import struct
+from typing import get_args
 
 import msgspec
 from msgspec import Struct
@@ -13,11 +15,13 @@ from turncoat.kernels._switchboard import pack_answer
 from turncoat.kernels.combine import Addition
 from turncoat.protocol.statements import Hash, Signature, Statement
 from turncoat.spec.schema import Spec
+from turncoat.system.failures import Blame, Failure
 from turncoat.system.packets import PACKET_BYTES
 from turncoat.worker.arena import Ref
 
 MAX_ERROR_CHARS = 900  # the end of a traceback; even four bytes a character fit in a frame
 MAX_ORDER_BYTES = PACKET_BYTES
+_FAILURE, _BLAMES = struct.Struct("=hB29s"), get_args(Blame)  # in the place of a result
 
 
 class ForkServerSetup(Struct):
@@ -111,9 +115,21 @@ class Answer(Struct, gc=False):
     is_authentic: bool = False  # it has no error, and its signature fits the claim that was asked
     norm: float = math.nan  # of its input's copy, if that is sound and has the signed hash
 
+    @property
+    def failure(self) -> Failure:
+        """Of one with an `error`. Any bytes make one, since a worker may lie."""
+        number, blame, kind = _FAILURE.unpack(self.result)
+        name = kind.rstrip(b"\0").decode(errors="replace")
+        return Failure(self.error, name, _BLAMES[blame % len(_BLAMES)], number)
+
 
 encode = msgspec.msgpack.Encoder().encode
 decode_order = msgspec.msgpack.Decoder(Order).decode
+
+
+def encode_failure(number: int, failure: Failure) -> bytes:
+    head = _FAILURE.pack(failure.errno, _BLAMES.index(failure.blame), failure.kind.encode())
+    return encode_answer(number, head, error=failure.text)
 
 
 def encode_answer(

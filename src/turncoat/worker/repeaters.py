@@ -12,7 +12,6 @@ import select
 import signal
 import socket
 import time
-import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
@@ -21,7 +20,8 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from turncoat.spec.errors import PluginError, as_reason
+from turncoat.spec.errors import Hindered, Unanswered
+from turncoat.system.failures import Failure
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import PR_SET_NAME, HangClock, hang_limit_s, held_up
 from turncoat.system.processes import fork
@@ -68,12 +68,12 @@ class Repeaters:
         with held_up():
             while deaths < MAX_DEATHS:
                 if answer := self._ask(repeat, due_at):
-                    digest, error = msgspec.msgpack.decode(answer, type=tuple[bytes, str])
-                    if error:
-                        raise PluginError(error)
+                    digest, failure = msgspec.msgpack.decode(answer, type=tuple[bytes, Failure | None])
+                    if failure:
+                        raise failure.exception()
                     return digest
                 deaths += answer is not None
-        raise PluginError(f"the model or the loss crashes: {deaths} processes in a row died on one batch")
+        raise Unanswered(f"the model or the loss crashes: {deaths} processes in a row died on one batch")
 
     def _ask(self, repeat: Repeat, due_at: float) -> bytes | None:
         """Empty if the one that took the order died, and None if it is paused."""
@@ -94,7 +94,7 @@ class Repeaters:
                     self._are_too_few[0] = True
                 elif pid and (how := clock.look(pid)):
                     os.kill(pid, signal.SIGKILL)
-                    raise PluginError(f"the model or the loss {how}")
+                    raise (Hindered if clock.is_held_up else Unanswered)(f"the model or the loss {how}")
 
     def _is_queue_empty(self) -> bool:
         waiting = select.poll()
@@ -108,14 +108,14 @@ class Repeaters:
         give_way(layout.slices)
         inputs, out = input_slots(self._arena.memory, layout), np.empty(layout.input_bytes, np.uint8)
 
-        def answer(repeat: Repeat) -> tuple[bytes, str]:
+        def answer(repeat: Repeat) -> tuple[bytes, Failure | None]:
             try:
                 model = self._arena.array(repeat.state)[1]
                 parent = None if repeat.parent is None else inputs[repeat.parent]
                 with task.unrepeated():
-                    return task.hash_input(model, repeat.step, repeat.worker, parent, out, "digest")[0], ""
-            except Exception:  # the researcher's code raised, or the order is stale and its buffers reused
-                return b"", as_reason(traceback.format_exc())
+                    return task.hash_input(model, repeat.step, repeat.worker, parent, out, "digest")[0], None
+            except Exception as error:  # a researcher's code raised, or a stale order's buffers are reused
+                return b"", Failure.of(error)
 
         while True:
             order, descriptors, _, _ = socket.recv_fds(self._taking, MAX_ORDER_BYTES, 1)

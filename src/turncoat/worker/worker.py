@@ -25,8 +25,9 @@ from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.examine import hash_rows
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.statements import NOTHING, Signed, Signer, hash_of
-from turncoat.spec.errors import PluginError, as_reason
+from turncoat.spec.errors import PluginError, Wavers
 from turncoat.spec.layout import Bytes, Floats
+from turncoat.system.failures import Failure
 from turncoat.system.packets import receive_whole
 from turncoat.system.scheduling import give_way
 from turncoat.worker.adoptions import AdoptionLog, Bulletin
@@ -42,6 +43,7 @@ from turncoat.worker.frames import (
     SumsWork,
     decode_order,
     encode_answer,
+    encode_failure,
 )
 from turncoat.worker.hooks import HONEST, Conduct, InputJob, Part, Reply
 from turncoat.worker.memory import ask_for_huge_pages, map_shared
@@ -172,8 +174,9 @@ class Worker:
                 self._socket.send(encode_answer(request.number, result, signed.signature, loss, finite))
         except ConnectionError:
             raise
-        except Exception:  # the researcher's code raised, or the request is stale and its buffers reused
-            self._socket.send(encode_answer(request.number, error=as_reason(traceback.format_exc())))
+        except Exception as error:  # a researcher's code raised, or a stale request's buffers are reused
+            failure = Failure.of(error).saying(traceback.format_exc())
+            self._socket.send(encode_failure(request.number, failure))
 
     def _speak(self, number: int, signed: Signed, loss: float) -> None:
         """A script that sets its own pace gets back the time that its answers took to compute."""
@@ -206,7 +209,7 @@ class Worker:
                 digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)
             repeat = Repeat(request.state, step, worker, request.parent)
             if repeaters.digest(repeat, time.monotonic() - began) != digest:
-                raise PluginError(f"the model {NOT_REPEATABLE}")
+                raise Wavers(f"the model {NOT_REPEATABLE}")
             return digest, true_loss
         if not (request.draft or "input" in part.decides):
             digest, _, true_loss = task.hash_input(state[1], step, worker, parent, self._outbox)

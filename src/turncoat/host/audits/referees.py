@@ -23,7 +23,9 @@ from turncoat.kernels._switchboard import CLOSED
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.statements import NOTHING
+from turncoat.spec.errors import Hindered
 from turncoat.spec.schema import Spec
+from turncoat.system.failures import Failure
 from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.worker.frames import Answer, FirstFrame, SliceRequest, encode
 
@@ -68,7 +70,7 @@ class Referees:
         count: int,
         scale: float,
         on_started: Callable[[], None],
-        fail: Callable[[str], None],
+        fail: Callable[[Failure | str], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._scale, self._on_started, self._fail = scale, on_started, fail
@@ -134,7 +136,10 @@ class Referees:
         for index, job in list(self._busy.items()):
             if gap_s > MIN_TIMEOUT_S:  # the whole machine stood still
                 job.started_at += gap_s
-            if job.clock and job.clock.look(self._children[index].pid or 0):
+            how = job.clock and job.clock.look(self._children[index].pid or 0)
+            if job.clock and job.clock.is_held_up:
+                self._fail(Failure.of(Hindered(f"{_describe(job)} {how}")))
+            elif job.clock and how:
                 self._fail(
                     f"{_describe(job)} hangs: a referee did not finish it in {job.clock.charged_s:.0f} s"
                 )
@@ -190,7 +195,7 @@ class Referees:
         self._usual_s[kind] = 0.9 * self._usual_s.get(kind, took_s) + 0.1 * took_s
         if not job.live.withdrawn:
             if answer.error:
-                self._fail(f"{_describe(job)} raised:\n{answer.error}")
+                self._fail(answer.failure.saying(f"{_describe(job)} raised:\n{answer.error}"))
             else:
                 self._first_by.setdefault(job.key, self._children[index].pid)
                 self._on_result(job, answer, took_s)

@@ -5,6 +5,7 @@ before it joins, and keeps them up to date by computing each input too. Its core
 """
 
 import contextlib
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
@@ -22,7 +23,7 @@ from turncoat.protocol.timing import Timing
 from turncoat.system.milestones import reached
 
 FETCHES_AT_ONCE = 4
-FETCHING_S, FOLLOWING_S = 3.0, 6.0  # at most. They grow with the model
+AWAITING_S, FETCHING_S, FOLLOWING_S = 10.0, 3.0, 6.0  # at most. They grow with the model
 
 
 class Homecoming:
@@ -61,17 +62,21 @@ class Homecoming:
 
         is_wanted = partial(self._inbox.ask, lambda: self._agent.is_set and not self._agent.is_benched)
         with contextlib.closing(self._holders), ThreadPoolExecutor(AT_ONCE) as pool:
-            if self._await(is_wanted, Timing.ping_s) and self._await(are_all_running, Timing.vitals_s):
+            is_ready = self._await(is_wanted, Timing.ping_s)  # until then it could not join anyhow
+            if is_ready and self._await(are_all_running, Timing.vitals_s, AWAITING_S * self._scale):
                 self._follow(pool)
         self._inbox.post(self._end)
 
-    def _await(self, condition: Callable[[], bool], poll_s: float) -> bool:
+    def _await(self, condition: Callable[[], bool], poll_s: float, most_s: float = math.inf) -> bool:
         """For as long as the run goes on without this host."""
+        deadline = time.monotonic() + most_s
         while (
             not self._agent.host.begin and time.monotonic() - self._adopted_at < Timing.stall_s * self._scale
         ):
             if condition():
                 return True
+            if time.monotonic() > deadline:
+                break
             time.sleep(poll_s)
         return False
 

@@ -33,11 +33,12 @@ from turncoat.host.health.gauges import RecoveryWork
 from turncoat.host.requests.inputs import Inputs
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.network.wire import Channel
-from turncoat.process.clean_process import Crashed, Killed
+from turncoat.process.clean_process import Crashed
 from turncoat.protocol.audit import NotRepeatable
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.errors import PluginError, as_reason
 from turncoat.spec.layout import Bytes
+from turncoat.system.failures import Failure
 
 log = logging.getLogger(__name__)
 
@@ -180,7 +181,7 @@ class CopyServer:
         except Exception as error:  # whatever it was, the others go on and the replay is tried again
             log.warning("the replay of %d parents failed: %s", len(parents), error)
             time.sleep(RETRY_S)
-            is_in_code = isinstance(error, PluginError | Crashed) and not isinstance(error, Killed)
+            is_in_code = isinstance(error, PluginError | Crashed) and Failure.of(error).blame != "machine"
             with self._changed:
                 self._failures |= dict.fromkeys(
                     parents.values(),

@@ -1,8 +1,7 @@
-"""Ends a run on one of whose steps a host crashes again and again, as when a plug-in meets a segfault.
+"""Ends a run on one of whose steps a host crashes again and again, as with a segfault.
 
-A host that is killed, that crashes before it works on a step, or that the run goes on without, ends nothing.
-Neither does an error of the system, such as a full disk, which may pass, or the loss of the fork server,
-which works on no step.
+A host that crashes before it works on a step, or that the run goes on without, ends nothing. Its supervisor
+tells it of no kill, and of no crash that the machine is to blame for (process/exits.py).
 """
 
 from contextlib import suppress
@@ -11,15 +10,13 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from turncoat.host.health.passing_errors import may_pass
 from turncoat.system.files import write_atomically
 
 ENDED, TURNED_AWAY = 96, 97  # a host's exit codes, which a library that calls exit() is unlikely to give
 FAILED_HERE = 98  # turned away too, but after the machine was found to suit the run
-CRASH_FILE = "crash.txt"  # how the last process ended, from its supervisor, unless it was killed
+CRASH_FILE = "crash.txt"  # how the last process ended, from its supervisor, if a step may be the cause
 NOTE_FILE = "crashes.json"
 MAX_CRASHES = 4
-FORK_SERVER_DIED = "the fork server died"
 
 
 class _Note(Struct):
@@ -43,8 +40,7 @@ class CrashLoop:
         if self._has_head:
             return None
         last, self._has_head = self._note, True
-        is_excused = may_pass(self._crash) or FORK_SERVER_DIED in self._crash
-        counts = last.head == head and self._crash and not is_excused
+        counts = last.head == head and self._crash
         self._write(_Note(head, last.crashes + last.has_worked if counts else 0))
         if self._note.crashes < MAX_CRASHES:
             return None

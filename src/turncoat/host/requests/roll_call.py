@@ -5,6 +5,7 @@ that it has been sent stays whole after it is withdrawn, until the worker answer
 does once it is through with all that came before. It is sent nothing else meanwhile.
 """
 
+from turncoat.system.failures import Failure
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import hang_limit_s
 from turncoat.worker.frames import Answer, Request, SliceRequest
@@ -14,9 +15,10 @@ PATIENCE = 10  # times the hang limit, for a hook that holds the GIL and so cann
 MAX_DEATHS = 8  # in a row, each with a request in hand
 
 
-def script_error(request: Request, answer: Answer) -> str:
+def script_error(request: Request, answer: Answer) -> Failure:
     claim = request.claim
-    return f"the script of worker {claim.signer} raised at step {claim.step}:\n{answer.error}"
+    what = f"the script of worker {claim.signer} raised at step {claim.step}"
+    return answer.failure.saying(f"{what}:\n{answer.error}")
 
 
 class RollCall:
@@ -44,7 +46,7 @@ class RollCall:
         self._deaths = 0
         self._reset()
 
-    def on_late(self, answer: Answer) -> str:
+    def on_late(self, answer: Answer) -> Failure | str:
         """This and the next two return why the run must end, if it must."""
         request, _ = self._overdue.get(answer.number, (None, None))
         if request is None:

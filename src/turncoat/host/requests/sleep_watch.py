@@ -2,6 +2,8 @@
 
 import math
 
+from turncoat.spec.errors import Hindered, Unanswered
+from turncoat.system.failures import Failure
 from turncoat.system.hangs import HangClock
 from turncoat.worker.slate import Slate
 
@@ -16,7 +18,7 @@ class SleepWatch:
         self._seen, self._unseen_s = (0, 0), 0.0
         self._clock = HangClock(math.inf)
 
-    def on_tick(self, gap_s: float, pid: int | None) -> str:
+    def on_tick(self, gap_s: float, pid: int | None) -> Failure | str:
         """Why the run must end, if it must."""
         self._unseen_s += gap_s
         if self._unseen_s < LOOK_S or pid is None:
@@ -25,5 +27,6 @@ class SleepWatch:
         if (pid, number) != self._seen or not number:
             self._seen, self._clock = (pid, number), HangClock(math.inf)
         elif verdict := self._clock.look(pid):
-            return f"the model or the loss, in worker {self._worker}, {verdict}"
+            kind = Hindered if self._clock.is_held_up else Unanswered
+            return Failure.of(kind(f"the model or the loss, in worker {self._worker}, {verdict}"))
         return ""

@@ -1,4 +1,4 @@
-"""Tells a process that is denied the processor from one that computes slowly, or that sleeps."""
+"""Tells a process that is denied the processor, or swaps, from one that computes slowly, or that sleeps."""
 
 import time
 from collections.abc import Callable
@@ -23,14 +23,14 @@ class _Window:
 class Starving:
     def __init__(self) -> None:
         self.is_starved = False
-        self._window: _Window | None = None  # in which every look has found it runnable
+        self._window: _Window | None = None  # in which every look has found it runnable, or at a disk
 
     def on_look(
         self, passed_s: float, pid: int | None, own_ns: int | None, all_ns: Callable[[], int]
     ) -> None:
         """With the processor time that it has had, and that all workers of its host have."""
         window = self._window
-        if pid is None or own_ns is None or not is_runnable(pid):
+        if pid is None or own_ns is None or not is_runnable(pid, or_at_disk=True):
             self.is_starved, self._window = False, None
             return
         if window and own_ns - window.own_ns >= LEAST_SHARE * WINDOW_S * NS:

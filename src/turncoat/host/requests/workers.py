@@ -24,6 +24,8 @@ from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import Kind, Signed
+from turncoat.spec.errors import Hindered, Wavers
+from turncoat.system.failures import Failure
 from turncoat.system.family import processor_ns
 from turncoat.worker.adoptions import Bulletin
 from turncoat.worker.frames import Answer, FirstFrame, InputRequest, Request, SliceRequest, encode
@@ -72,7 +74,7 @@ class Workers:
         on_started: Callable[[], None],
         on_flood: Callable[[int], None],
         has_plugin: Callable[[int], bool],
-        fail: Callable[[str], None],
+        fail: Callable[[Failure | str], None],
         slate_of: Callable[[int], Slate],
         has_caught_up: Callable[[], bool],
         may_sleep: bool = False,
@@ -85,7 +87,7 @@ class Workers:
         self._watched: dict[int, _Member] = {}  # those with either watch
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
-        self._failure: tuple[int, str] | None = None  # the step, and why the run must end
+        self._failure: tuple[int, Failure | str] | None = None  # the step, and why the run must end
         self._recorded = 0
         self._is_flush_due, self._unseen_s = False, 0.0
         self.numbers = itertools.count(1)
@@ -214,16 +216,18 @@ class Workers:
 
     def _on_error(self, member: _Member, live: Live, answer: Answer) -> None:
         """An error in a scripted worker is the lab's own. Any other worker's is only its absence,
-        unless it has got two inputs from one batch: no referee need ever see that again.
+        unless its machine hinders it, or it has got two inputs from one batch: no referee need see those.
         """
         claim = live.request.claim
         if member.watch:
             self._fail_in(claim.step, script_error(live.request, answer))
-        elif NOT_REPEATABLE in answer.error and not live.withdrawn:
+        elif answer.failure.is_a(Hindered):
+            self._fail(answer.failure)
+        elif answer.failure.is_a(Wavers) and not live.withdrawn:
             what = f"worker {claim.signer} got two results for one batch at step {claim.step}"
-            self._fail_in(claim.step, f"the model {NOT_REPEATABLE}: {what}")
+            self._fail_in(claim.step, answer.failure.saying(f"the model {NOT_REPEATABLE}: {what}"))
 
-    def _fail_in(self, step: int, reason: str) -> None:
+    def _fail_in(self, step: int, reason: Failure | str) -> None:
         """Inputs are asked for early, and the run must not end without the sound step under them."""
         if step <= self._recorded + 1:
             self._fail(reason)
@@ -315,6 +319,6 @@ class Workers:
             live = self._members[worker].live if worker in self._members else {}
             self.ask([live[number] for number in roll_call.postponed if number in live])
 
-    def _fail_for(self, reason: str) -> None:
+    def _fail_for(self, reason: Failure | str) -> None:
         if reason:
             self._fail(reason)

@@ -20,6 +20,7 @@ from turncoat.plugins.channel import Offers
 from turncoat.plugins.process import PluginServer, plugin_at
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.spec import PluginError
+from turncoat.spec.errors import Wavers
 from turncoat.spec.schema import AttackSpec
 from turncoat.training.randomness import carried_states, take_carried
 from turncoat.training.repeating import FIRST_REPEATED, SHOWN_NAMES, is_repeated
@@ -90,7 +91,7 @@ class Guard:
     def wavers(self) -> PluginError:
         if self._kept:
             return self._keeps_state(self._kept)
-        return PluginError(
+        return Wavers(
             f'The attack "{self.name}" {NOT_REPEATABLE}: two calls with the same arguments gave '
             "different results. Draw random numbers from the seed that it is given."
         )

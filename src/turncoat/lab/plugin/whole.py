@@ -26,6 +26,7 @@ from turncoat.plugins.process import Died, PluginServer
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import PluginError
+from turncoat.spec.errors import Wavers
 from turncoat.spec.memory import Take
 from turncoat.spec.seeds import derive
 
@@ -130,9 +131,9 @@ class Whole:
     def _insist_on_bringing(self) -> None:
         attack, pieces = f'The attack "{self._guard.name}"', self._view.pieces
         if self._brings:
-            raise PluginError(f"{attack} {NOT_REPEATABLE}: machines got different results.")
+            raise Wavers(f"{attack} {NOT_REPEATABLE}: machines got different results.")
         if not isinstance(pieces, LocalPieces):
-            raise PluginError(
+            raise Wavers(
                 f"{attack} {NOT_REPEATABLE} from machine to machine. Or it asks for distances from a "
                 'thread of its own, which needs exchange.path = "stripes".'
             )

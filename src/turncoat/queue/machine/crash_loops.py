@@ -6,13 +6,10 @@ restarted, and one commit clears it. Nothing counts while the machine, its disk 
 
 import time
 
-from turncoat.launch.crashes import loop_in
+from turncoat.launch.crashes import crash_loop
 from turncoat.launch.machine import Machine
 from turncoat.queue.machine.fitness import Fitness
 from turncoat.queue.table import QueueTable
-
-PATIENCE_S = 60.0  # from the first crash to the last
-MAX_REASON_LENGTH = 1000
 
 
 class CrashLoops:
@@ -27,7 +24,6 @@ class CrashLoops:
             self._well_since = now
         for job_id, head in self._table.heads.items():
             crashes = self._machine.crashes(jobs[job_id].run) if job_id in jobs else []
-            loop = loop_in(crashes, max(head.since, self._well_since), now)
-            if loop and loop[-1].at - loop[0].at >= PATIENCE_S:
-                reasons[job_id] = f"its host keeps crashing: it {loop[-1].how[:MAX_REASON_LENGTH]}"
+            if how := crash_loop(crashes, max(head.since, self._well_since), now):
+                reasons[job_id] = f"its host keeps crashing: {how}"
         return reasons

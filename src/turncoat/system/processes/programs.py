@@ -16,13 +16,14 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from turncoat.system.family import is_paused
+from turncoat.system.family import VANISH_POLL_S, VANISH_S, is_paused
 from turncoat.system.files import write_all
 from turncoat.system.labels import ADDRESS_VARIABLE, Labeller, with_library
 from turncoat.system.processes import starter as starters
 from turncoat.system.processes.children import spawn
 from turncoat.system.processes.starter import Request
 from turncoat.system.sandbox import Sandbox, landlock_version
+from turncoat.system.stopwatch import Stopwatch
 
 T = TypeVar("T")
 
@@ -101,10 +102,25 @@ class Process:
         if isinstance(self._source, socket.socket):
             self._source.close()
 
+    def end(self) -> int | None:
+        """Kill it, and `wait`. None if it does not go, as when it waits for a disk that hangs."""
+        self.send_signal(signal.SIGKILL)
+        stopwatch = Stopwatch()
+        while self._code is None and not self.has_ended():
+            if (waited_s := stopwatch.read()) > VANISH_S:
+                self._code = -signal.SIGKILL
+                self.let_go()
+                self.on_end()
+                return None
+            if waited_s > PAUSE_S and self._starter and self._starter.is_paused():
+                self._starter.end_pause()
+            time.sleep(min(VANISH_POLL_S, waited_s))
+        return self.wait()
+
     def wait(self) -> int:
         """The exit code, or minus the signal that ended it."""
         if not isinstance(self._source, socket.socket):
-            self._code = self._source.wait()
+            self._code = self._source.wait() if self._code is None else self._code
         elif self._code is None:
             with self._source:
                 self._code = int(_answer(self._source, self._starter) or -signal.SIGKILL)
