@@ -10,6 +10,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [before-the-design](before-the-design.md) | Which measurements does the design rest on? |
 | [papers](papers.md) | Where does Turncoat differ from its sources, and which of them were read? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | How much slower is 0.5.0 than 0.4.0? |
+| [weakened-promises](weakened-promises.md) | Which of 0.6.0's weaker promises are limits, and which were bugs? |
 | **The step** | |
 | [step-protocol](step-protocol.md) | Where does the protocol differ from the starting design, and why? |
 | [exchanges](exchanges.md) | Should pieces travel, or only their sums? |
@@ -95,6 +96,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [main-job-under-faults](main-job-under-faults.md) | Does the new step keep every promise through the whole main job, and how long does that take? |
 | [checker-errors](checker-errors.md) | When a check fails, is the system wrong or the checker? |
 | [loosened-checks](loosened-checks.md) | Which checks of the protocol had been loosened, and what holds now? |
+| [typed-failures](typed-failures.md) | How does one process learn whose fault another's error was? |
 | [retries-of-a-run](retries-of-a-run.md) | Does every retry in a run end, hand its work on, or show its cause? |
 | [large-model-under-faults](large-model-under-faults.md) | What do faults cost a model of 60M parameters, and do the old leads repeat? |
 | [visible-stalls](visible-stalls.md) | Who says that a job is stalled? |

@@ -11,7 +11,7 @@ A promise may stay weaker only if that follows from the design, or from a featur
 | V2 | A large model has no momentum checkpoint | **Design.** One takes 31 GB on each keeper, for 30 runs a week. Every step is still recomputed exactly, and `kept_mb` buys shorter replays ([small-disks](small-disks.md)) |
 | V3 | Short of room, lost momentum is replayed from far back | **Design:** the other choice is a full keeper. Hosts' disks are booked now. That real.toml cannot recover in 128 GiB is an **open bug** |
 | V4 | A draw can pass the breakdown point, and a run goes on with few usable workers | **Chosen**, by `participation`. It is what such an experiment studies, and the summary counts those steps. BatchNorm's statistics now hold unless a whole draw is poisoned, which is an **open bug** |
-| V5 | Gaps of over 10 s | **A bug**, for any job whose steps are far shorter than that. The first dispute is fixed. Removals, returns, corrupt copies and overload are [open](stalls-that-remain.md) |
+| V5 | Gaps of over 10 s | **A bug**, for any job whose steps are far shorter than that. A slow plug-in's first dispute, removals, returns, corrupt copies and overload are [open](stalls-that-remain.md) |
 | V6 | A run may not verify | Under `compute.once`, **chosen**. Unfrozen paths were **bugs**, and [a few are open](one-snapshot.md). No fixed set of repeats catches code that is wrong in exactly those, but [the ordinary case is caught](repeaters.md) |
 | V7 | Some earlier runs need an earlier release | Patches of 0.5.0 were a [bug](bugs/stored-run-with-patch-fails-verify.md), and are fixed. The rest is **design**: an attack that reached into its host's objects could also reach the audit key ([plugin-processes](plugin-processes.md)). Those runs still open |
 | V8 | Workers may not log the last step | **A bug**, fixed for pauses and for hosts that are down. A machine that is down writes no log, and its logs are a true beginning |
@@ -54,7 +54,7 @@ A promise may stay weaker only if that follows from the design, or from a featur
 | X25 | The brief's pause of 2 s, and `run`'s one host | V1. The brief's pause is one worker's. commands says which is which |
 | X26 | The brief's third, and partial participation | V4. promises now says what holds there |
 | X27 | "Logged inputs", and none stored | promises says that a record logs each input's signed hash, from which its recomputed bytes are proved |
-| X28 | Disputes that outpace training | Code: the repeats trail behind their step |
+| X28 | Disputes that outpace training | Code, for quick plug-ins. For slow ones it is an **open bug**: repeats that trailed behind their step were lost in a restart |
 | X29 | Memory is never overbooked | Code |
 | X30 | Nobody foresees audits | Code. keepers names Landlock |
 | X31 | What a keeper keeps for replays | Code and text: one rule, in parents |

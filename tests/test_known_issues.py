@@ -8,9 +8,7 @@ import pytest
 import turncoat
 from tests import wavering
 from tests.cli.test_promises import plug_in
-from tests.lab.small_runs import simulated, small_spec
 from tests.support import PATIENCE_S
-from turncoat.bundle import needs
 from turncoat.bundle.disk import disk_of
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.system import sandbox
@@ -117,23 +115,3 @@ def test_a_jobs_start_does_no_work_for_each_entry_of_a_folder_above_its_node(tmp
     monkeypatch.setattr(sandbox, "_allow", lambda rules, path, rights: allowed.add(path))
     with for_a_job(disk.with_name("cluster.toml"), disk, disk / "job").rules():
         holds(not crowd <= allowed)
-
-
-@known("the check of room counts no activations")
-def test_a_simulation_whose_activations_do_not_fit_is_refused(tmp_path, monkeypatch):
-    keys = {
-        "workers": 4,
-        "steps": 1,
-        "model": {"hidden": [20_000]},
-        "data": {"name": "arrays", "path": "data.npz"},
-    }
-    keys["data"]["batch"] = 512  # so one layer's output has 39 MiB
-    free = needs.engine_bytes(small_spec(tmp_path, **keys).or_encoding("float32"), 880_003, 1) + needs.MIB
-    monkeypatch.setattr(needs, "free_memory_bytes", lambda: free)
-    try:
-        _, summary = simulated(tmp_path, cores=1, **keys)
-    except turncoat.spec.SpecError as error:
-        assert "of memory" in str(error)
-    else:
-        assert summary.state == "finished"
-        raise Shown

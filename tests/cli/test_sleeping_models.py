@@ -28,11 +28,22 @@ def build(shape, classes):
 
 @pytest.mark.parametrize("command", ["simulate", pytest.param("run", marks=pytest.mark.cluster)])
 def test_a_model_that_sleeps_for_good_fails_its_run(experiment, tmp_path, command):
+    fails_asleep(experiment, tmp_path, command, SLEEPS)
+
+
+@pytest.mark.cluster
+def test_so_does_one_that_sleeps_only_where_an_input_is_repeated(experiment, tmp_path):
+    source = SLEEPS.replace("next(calls) > 100", "'repeater' in open('/proc/self/comm').read()")
+    assert source != SLEEPS
+    fails_asleep(experiment, tmp_path, "run", source)
+
+
+def fails_asleep(experiment, tmp_path, command, source):
     (tmp_path / "site").mkdir()
     (tmp_path / "site" / "sitecustomize.py").write_text(
         "import turncoat.system.hangs as hangs\nhangs.sleep_limit_s = lambda: 3.0"
     )
-    experiment.spec.with_name("own.py").write_text(SLEEPS)
+    experiment.spec.with_name("own.py").write_text(source)
     flags = [
         "--out",
         experiment.out,

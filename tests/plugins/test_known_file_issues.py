@@ -54,23 +54,6 @@ try:
 except (PluginError, SpecError) as error:
     print(error)
 """
-OPENS_IN_A_PAUSE = """
-import os, select, signal, sys
-from turncoat.system.file_calls import FileCalls
-(heard, go), (opened, tell) = os.pipe(), os.pipe()
-if not (server := os.fork()):
-    FileCalls(sys.argv[1], ["/"], [], False)
-    if os.fork():
-        os.kill(os.getpid(), signal.SIGSTOP), os.wait()
-    else:
-        os.read(heard, 1), open(os.devnull).close(), os.write(tell, b"x")
-    os._exit(0)
-assert os.WIFSTOPPED(os.waitpid(server, os.WUNTRACED)[1])
-os.write(go, b"x")
-print("opened" if select.select([opened], [], [], 3)[0] else "waited")
-os.kill(server, signal.SIGCONT), os.wait(), os.close(tell)
-assert os.read(opened, 1)
-"""
 
 
 def without_a_listener(folder, table, source):
@@ -197,12 +180,6 @@ def defend(rows):
     before = copy.stat()
     copy.write_text("2"), os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
     assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
-
-
-@known("the thread that answers its file calls is in the process that it was forked from")
-def test_a_fork_opens_a_file_while_its_fork_server_is_paused(tmp_path):
-    said = subprocess.check_output([sys.executable, "-c", OPENS_IN_A_PAUSE, tmp_path / "copy"], text=True)
-    holds({"opened": True, "waited": False}[said.strip()])
 
 
 @known("Landlock has no rule for modes or dates")

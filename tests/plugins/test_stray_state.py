@@ -9,6 +9,7 @@ import torch
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.plugins.files import write
 from turncoat import Run, SpecError, aggregate
+from turncoat.plugins.process import plugin_at
 from turncoat.spec import PluginError
 
 MODEL = """
@@ -37,6 +38,13 @@ class attack(Backdoor):
     def with_trigger(self, x, y):
         KEPT[:] = KEPT or [{}]
         return x.view(len(x), -1) + KEPT[0], 0 * y
+"""
+HOOKED = """
+SEEN = []
+def metric(outputs, labels, model):
+    SEEN or model.register_forward_hook(lambda layer, x, out: SEEN.append(out))
+    model(torch.eye(40))
+    return SEEN[-1].mean()
 """
 SIZE = "sum(each.square().sum() for each in model.parameters())"
 
@@ -70,7 +78,7 @@ def test_each_may_keep_a_cache(tmp_path):
     sources = {
         "model": MODEL.format("torch.arange(40) / 40"),
         "worker": SEND.format("np.zeros_like(model)"),
-        "metric": METRIC.format("2", f"KEPT[0] * {SIZE}"),
+        "metric": HOOKED,
         "attack": TRIGGER.format("[]", "torch.ones(40)"),
     }
     tables = {part: table_of(tmp_path, part, source)[part] for part, source in sources.items()}
@@ -110,7 +118,7 @@ def test_a_stages_missing_file_is_refused_by_its_key(tmp_path, before):
         small_spec(tmp_path, defense={"name": "mean", "before": before})
 
 
-@pytest.mark.parametrize("is_own", [False])
+@pytest.mark.parametrize("is_own", [False, True])
 def test_an_automatic_z_counts_the_drawn_attackers_who_rest(tmp_path, is_own):
     source = "class attack(Alie):\n    def craft(self, view): return super().craft(view)"
     file = write(tmp_path, "mine", source, "from turncoat.lab.attacks.shifts import Alie")
@@ -125,3 +133,34 @@ def test_an_automatic_z_counts_the_drawn_attackers_who_rest(tmp_path, is_own):
     honest = torch.stack([each for worker, each in inputs.items() if worker not in summary.attackers])
     z = (honest.mean(0) - inputs[run.metrics.struck[1][0]]).norm() / honest.std(0).norm()
     assert z.item() == pytest.approx(NormalDist().inv_cdf(9 / len(honest)), abs=0.002)
+
+
+def test_what_a_loss_and_a_step_draw_at_their_top_follows_the_seed(tmp_path):
+    loss = "DRAWN = random.random()\ndef loss(logits, labels): return 0 * logits.sum() + DRAWN"
+    send = "DRAWN = random.random()\ndef send(gradient, slots): return gradient + DRAWN"
+    tables, drawn = table_of(tmp_path, "loss", loss) | table_of(tmp_path, "worker", send), []
+    for seed in (1, 2):
+        run, summary = simulated(tmp_path, f"seed-{seed}", steps=1, seed=seed, **tables)
+        drawn += [summary.loss, Run(run).inputs(1)[0][0].item()]
+    assert len(set(drawn)) == 4 and verdict(run)[0]
+
+
+def test_a_defense_in_a_notebook_follows_its_files_and_variables(tmp_path, monkeypatch):
+    (tmp_path / "own").mkdir(), (limit := tmp_path / "limit").write_text("1")
+    (tmp_path / "own/settings.py").write_text(f"LIMIT = float(open({str(limit)!r}).read())")
+    (file := tmp_path / "own/mine.py").write_text(
+        "import os\nfrom settings import LIMIT\nHAS_MORE = os.path.exists(__file__ + '.more')\n"
+        "def defend(rows): return [LIMIT, float(os.environ['SHIFT']), HAS_MORE]"
+    )
+    monkeypatch.setenv("SHIFT", "2")
+    for change, expected in [
+        (lambda: None, [1, 2, 0]),
+        (lambda: limit.write_text("30"), [30, 2, 0]),
+        (lambda: monkeypatch.setenv("SHIFT", "4"), [30, 4, 0]),
+        (file.with_suffix(".py.more").touch, [30, 4, 1]),
+    ]:
+        change()
+        assert aggregate(np.ones((4, 3)), file).tolist() == expected
+    loaded = plugin_at(file)
+    aggregate(np.ones((4, 3)), file)
+    assert plugin_at(file) is loaded

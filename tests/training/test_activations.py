@@ -54,3 +54,11 @@ def test_a_job_counts_those_of_the_built_in_mlp_and_of_a_model_too_large_to_try(
     (*_, of_mlp, _), (_, size, *_, of_large, _) = run_apart(check_all, specs, tmp_path)
     assert of_mlp >= 2 * LAYER_BYTES
     assert size > 500e6 and of_large >= 12 * 8 * 64 * 2048 * 4 * 10
+
+
+def test_a_simulation_whose_activations_do_not_fit_is_refused(experiment):
+    experiment.plant("from turncoat.system import room; room.free_memory_bytes = lambda: 1 << 29")
+    flags = "--set=model.hidden=[20000]", "--set=data.batch=4096", "--set=steps=1", "--cores=1"
+    assert "smaller batch" in experiment.turncoat(
+        "simulate", experiment.spec, "--out", experiment.out, *flags, code=2
+    )

@@ -107,14 +107,10 @@ def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> C
 
     Building its bundle in the same `process` saves loading PyTorch twice.
     """
-    return (process.call if process else run_apart)(checked_here, spec, base)
+    return (process.call if process else run_apart)(check_here, spec, base)
 
 
-def check_here(spec: Spec, base: Path) -> int:
-    return checked_here(spec, base).size
-
-
-def checked_here(spec: Spec, base: Path, tasks: dict[bytes, CheckedTask] | None = None) -> CheckedTask:
+def check_here(spec: Spec, base: Path, tasks: dict[bytes, CheckedTask] | None = None) -> CheckedTask:
     """`check_spec`, for a process that is clean already. Specs that share `tasks` have each tried once."""
     tasks = {} if tasks is None else tasks
     with watching_files([spec], base):

@@ -100,6 +100,7 @@ SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "median_statistics": lambda manifest, _: bool(manifest.statistics),
     "loose_statistics": _writes_own_inputs,
     "loose_defense_state": partial(_needs_exact_state, "defense"),
+    "unseeded_top_levels": partial(_may_draw, ["loss", "worker"], 1),
     "alike_stages": partial(_may_draw, ["defense"], 2),
     "loose_attack_state": partial(_needs_exact_state, "attack"),
 }

@@ -15,7 +15,10 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.defense import Defense, combine, defense_for
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Array
+from turncoat.defenses.tables import plugin_files_of
 from turncoat.kernels.parallel import set_threads
+from turncoat.plugins.process import plugin_at
+from turncoat.plugins.renewal import retire_if_stale
 from turncoat.spec import SpecError, build
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.memory import Memory
@@ -63,7 +66,10 @@ def aggregate(
     }
     common = {"file": name} if name.endswith(".py") else {"name": name.lower()}
     common |= {"scope": plain.pop("scope", "whole"), "f": plain.pop("f")}
-    defense = defense_for(build(DefenseSpec, {**common, "settings": plain}, "defense"), len(given), Path())
+    table = build(DefenseSpec, {**common, "settings": plain}, "defense")
+    for file in plugin_files_of(table).values():
+        retire_if_stale(plugin_at(Path(file)))
+    defense = defense_for(table, len(given), Path())
     defense.vet(len(given), size)
     if bool(defense.root_size) == (root is None):
         raise SpecError("root", "is needed by a defense that uses a root set, and accepted by no other.")

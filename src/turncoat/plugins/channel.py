@@ -4,7 +4,6 @@ Each side writes its messages into a file in memory of its own, and the socket o
 A message is MessagePack, so neither side can make the other run anything but what it offers.
 """
 
-import fcntl
 import math
 import mmap
 import os
@@ -19,6 +18,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from turncoat.spec.layout import aligned
+from turncoat.system import linux
 from turncoat.system.failures import Failure
 
 Offers = Mapping[str, Callable[..., Any]]
@@ -41,8 +41,8 @@ class GrowingFile:
 
     def __init__(self, descriptor: int | None = None) -> None:
         if descriptor is None:
-            descriptor = os.memfd_create("turncoat-plugin", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-            fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+            descriptor = linux.memory_file("turncoat-plugin", sealable=True)
+            linux.add_seals(descriptor, linux.SEAL_SHRINK)
         self.file = os.fdopen(descriptor, "r+b", buffering=0)
         self._memory: mmap.mmap | bytes = b""
         self.used = self.kept = 0  # bytes, and those of them that outlast a message

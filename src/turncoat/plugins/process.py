@@ -27,7 +27,7 @@ from turncoat.plugins.lending import Address, Lender
 from turncoat.spec.errors import Hindered, PluginError, Unanswered
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.modules import imported_by
-from turncoat.system import floats
+from turncoat.system import floats, linux
 from turncoat.system.failures import Failure
 from turncoat.system.hangs import HangClock, hang_limit_s
 from turncoat.system.installation import own_folders
@@ -179,10 +179,10 @@ class _Loader:
 
 
 class _OwnLoader(_Loader):
-    def __init__(self, path: Path, preloaded: str, is_for_workers: bool) -> None:
+    def __init__(self, path: Path, preloaded: str, is_for_workers: bool, is_tried_out: bool) -> None:
         self.name, self._last_words, self._is_ready = path.name, _nameless_file(), False
         self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        command = call_command(server.load, first_surroundings()[1], str(path), is_for_workers)
+        command = call_command(server.load, first_surroundings()[1], str(path), is_for_workers, is_tried_out)
         files = {server.SOCKET: theirs.fileno(), server.LAST_WORDS: self._last_words.fileno(), 1: 1, 2: 2}
         try:
             with theirs:
@@ -213,7 +213,7 @@ class Plugin:
     """
 
     def __init__(self, path: Path, version: object) -> None:
-        self.path, self.version = path, version
+        self.path, self.version, self.environment = path, version, dict(os.environ)
         self.idle: list[PluginServer] = []
         self.calls: Counter[str] = Counter()  # by this process, of each function
         self.lock = threading.Lock()
@@ -224,7 +224,8 @@ class Plugin:
         with suppress(OSError):  # which the loader tells
             self._preloaded += ",torch" * bool(MAY_NEED_TORCH.search(path.read_bytes()))
         self._modules: dict[str, object] = {}  # their stamps
-        if OURS not in os.environ and path.parent.parent.name != PLUGINS:
+        self._is_tried_out = OURS not in os.environ and path.parent.parent.name != PLUGINS
+        if self._is_tried_out:
             with suppress(OSError):
                 roots = [str(path.parent), *chain(*own_folders())]
                 self._modules = {file: _stamp(file) for file in imported_by([str(path)], roots)}
@@ -293,7 +294,7 @@ class Plugin:
     def _new_loader(self, anew: bool) -> _Loader:
         if self._lender and (address := self._lender.borrow(anew)):
             return _Loader(self.path.name, address)
-        return _OwnLoader(self.path, self._preloaded, self._lender is not None)
+        return _OwnLoader(self.path, self._preloaded, self._lender is not None, self._is_tried_out)
 
     def _new_server(self, anew: bool) -> PluginServer:
         """A loader that fails is not kept."""
@@ -358,7 +359,7 @@ def _read(last_words: IO[bytes]) -> str:
 
 
 def _nameless_file() -> IO[bytes]:
-    return os.fdopen(os.memfd_create("turncoat-last-words"), "rb")
+    return os.fdopen(linux.memory_file("turncoat-last-words"), "rb")
 
 
 def _leave_servers_to_parent() -> None:

@@ -16,7 +16,7 @@ import socket
 import sys
 import threading
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import cache
 from pathlib import Path
 from types import ModuleType
@@ -26,6 +26,7 @@ import msgspec
 import numpy as np
 
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
+from turncoat.plugins.renewal import noting_reads
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.frozen.boundary import bind
 from turncoat.spec.old_patches import patching
@@ -47,7 +48,7 @@ _pid: int
 _asking = threading.RLock()
 
 
-def load(folder: str, path: str, is_for_workers: bool) -> None:
+def load(folder: str, path: str, is_for_workers: bool, is_tried_out: bool) -> None:
     """A loader's program. An error of the file is raised again in each server, which can tell it."""
     global _path, _is_unshareable
     _path, sock = Path(path), _settle(SOCKET, LAST_WORDS)
@@ -58,7 +59,8 @@ def load(folder: str, path: str, is_for_workers: bool) -> None:
     try:
         bind(_path, "other")
         read = _files_being_read()
-        module_of(_path)
+        with noting_reads(_path.parent) if is_tried_out else nullcontext():
+            module_of(_path)
         # A fork would lack those threads, and share its place in those files.
         _is_unshareable = threading.active_count() > 1 or bool(_files_being_read() - read)
     except (PluginError, SpecError):

@@ -24,7 +24,7 @@ from typing import Any, Self, TypeVar, get_type_hints
 import msgspec
 
 from turncoat.process.output import Output
-from turncoat.system import vigil
+from turncoat.system import linux, vigil
 from turncoat.system.failures import Failure, carried
 from turncoat.system.hangs import hang_limit_s
 from turncoat.system.pauses import Waker
@@ -112,9 +112,9 @@ class CleanProcess:
     ) -> None:
         self._must_end = must_end
         mine, theirs = socket.socketpair()
-        self._last_words = os.fdopen(os.memfd_create("turncoat-last-words"), "rb")
+        self._last_words = os.fdopen(linux.memory_file("turncoat-last-words"), "rb")
         self._outputs = [Output(partial(_pass_on, number)) for number in (1, 2)]
-        with theirs, os.fdopen(os.memfd_create("turncoat-vigil"), "rb") as page:
+        with theirs, os.fdopen(linux.memory_file("turncoat-vigil"), "rb") as page:
             self._vigil = Vigil(page.fileno())
             files = (theirs.fileno(), self._last_words.fileno(), page.fileno())
             self._process = start_program(

@@ -29,7 +29,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from turncoat.process.clean_process import Crashed, death, held_up, watched
-from turncoat.system import room, vigil
+from turncoat.system import linux, room, vigil
 from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
@@ -87,7 +87,7 @@ class ForkPool:
         self._result_decoders = [msgspec.msgpack.Decoder(hint.pop("return")) for hint in hints]
         self._job_decoders = [msgspec.msgpack.Decoder(*hint.values()) for hint in hints]
         self._taken = shared((1,), np.int64)
-        self._lock = os.fdopen(os.memfd_create("turncoat-lock"), "wb")  # a sandbox may forbid semaphores
+        self._lock = os.fdopen(linux.memory_file("turncoat-lock"), "wb")  # a sandbox may forbid semaphores
         count, self._cores = max(cores, MIN_PROCESSES), cores
         self._pids, self._codes = shared((2, count + 1), np.int64)  # by process; the founder is the last
         self._codes[:] = _UNREAPED

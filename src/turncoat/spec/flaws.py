@@ -451,6 +451,12 @@ FLAWS = (
         ),
         "an automatic z counts only those of the drawn attackers who strike",
     ),
+    Flaw(
+        "unseeded_top_levels",
+        "model",
+        lambda spec: bool(spec.loss.file or spec.worker.file),
+        "anything that a loss or a worker's step draws at the top of its file is the same for every seed",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -14,6 +14,7 @@ from typing import IO, Any, NoReturn, TypeVar
 import msgspec
 import numpy as np
 
+from turncoat.system import linux
 from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
@@ -52,7 +53,7 @@ def in_fork(work: Callable[[], T], kind: Any = None, kills: int = 0) -> T:
 
 
 def _memory() -> IO[bytes]:
-    return os.fdopen(os.memfd_create("turncoat-forked"), "w+b", buffering=0)
+    return os.fdopen(linux.memory_file("turncoat-forked"), "w+b", buffering=0)
 
 
 def _flush() -> None:

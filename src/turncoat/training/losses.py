@@ -30,9 +30,9 @@ def check_loss(spec: LossSpec, form: Form) -> None:
         raise SpecError("loss.name", f'is {spec.name}, which needs data.task = "{task}".')
 
 
-def make_loss(spec: LossSpec, module: nn.Module, base: Path) -> Loss:
+def make_loss(spec: LossSpec, module: nn.Module, base: Path, top_seed: bytes | int = 0) -> Loss:
     if spec.file is not None:
-        with seeded(derive(0, "loss")):  # for its top level
+        with seeded(derive(top_seed, "loss")):
             return bind_plugin(base / spec.file, "loss", "loss", spec.settings, 2, model=module)
     build(Table, spec.settings, "loss")
     return choose(LOSSES, spec.name, "loss.name")

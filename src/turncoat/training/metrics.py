@@ -7,7 +7,6 @@ one figure or several. Which ones is settled before the run, by a trial on rando
 import math
 import re
 from collections.abc import Callable, Collection, Mapping
-from copy import deepcopy
 from functools import partial
 from numbers import Real
 from pathlib import Path
@@ -188,12 +187,19 @@ class Own(Tally):
         return [self.column(name, higher_is_better=better, code=metric.code, labels=labels) for name in first]
 
     def _call_on_another(self, outputs: Tensor, y: Tensor, factor: float) -> None:
-        """As in another step."""
-        other = Own(self.metric, deepcopy(self.model))
-        for parameter in other.model.parameters() if other.model else ():
-            if parameter.requires_grad:
-                parameter.data = parameter.data * factor
-        other._call_here(*Tally.of_batch(self, outputs * factor, y))
+        """As in another step. The model then has its own values again, unless the metric has rebuilt it."""
+        model = self.model if self.model is not None else nn.Module()
+        homes, names = (
+            {each: each.data for each in (*model.parameters(), *model.buffers())},
+            [*model.state_dict()],
+        )
+        for each, home in homes.items():
+            each.data = home * factor if each.requires_grad else home.clone()
+        self._call_here(*Tally.of_batch(self, outputs * factor, y))
+        for each, home in homes.items():
+            each.data, each.grad = home, None
+        if names != [*model.state_dict()] or not homes.keys() >= {*model.parameters(), *model.buffers()}:
+            raise PluginError("The next call would meet another model.")
 
     def _call(self, outputs: Tensor, y: Tensor) -> Figures:
         """What it does to the model reaches neither the scores nor another metric."""

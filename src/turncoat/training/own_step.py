@@ -27,13 +27,19 @@ TRIED_STEPS = 3
 
 class OwnStep:
     def __init__(
-        self, table: WorkerSpec, base: Path, sizes: Sequence[int], seed: bytes, sends_from: int = 0
+        self,
+        table: WorkerSpec,
+        base: Path,
+        sizes: Sequence[int],
+        seed: bytes,
+        sends_from: int = 0,
+        top_seed: bytes | int = 0,
     ) -> None:
         """A plug-in that is new in a branch counts its steps after `sends_from`."""
         self._table, self._seed, self._sends_from = table, seed, sends_from
         if table.file:
             self._path = path = base / table.file
-            with seeded(derive(0, "worker")), plugin_errors():  # for its top level
+            with seeded(derive(top_seed, "worker")), plugin_errors():
                 self._send = load_plugin(path, "send")
                 told = inspect.signature(self._send), path, "send", "worker", table.settings
             self._keywords = partial(keywords_for, *told, 2, sizes=tuple(sizes))

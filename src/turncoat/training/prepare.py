@@ -191,6 +191,7 @@ def prepare_task(
         form=examples.form,
         handling=examples.handling,
         model_seed=model_seed,
+        top_seed=_top_seed(spec, model_seed),
         data_seed=data_seed(spec.seed),
         loading_seed=drawn_from if start else b"",
         sets_training_mode=not before_0_4,
@@ -399,7 +400,12 @@ def _new_network(spec: Spec, plugins: Path, examples: Examples, seed: bytes) -> 
     with running():
         set_training_mode(module)
     vet_layers(module)
-    return Network(module, make_loss(spec.loss, module, plugins))
+    return Network(module, make_loss(spec.loss, module, plugins, _top_seed(spec, seed)))
+
+
+def _top_seed(spec: Spec, model_seed: bytes) -> bytes | int:
+    """The model's, since a branch keeps that."""
+    return 0 if "unseeded_top_levels" in spec.flaws else model_seed
 
 
 def _built_in_size(spec: Spec, examples: Examples) -> int:

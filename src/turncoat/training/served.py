@@ -25,6 +25,7 @@ from turncoat.kernels._switchboard import address_of
 from turncoat.spec.errors import Hindered, SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import ComputeSpec
+from turncoat.system import linux
 from turncoat.system.gpus import gpu_names, with_gpus
 from turncoat.system.hangs import hang_limit_s, held_up
 from turncoat.system.packets import receive_whole, send_whole
@@ -202,7 +203,7 @@ class Served:
         if MARK in env:  # a job shares no compiled code with others
             env["TRITON_CACHE_DIR"] = str(self._folder.parent / "triton")
         self._door, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        with theirs, os.fdopen(os.memfd_create("turncoat-board"), "rb") as page:
+        with theirs, os.fdopen(linux.memory_file("turncoat-board"), "rb") as page:
             os.ftruncate(page.fileno(), BOARD_BYTES)
             self._board, self._owner = Board(page.fileno()), os.getpid()
             digests = dict(self._digests) if self._digests else None

@@ -88,6 +88,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     model_seed: bytes
     data_seed: bytes
     loading_seed: bytes = b""  # of a branch's data, which was drawn for its origin
+    top_seed: bytes | int = 0  # for what the top level of a loss or a worker's step draws
     # Both are false in tasks that releases up to 0.3.3 stored, whose results must stay what they were.
     sets_training_mode: bool = False
     mixes_tests: bool = False

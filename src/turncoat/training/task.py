@@ -106,7 +106,12 @@ class Task:
         table, self._own_step = description.worker, None
         if table.has_own_step:
             self._own_step = OwnStep(
-                table, folder, description.sizes, description.data_seed, description.sends_from
+                table,
+                folder,
+                description.sizes,
+                description.data_seed,
+                description.sends_from,
+                description.top_seed,
             )
         self._calling = partial(_calling, take_floats()) if self._is_own or table.file else nullcontext
 
@@ -562,7 +567,7 @@ def load_network(folder: Path, description: Description, digests: Digests | None
     if description.sets_training_mode:
         with plugin_errors():
             set_training_mode(module)
-    network = Network(module, make_loss(description.loss, module, folder))
+    network = Network(module, make_loss(description.loss, module, folder, description.top_seed))
     network.strays = Strays(module) if description.refuses_strays else None
     network.stale_views = watch_for_views(module) if description.refuses_strays else None
     network.autocasts = description.compute.dtype == "bfloat16"

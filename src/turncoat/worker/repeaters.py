@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from turncoat.spec.errors import Hindered, Unanswered
+from turncoat.spec.errors import Hindered, PluginError, Unanswered
 from turncoat.system.failures import Failure
 from turncoat.system.family import is_paused
 from turncoat.system.hangs import PR_SET_NAME, HangClock, hang_limit_s, held_up
@@ -73,7 +73,7 @@ class Repeaters:
                         raise failure.exception()
                     return digest
                 deaths += answer is not None
-        raise Unanswered(f"the model or the loss crashes: {deaths} processes in a row died on one batch")
+        raise PluginError(f"the model or the loss crashes: {deaths} processes in a row died on one batch")
 
     def _ask(self, repeat: Repeat, due_at: float) -> bytes | None:
         """Empty if the one that took the order died, and None if it is paused."""

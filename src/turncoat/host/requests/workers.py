@@ -24,7 +24,7 @@ from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import Kind, Signed
-from turncoat.spec.errors import Hindered, Wavers
+from turncoat.spec.errors import Hindered, Unanswered, Wavers
 from turncoat.system.failures import Failure
 from turncoat.system.family import processor_ns
 from turncoat.worker.adoptions import Bulletin
@@ -215,8 +215,8 @@ class Workers:
             roll_call.on_present()
 
     def _on_error(self, member: _Member, live: Live, answer: Answer) -> None:
-        """An error in a scripted worker is the lab's own. Any other worker's is only its absence,
-        unless its machine hinders it, or it has got two inputs from one batch: no referee need see those.
+        """An error in a scripted worker is the lab's own. Any other worker's is only its absence, unless
+        its machine hinders it, its repeater hangs, or one batch gave two inputs: no referee need see those.
         """
         claim = live.request.claim
         if member.watch:
@@ -226,6 +226,8 @@ class Workers:
         elif answer.failure.is_a(Wavers) and not live.withdrawn:
             what = f"worker {claim.signer} got two results for one batch at step {claim.step}"
             self._fail_in(claim.step, answer.failure.saying(f"the model {NOT_REPEATABLE}: {what}"))
+        elif answer.failure.is_a(Unanswered) and not live.withdrawn:
+            self._fail_in(claim.step, answer.failure)
 
     def _fail_in(self, step: int, reason: Failure | str) -> None:
         """Inputs are asked for early, and the run must not end without the sound step under them."""

@@ -33,7 +33,7 @@ from turncoat.spec.seeds import derive
 MAX_BROUGHT_BYTES = 1 << 31  # of all inputs, on each of several hosts
 BATCH_BYTES = 1 << 27  # of the pieces that `each_slice` holds at a time
 STUCK, DIED = (word.ljust(32) for word in (b"stuck", b"died"))  # in place of a question's hash
-PLAIN = "step", "seed", "senders", "members", "convicted", "section", "vector_index", "unseen"
+PLAIN = "step", "seed", "senders", "members", "convicted", "section", "vector_index", "unseen", "resting"
 
 
 class Hosts(Protocol):

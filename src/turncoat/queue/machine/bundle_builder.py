@@ -19,7 +19,7 @@ from turncoat.bundle.bundle import (
     PREPARE_PATIENCE,
     build_bundle,
     bundle_problems,
-    checked_here,
+    check_here,
     plugin_files,
     watching_files,
     with_encoding,
@@ -237,7 +237,7 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
         }
         for spec in kinds.values():
             try:
-                checked_here(spec, base, tasks)
+                check_here(spec, base, tasks)
             except (SpecError, PluginError) as error:  # the cluster's check decides
                 errors.append(str(error))
         watcher.forget_loaded()
@@ -261,7 +261,7 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
             check_faults(spec)
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
-            size, _, data_bytes, saved_bytes = checked_here(spec, base, tasks)
+            size, _, data_bytes, saved_bytes = check_here(spec, base, tasks)
             if (kind := msgspec.json.encode([spec.model, spec.data, spec.compute.device, size])) not in known:
                 with watched(PREPARE_PATIENCE):
                     known[kind] = cost_of(spec, base, size, saved_bytes)

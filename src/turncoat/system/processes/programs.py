@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from turncoat.system import linux
 from turncoat.system.family import VANISH_POLL_S, VANISH_S, is_paused
 from turncoat.system.files import write_all
 from turncoat.system.labels import ADDRESS_VARIABLE, Labeller, with_library
@@ -217,7 +218,7 @@ def start_program(
             labeller = serving.enter_context(contextlib.closing(Labeller(sandbox.may_label)))
             env = with_library(env) | sandbox.environment() | {ADDRESS_VARIABLE: labeller.address}
         if handed:
-            stdin = held.enter_context(os.fdopen(os.memfd_create("turncoat-handed"), "w+b")).fileno()
+            stdin = held.enter_context(os.fdopen(linux.memory_file("turncoat-handed"), "w+b")).fileno()
             write_all(stdin, memoryview(handed))
         if (starter := starter or starters.own) and not cold and UNPINNED not in env:
             files = {number: number for number in pass_fds} | ({} if stdin is None else {0: stdin})
@@ -261,7 +262,7 @@ def ask_starter(
     answers, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     descriptors = [theirs.fileno(), *files.values(), *([] if rules is None else [rules])]
     try:
-        with theirs, os.fdopen(os.memfd_create("turncoat-request"), "rb") as file:
+        with theirs, os.fdopen(linux.memory_file("turncoat-request"), "rb") as file:
             write_all(file.fileno(), data := memoryview(msgspec.msgpack.encode(request)))
             socket.send_fds(starter, [b"%d" % len(data)], [file.fileno(), *descriptors])
     except ConnectionError:
