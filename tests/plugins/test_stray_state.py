@@ -64,10 +64,11 @@ def table_of(base, part, source):
         ("worker", SEND.format("model.copy()"), "state in KEPT"),
         ("metric", METRIC.format(SIZE, "KEPT[-1] - KEPT[0]"), "state in KEPT"),
         ("metric", METRIC.format("outputs.std()", "min(KEPT)"), "state in KEPT"),
+        ("metric", METRIC.format("(outputs.argmax(1) == labels).all()", "max(KEPT)"), "state in KEPT"),
         ("attack", TRIGGER.format("[]", "torch.randn(40)"), "state in KEPT"),
         ("attack", TRIGGER.format("[torch.randn(40)]", ""), "not repeat itself"),
     ],
-    ids=["drawn", "of_a_batch", "anchor", "drift", "best", "lazy_trigger", "random_trigger"],
+    ids=["drawn", "of_a_batch", "anchor", "drift", "least", "best", "lazy_trigger", "random_trigger"],
 )
 def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, source, words):
     with pytest.raises((SpecError, PluginError), match=words):
@@ -96,6 +97,19 @@ def test_what_a_metric_does_to_the_model_reaches_no_other_score(tmp_path):
     run, summary = simulated(tmp_path, steps=1, metric=metrics)
     true = sum(each.square().sum().item() for each in Run(run).state_dict(1).values())
     assert summary.metrics["size"] == pytest.approx(true, rel=1e-5)
+
+
+def test_a_metric_keeps_its_cache_from_batch_to_batch(tmp_path):
+    np.savez(tmp_path / "many.npz", x=np.random.default_rng(0).normal(size=(9000, 4)), y=np.arange(9000) % 2)
+    source = f"""
+@__import__("functools").cache
+def teacher():
+    with open({str(tmp_path / "loads")!r}, "a") as file: return file.write("x")
+def metric(outputs, labels, model): return teacher()
+"""
+    metric = {"file": write(tmp_path, "mine", source), "by_batch": True}
+    simulated(tmp_path, steps=1, metric=[metric], data={"name": "arrays", "path": "many.npz"})
+    assert (tmp_path / "loads").read_text() == "x"
 
 
 def test_a_trigger_gets_no_empty_batch(tmp_path):

@@ -16,6 +16,7 @@ from torch import Tensor
 
 from turncoat.system.vigil import note_progress
 from turncoat.training.data.shards import Shards
+from turncoat.training.forked import in_fork
 from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, Tally, are_right
 from turncoat.training.network import Network, counted
 from turncoat.training.randomness import seeded
@@ -41,9 +42,17 @@ class TestSet:
             self._batches = np.split(np.arange(count), range(at_once, count, at_once))
 
     def measure(self, network: Network, metrics: Sequence[Metric]) -> Scored:
-        tallies = [metric.begin(network.module) for metric in metrics]
-        loss, accuracy = self.score(network, None, tallies)
-        return loss, accuracy, {name: value for each in tallies for name, value in each.figures().items()}
+        def measured(some: Sequence[Metric]) -> tuple[float, float, list[Figures]]:
+            tallies = [metric.begin(network.module) for metric in some]
+            return *self.score(network, None, tallies), [each.figures() for each in tallies]
+
+        def alone(metric: Metric) -> Figures:
+            return in_fork(lambda: measured([metric])[2][0], Figures)
+
+        figures = {metric: alone(metric) for metric in metrics if metric.needs_own_pass}
+        loss, accuracy, found = measured(others := [metric for metric in metrics if metric not in figures])
+        figures.update(zip(others, found, strict=True))
+        return loss, accuracy, {name: value for each in metrics for name, value in figures[each].items()}
 
     def score(
         self, network: Network, tamper: Tamper | None, tallies: Sequence[Tally] = ()

@@ -8,6 +8,7 @@ import math
 import re
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
+from itertools import product
 from numbers import Real
 from pathlib import Path
 from typing import Any
@@ -151,7 +152,7 @@ class Own(Tally):
 
     def of_batch(self, outputs: Tensor, y: Tensor) -> Any:
         copies = super().of_batch(outputs, y)
-        return (len(y), self._call(*copies)) if self.metric.keys.by_batch else copies
+        return (len(y), self._call_here(*copies)) if self.metric.keys.by_batch else copies
 
     def figures(self) -> Figures:
         if not self.metric.keys.by_batch:
@@ -174,7 +175,7 @@ class Own(Tally):
             outputs = torch.randn(len(y), metric.form.classes, dtype=torch.float32)
         kept = what_remembers(
             lambda: self._call_here(*Tally.of_batch(self, outputs, y)),
-            [partial(self._call_on_another, outputs, y, factor) for factor in (0.5, -2.0)],
+            [partial(self._call_on_another, outputs, y, *how) for how in product((0.5, -2.0), (False, True))],
             partial(module_traces, metric.module),
         )
         first, second = (self._call(*Tally.of_batch(self, outputs, y)) for _ in range(2))
@@ -186,7 +187,7 @@ class Own(Tally):
         better = metric.keys.higher_is_better
         return [self.column(name, higher_is_better=better, code=metric.code, labels=labels) for name in first]
 
-    def _call_on_another(self, outputs: Tensor, y: Tensor, factor: float) -> None:
+    def _call_on_another(self, outputs: Tensor, y: Tensor, factor: float, knows_labels: bool) -> None:
         """As in another step. The model then has its own values again, unless the metric has rebuilt it."""
         model = self.model if self.model is not None else nn.Module()
         homes, names = (
@@ -195,7 +196,12 @@ class Own(Tally):
         )
         for each, home in homes.items():
             each.data = home * factor if each.requires_grad else home.clone()
-        self._call_here(*Tally.of_batch(self, outputs * factor, y))
+        outputs = outputs * factor
+        if knows_labels and self.metric.form.regression:
+            outputs = y + outputs / 100
+        elif knows_labels:  # so all are right, or all wrong
+            outputs[torch.arange(len(y)), y] += 20 * factor
+        self._call_here(*Tally.of_batch(self, outputs, y))
         for each, home in homes.items():
             each.data, each.grad = home, None
         if names != [*model.state_dict()] or not homes.keys() >= {*model.parameters(), *model.buffers()}:
@@ -204,8 +210,7 @@ class Own(Tally):
     def _call(self, outputs: Tensor, y: Tensor) -> Figures:
         """What it does to the model reaches neither the scores nor another metric."""
         call = partial(self._call_here, outputs, y)
-        is_apart = self.metric.wants_model and "shared_by_metrics" not in self.metric.flaws
-        return in_fork(call, Figures) if is_apart else call()
+        return in_fork(call, Figures) if self.metric.is_apart else call()
 
     def _call_here(self, outputs: Tensor, y: Tensor) -> Figures:
         metric = self.metric
@@ -256,6 +261,15 @@ class Metric:
         self.wants_model = self.function.keywords.get("model", "") is None
         told = msgspec.json.encode(spec.settings, order="sorted")
         self.code = derive(source_of(base / spec.file).text, told)[:4].hex()
+
+    @property
+    def is_apart(self) -> bool:
+        """Whether it is called in a fork, since it could change the model."""
+        return self.wants_model and "shared_by_metrics" not in self.flaws
+
+    @property
+    def needs_own_pass(self) -> bool:
+        return self.is_apart and self.keys.by_batch
 
     def begin(self, model: nn.Module | None) -> Tally:
         return self._kind(self, model)
