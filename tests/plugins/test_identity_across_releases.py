@@ -7,6 +7,8 @@ import pytest
 
 from tests.lab.small_runs import small_spec
 from tests.plugins.test_files_by_seed import places
+from turncoat.bundle import identity
+from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.branching import Fork
 from turncoat.simulate.command import simulate
 from turncoat.spec.flaws import EDITION, EDITION_0_6, as_of
@@ -70,3 +72,12 @@ def test_a_tagger_keeps_its_shape_in_a_branch_with_another_file(tmp_path):
     ran(tmp_path, "old", EDITION_0_6, model=model, data={"name": "arrays", "path": "tags.npz"})
     branch = ran(tmp_path, "branch", fork="old", model=model, data={"name": "arrays", "path": "copy.npz"})
     assert branch.state == "finished"
+
+
+def test_an_origin_that_reads_nothing_is_like_one_of_which_no_dates_are_known(tmp_path, monkeypatch):
+    (tmp_path / "own.py").write_text("def defend(rows): return rows.mean(0)")
+    ran(tmp_path, "origin", defense={"file": "own.py"})
+    told = read_manifest(bundle := tmp_path / "origin/bundle")[0], bundle
+    today, part_of = identity.details_of(*told), identity.part_of
+    monkeypatch.setattr(identity, "part_of", lambda *given: part_of(*given)._replace(dates=frozenset()))
+    assert identity.details_of(*told) == today

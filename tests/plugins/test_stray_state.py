@@ -25,6 +25,12 @@ SEND = """
 KEPT = dict()
 def send(gradient, slots, worker, model): return gradient + (model - KEPT.setdefault(worker, {})) / 10
 """
+ANCHORED = """
+KEPT = dict()
+def send(gradient, slots, step, worker, model):
+    if {}: KEPT[worker] = model.copy()
+    return gradient + model - KEPT.get(worker, model)
+"""
 METRIC = """
 KEPT = []
 def metric(outputs, labels, model):
@@ -73,6 +79,35 @@ def table_of(base, part, source):
 def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, source, words):
     with pytest.raises((SpecError, PluginError), match=words):
         simulated(tmp_path, steps=1, **table_of(tmp_path, part, source))
+
+
+@pytest.mark.parametrize(
+    "when",
+    [
+        "step % 50 == 0",
+        pytest.param("step == 5", marks=pytest.mark.xfail(strict=True, reason="no trial has that step")),
+    ],
+)
+def test_so_is_a_step_that_begins_to_remember_later(tmp_path, when):
+    with pytest.raises(SpecError, match="state in KEPT"):
+        simulated(tmp_path, steps=7, **table_of(tmp_path, "worker", ANCHORED.format(when)))
+
+
+def test_a_loss_may_add_what_only_training_passes_set(tmp_path):
+    model = """
+class Penalised(nn.Linear):
+    penalty = 0.0
+    def forward(self, x):
+        if self.training:
+            self.penalty = super().forward(x).square().mean()
+        return super().forward(x)
+def build(shape, classes): return Penalised(shape[0], classes)
+"""
+    loss = (
+        "def loss(logits, labels, model): return nn.functional.cross_entropy(logits, labels) + model.penalty"
+    )
+    tables = table_of(tmp_path, "model", model) | table_of(tmp_path, "loss", loss)
+    assert simulated(tmp_path, steps=1, **tables)[1].state == "finished"
 
 
 def test_each_may_keep_a_cache(tmp_path):

@@ -220,7 +220,8 @@ def experiment_of(manifest: Manifest, bundle: Path) -> str:
 def details_of(manifest: Manifest, bundle: Path) -> str:
     """What `experiment_of` leaves out. A data plug-in's scales may follow the seed."""
     parts = {it: part for it, part in parts_of(manifest.spec, bundle).items() if not it.startswith("metric")}
-    found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - {_digest([])})}
+    nothing = {_digest([]), _digest([[], []])}  # of which a run of 0.6.0 has no word
+    found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - nothing)}
     scales = "" if manifest.spec.data.file else stored_scales(manifest, bundle)
     return _digest([found, scales, manifest.trunk_details])[: 2 * SHOWN_HASH_BYTES]
 

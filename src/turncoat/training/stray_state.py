@@ -19,12 +19,13 @@ from turncoat.spec.schema import WorkerSpec
 from turncoat.spec.seeds import derive, generator
 from turncoat.training.forked import in_fork
 from turncoat.training.network import Network
-from turncoat.training.own_step import TRIED_STEPS, OwnStep
+from turncoat.training.own_step import OwnStep
 from turncoat.training.randomness import seeded
 from turncoat.training.traces import changed, module_traces
 from turncoat.training.vetting import loose_attributes
 
 SHOWN_NAMES = 3
+ROUND_STEP = 420_000  # which every usual period divides
 
 
 def what_remembers(
@@ -56,10 +57,13 @@ def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Seq
     """For one that has made no pass yet. The scorer's first is on other examples, and has another seed."""
     statistics = network.statistics.values()
 
-    def score() -> float:
+    def score() -> tuple[bytes, float]:
+        """Not the test loss, which may add a term that only training passes set."""
         network.statistics.load(statistics)
-        with seeded(derive(0, "score")), network.evaluating():
-            return network.loss(*map(Tensor.clone, batch)).item()
+        with seeded(derive(0, "score")):
+            with network.evaluating():
+                logits = derive(network.logits(batch[0].clone()).detach().float().numpy().tobytes())
+            return logits, network.loss(*map(Tensor.clone, batch)).item()
 
     def train() -> None:
         with seeded(derive(0, "train")):
@@ -76,12 +80,14 @@ def refuse_remembering_step(table: WorkerSpec, base: Path, model: Floats, sizes:
         kept = own.apply(gradient, model - gradient, step, worker, slots)
         return derive(gradient.tobytes(), kept.tobytes())
 
-    def earlier() -> None:
-        for step in range(1, TRIED_STEPS):
+    def earlier(first: int) -> None:
+        for step in (first, first + 1):
             send(step, 1), send(step, 0)
 
     traces = partial(module_traces, module_of(base / str(table.file)))
-    if names := what_remembers(partial(send, TRIED_STEPS, 0), [earlier], traces):
-        raise SpecError(
-            "worker.file", f"send() keeps state in {names}, which no audit can follow. Keep that in `slots`."
-        )
+    for first in (1, ROUND_STEP):
+        if names := what_remembers(partial(send, first + 2, 0), [partial(earlier, first)], traces):
+            advice = "Keep that in `slots`."
+            raise SpecError(
+                "worker.file", f"send() keeps state in {names}, which no audit can follow. {advice}"
+            )
