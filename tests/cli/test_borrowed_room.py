@@ -35,8 +35,12 @@ def test_momentum_comes_back_after_the_keepers_have_dropped_the_start_of_its_win
     experiment.listed(role="host", machine=3)[0].suspend()
     left_at = history.head()[0]
     eventually(lambda: not history.has_aggregate(left_at))
-    experiment.kill_launched()  # with the other hosts, which have replayed those parents already
+    experiment.kill_launched()
     eventually(lambda: not experiment.survivors())
+    for copy in experiment.out.glob("machines/*/runs/*/copies-1/[0-9]*"):
+        _, worker, sent, _ = copy.name.split("_")
+        if int(worker) >= 9 and int(sent) > left_at - 5:  # another host may have replayed it in time
+            copy.unlink()
     step = history.head()[0]
     assert history.outline(step).replay_from == 0
     launcher = experiment.launch(*FLAGS)
