@@ -89,3 +89,59 @@ to look for an object that an attack's process never has. They now use native re
 | A job's scorer is seen to look for keys | Its model's process now logs under the name of any other. A find would still fail the job |
 | A plug-in that leaves the manifest gets no certificate | A patched builder stands in for a real job, since a plug-in can no longer patch it |
 | A referee's hang limit, and a host's or scorer's last words | Their unit tests now fake the use of the processor and the log. test_hangs and test_output hold the real ones |
+
+## The checks that were eased before 0.6.0
+
+No second reader has checked these changes yet.
+
+| What was eased | Now |
+| --- | --- |
+| The check with bad disks got 8 and 11 cores | It has 4 again, and **fails**. See below |
+| That check read zeros in workers' logs from an earlier copy | Hosts now cut such zeros off. The driver also hands the checker each log as it is in the end. Ordered held, but no step followed the one power loss of all |
+| Its images were moved to memory | They lie on a disk that others write to again |
+| d8503336 waited until all nodes knew a joiner | The wait is gone, and [the bug](bugs/removal-overtakes-a-joiner.md) is fixed |
+| ... and claimed the removed machines' ports | [`up` does that](bugs/removed-machines-ports-are-taken.md). A new test takes such a port, and restores the machine |
+| d65b6b07 lost a liar's machine only between copies | The wait is gone. The assertion was wrong: it now wants a replay unless the last lie has a copy. A new test kills that host in each of five steps around a multiple of 50, and wants the simulation's bits |
+| The rig adds `--machines=4` | Six cases of tests/cli also run on one host, and pass. A script that strikes a host or keeper gets four by default, and test_faults no longer names them |
+| A table of 54 limits for returns | It stays. One rule now judges 12 more seeds of each fault. Its term for a power loss, the 3 s until old links break, was added after a first form had been compared with the times |
+| Replays did not fail by chance in two tests | They do again, and the old limits hold where none fails. A failure may cost a quick move three steps, also on the way home. In the other test it may send the replay to a second machine |
+| c06918c2 bounded the rest after a candidate | The old rests are back beside it, on the same 300 seeds, and pass |
+| f9086475 let a plug-in's disk error strike once | The lasting error under `"wait"` is back, and passes. So does a plug-in that reads its own file while its copy rots. Its host is killed, so that the copy is read again |
+| [Seven checks](#after-plug-ins-got-their-own-processes) of plug-ins | **Not restored**, for lack of time |
+| 50bdd4de counts Bounded's quorum of the drawn | The old rule was wrong: it failed every sound job that draws two thirds or fewer. [The manual](../docs/spec.md#partial-participation) lets the attackers' share of a draw vary, and the checker **still has no rule** for it |
+| The simulator's Live allowed 20 s | It allows 10. New scenarios hold the gaps to 1.5 s while a minority's fault lasts, or 3.2 s for a new worker |
+
+Three of 3,000 seeds took over 10 s: 631, 6000069 and 6000220. In each a step needed a slow attacker's input, under `"wait"` or with two of four workers faulty.
+The 10 s now count from such an input, as the outside rule counts them from the end of a worker's pause. They never end later than the 20 s did.
+
+One lead is open. With one more random draw, seed 6000117 went 24 s and eight elections without a commit: two links were cut for good under `"wait"`, and the members kept changing.
+Its attempts are given up after 0.2 s, not 10. It was not tried with the real limits.
+
+### The check with bad disks, on 4 cores again
+
+**Neither its driver nor its seed had been kept.** [The new driver](../tests/testers/bad-disks) follows [the account](checking-from-outside.md#bad-disks-before-060), with seed 1, chosen beforehand.
+The models, the liars, and the faults' order, victims and lengths are guesses. Damage spares logs. The checker is checks/promises, which is stricter than it was.
+It does not look for tracebacks, nor at whether a bad disk is shown.
+
+`many` ran once, on f51af53a with the fixes above. For its first seven minutes a test and the static checks shared its cores. It ended after 4 of its 12 faults.
+
+| Promise | Result |
+| --- | --- |
+| Durable, Ordered, Fair, Bounded, and all 46 steps verify | Hold |
+| Live | **Broken 5 times**: gaps of 11, 21 and 41 s, a return after 28 s, and no commit in the 247 s after a power loss of all, with 48 elections |
+| Stalls are visible | **Broken 20 times**. The ten that were printed said `running` 5 to 6 s after a step. Not traced |
+
+The status, the logs and the code point to a circle.
+
+1. Hosts stand still for longer than the 0.5 s after which they count as gone. So leaders and members keep changing.
+2. By chance some stand still more than the median, and are named slow. That too costs an election, or moves their workers.
+3. Moved workers need replays. One that nobody has asked for in 6 s is given up, and so is one that a returning host might shorten. One host gave up 20 in 90 s, and ended one.
+4. Replays give way to all else. In one sample they had 0.2 of a core, against 1.6 for hosts, 0.8 for nodes and 0.5 for etcd.
+
+[An attempt](../tests/testers/bad-disks/crowded.patch) breaks the first two. While most hosts keep standing still, silence counts from 2.5 s, a leader has 6 s for its beat, and only a hung disk is newly named.
+In [the simulator](../tests/simulation/test_crowded_cores.py) it leaves no election where there were two.
+With it, `many` ran again on the same seed and cores, and was stopped after five faults for lack of time. Commits resumed 134 s after the power loss, where 30 are allowed, and seven earlier gaps took 10 to 30 s. **So it is not enough.**
+It is not applied, since the other seeds and tests have not run with it.
+
+`window` and `transformer` have not run. `plugins` ran only as a trial of the driver, with two faults and beside other tests. All its steps verified.
+Removing a dead machine cost it 34 s, since every host restarts.
