@@ -2,7 +2,7 @@
 
 - **Found by** its developer, as a known issue.
 - **Cause.** A run held only hashes.
-- **Fix.** It now holds what a hash without a salt, or its index, gives away anyway: that a variable was unset, a number, a word of up to eight characters, or the path of a held file. Replays get those.
-- **Cost.** Such values can be read in a shared run.
-- **Test.** `test_a_run_verifies_under_another_value` in tests/plugins/test_alike.py.
-- **Left.** A longer value may be private, so `verify` still needs it.
+- **Fix.** Replays get a variable as it was if it was unset, or the path of a held file. If another differs and recomputing fails, `verify` names it and exits with 3.
+- **Cost.** Whoever verifies needs the value.
+- **Test.** `test_a_run_holds_no_value_and_verify_names_the_one_that_it_needs` in tests/plugins/test_alike.py.
+- **Undone.** Storing short values, which [stored a password](run-stores-lower-case-password.md).

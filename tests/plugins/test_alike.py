@@ -5,6 +5,7 @@ import shutil
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.plugins.files import write
@@ -18,6 +19,7 @@ from turncoat.bundle.variables import values_in
 from turncoat.report.runs import read_run
 from turncoat.spec import SpecError
 from turncoat.training.arithmetic import KEPT_HEAP, NUMPY_KERNELS, PINNED
+from turncoat.verify.command import CannotReproduce
 
 TINY = {"workers": 4, "steps": 1}
 SCALED = IN_A_STEP.format("os.environ.get('OWN_SCALE', 1)")
@@ -86,22 +88,59 @@ def test_a_path_counts_by_the_held_files_that_it_leads_to(tmp_path, monkeypatch)
     assert verdict(tmp_path / "run")[0]
 
 
-def test_a_run_verifies_under_another_value(tmp_path, monkeypatch):
-    monkeypatch.setenv("OWN_RATE", "0.25"), monkeypatch.setenv("OWN_WORDS", "for no reader")
-    scale = "os.getenv('OWN_WORDS') and os.getenv('OWN_RATE', '1') + os.getenv('OWN_SCALE', '1')"
+def test_a_run_holds_no_value_and_verify_names_the_one_that_it_needs(tmp_path, monkeypatch):
+    monkeypatch.setenv("OWN_RATE", "0.25"), monkeypatch.setenv("door", "hunter22")
+    scale = "os.getenv('door') and os.getenv('OWN_RATE', '1') + os.getenv('OWN_SCALE', '1')"
     finished(tmp_path, IN_A_STEP.format(scale))
+    stored = b"".join(each.read_bytes() for each in tmp_path.glob("run/**/*") if each.is_file())
+    assert b"hunter22" not in stored and blake3(b"hunter22").hexdigest(8).encode() not in stored
     monkeypatch.setenv("OWN_SCALE", "2"), monkeypatch.delenv("OWN_RATE")
+    with pytest.raises(CannotReproduce, match="variable OWN_RATE than"):
+        verdict(tmp_path / "run")
+    monkeypatch.setenv("OWN_RATE", "0.25"), monkeypatch.setenv("door", "other")
     assert verdict(tmp_path / "run")[0]
-    [index] = tmp_path.glob("run/bundle/frozen/*.json")
-    assert "for no reader" not in index.read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="a run holds only the hash of a value that may be private")
-def test_so_it_does_if_the_value_was_long(tmp_path, monkeypatch):
-    monkeypatch.setenv("OWN_WORDS", "for no reader")
-    finished(tmp_path, IN_A_STEP.format("len(os.getenv('OWN_WORDS'))"))
-    monkeypatch.setenv("OWN_WORDS", "other")
-    assert verdict(tmp_path / "run")[0]
+def test_a_path_counts_that_chooses_among_held_files(tmp_path, monkeypatch):
+    source = IN_A_STEP.format("open(os.getenv('OWN_CONFIG', 'configs/a')).read()")
+    for file in make(tmp_path, {"configs/a": "1", "configs/b": "2", "configs/c": "2"}):
+        monkeypatch.setenv("OWN_CONFIG", str(file))
+        finished(tmp_path, source, file.name, files=["configs"])
+    one, other, same = places([tmp_path / name for name in "abc"])
+    assert one != other == same
+    monkeypatch.delenv("OWN_CONFIG")
+    assert "variable OWN_CONFIG" in str(outcome(tmp_path, source, "b", files=["configs"], steps=2))
+
+
+def test_a_task_that_a_check_sees_read_counts_and_not_what_python_reads_unasked(tmp_path, monkeypatch):
+    monkeypatch.setenv("SGE_TASK_ID", "1")
+    source = "import argparse\nargparse.ArgumentParser().parse_args([])\nprint(os.getenv('SLURM_PROCID'))\n"
+    finished(tmp_path, source + AT_THE_TOP.format("os.path.expandvars('$SGE_TASK_ID')"))
+    for name in ("LANGUAGE", "COLUMNS", "SLURM_PROCID"):
+        monkeypatch.setenv(name, "77")
+    assert not changed(tmp_path)
+    monkeypatch.setenv("SGE_TASK_ID", "2")
+    assert changed(tmp_path) == "the environment variable SGE_TASK_ID"
+
+
+@pytest.mark.parametrize(
+    ("source", "names"),
+    [
+        ("os.getenv('DROP_PATH'), os.getenv('PATH'), os.getenv('LD_LIBRARY_PATH')", ["DROP_PATH"]),
+        ("os.getenv('smtp_password'), os.getenv('DB_PASS'), os.getenv('LOW_PASS')", ["LOW_PASS"]),
+        ("from os import environ as env\nenv['KEEP'], venv['NO']", ["KEEP"]),
+        ("env = os.environ\nkeep(env.get('SGE_TASK_ID'))\nprint(env['SLURM_PROCID'])", ["SGE_TASK_ID"]),
+        ("def knob(it): return os.getenv(it)\nknob('KEEP')\nprint(os.getenv('SGE_TASK_ID'))", ["KEEP"]),
+        ("def knob(it): return os.getenv(it)\nknob('SGE_N')\nprint(os.getenv('SGE_N'))", ["SGE_N"]),
+        ("for it in ('SLURM_JOB_ID', 'SGE_TASK_ID'): print(it, os.environ.get(it))", []),
+        ("ALL = ['SGE_TASK_ID']\nprint({it: os.environ[it] for it in ALL})", []),
+        ("for it in ('SGE_TASK_ID',): print(it), keep(os.environ.get(it))", ["SGE_TASK_ID"]),
+        ("print(os.environ.setdefault('PATH', os.getenv('SGE_TASK_ID')))", ["SGE_TASK_ID"]),
+    ],
+)
+def test_which_names_in_the_code_count(tmp_path, source, names):
+    (tmp_path / "d.py").write_text(source)
+    assert [*values_in([tmp_path / "d.py"])] == names
 
 
 @pytest.mark.parametrize(

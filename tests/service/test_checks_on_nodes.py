@@ -8,13 +8,13 @@ import pytest
 
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import SOURCES, write
-from tests.plugins.test_frozen_folder import IN_A_STEP
+from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP
 from tests.service.test_authors_task import OF_MACHINE, check
 from tests.test_known_issues import holds, known
 from turncoat.launch.sandboxes import for_a_job
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.authors_task import try_tasks
-from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
 from turncoat.queue.submission import CHECKED_FILE, pack
 from turncoat.spec import SpecError
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
@@ -42,6 +42,17 @@ def test_a_defense_that_differs_on_the_node_is_refused(tmp_path, monkeypatch, au
     monkeypatch.setenv("OF_MACHINE", "2")
     with pytest.raises(SpecError, match="differ"):
         holds(not check(tmp_path))
+
+
+def test_so_is_one_that_puts_the_variables_name_together(tmp_path, monkeypatch):
+    monkeypatch.setenv("OWN_K", "1")
+    source = AT_THE_TOP.format("os.getenv('own_k'.upper(), 3)")
+    spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", source)})
+    seen = run_apart(seen_in_checks, [spec], tmp_path)
+    (tmp_path / "package").write_bytes(pack([spec], tmp_path, seen=seen))
+    monkeypatch.delenv("OWN_K")
+    with pytest.raises(SpecError, match="differ in the variable OWN_K"):
+        check(tmp_path)
 
 
 def test_bytes_that_do_not_fit_their_hash_are_the_submissions_fault(tmp_path):

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from turncoat.bundle.mentioned import strings_in
 from turncoat.bundle.reach import has_other_libraries, reach_of
+from turncoat.bundle.variables import meaning_of
 from turncoat.spec.frozen.index import FOLDER, Frozen
 
 LISTS = frozenset({"glob", "iglob", "rglob", "listdir", "scandir", "iterdir", "walk", "fwalk"})
@@ -112,7 +113,7 @@ class Surroundings:
     def variables(self) -> dict[str, str]:
         """The hashes of the environment variables that it names, or that a check saw it read."""
         names = self._reach.texts.union(self._frozen.asked.get(self._place, ()))
-        return {name: digest for name, digest in self._frozen.variables.items() if name in names}
+        return {it: meaning_of(self._frozen, it, self.used) for it in self._frozen.variables if it in names}
 
     @property
     def by_date(self) -> list[str]:

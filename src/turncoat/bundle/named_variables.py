@@ -9,53 +9,85 @@ from pathlib import Path
 # Which task of a scheduler's array this is. Some only log it, and others choose their settings by it.
 OF_A_TASK = re.compile(r"^(SLURM|PBS|SGE|LSB|OAR|FLUX|AWS_BATCH)_|^JOB_COMPLETION_INDEX$")
 LIKE_A_NAME = re.compile(r"[A-Z][A-Z0-9_]*")
-ASKING = ("environ", "environ.get", "environ.setdefault", "environ.pop", "getenv")
+EXPANDED = re.compile(r"\$\{?(\w+)")
+SOURCES, ASKING = ("environ", "getenv"), re.compile(r"\.(get|setdefault|pop)$")
 SHOWING = frozenset({"print", "debug", "info", "warning", "error", "write", "basicConfig", "FileHandler"})
 SAVING = frozenset({"save", "savez", "savetxt", "savefig", "to_csv", "write_text", "mkdir", "makedirs"})
-PASSING_ON = frozenset({"int", "str", "format", "join", "zfill", "Path"})
+PASSING_ON = frozenset({"int", "str", "format", "join", "zfill", "Path", "expandvars"})
+PARTS = ast.FormattedValue | ast.JoinedStr | ast.BinOp | ast.keyword | ast.Attribute
+COLLECTIONS = ast.Tuple | ast.List | ast.Dict | ast.ListComp | ast.DictComp | ast.GeneratorExp
 
 
 def named_in(modules: Iterable[str | Path]) -> set[str]:
     """If one of them computes a name, each of their texts may be that."""
     nodes = [node for module in modules for node in _nodes(module)]
-    flow, found, is_computed = _Flow(nodes), set(), False
-    for node in nodes:
-        match node:
-            case ast.Subscript(of, key, ast.Load()) | ast.Call(of, [key, *_]) | ast.Compare(key, _, [of]):
-                if not isinstance(of, ast.Name | ast.Attribute) or not _dotted(of).endswith(ASKING):
-                    continue
-                if not isinstance(key, ast.Constant):
-                    is_computed = True
-                elif not (OF_A_TASK.match(name := str(key.value)) and flow.is_only_shown(node)):
-                    found.add(name)
-    texts = {it.value for it in nodes if isinstance(it, ast.Constant) and isinstance(it.value, str)}
-    return found.union(filter(LIKE_A_NAME.fullmatch, texts if is_computed else ()))
+    flow = _Flow(nodes)
+    keys = [key for node in nodes if (key := flow.key_of(node))]
+    found = {str(key.value) for key in keys if isinstance(key, ast.Constant)}
+    if not all(isinstance(key, ast.Constant) for key in keys):
+        found.update(filter(LIKE_A_NAME.fullmatch, flow.texts.values()))
+    return found - flow.only_logged()
+
+
+def only_logged_in(modules: Iterable[str | Path]) -> set[str]:
+    return _Flow([node for module in modules for node in _nodes(module)]).only_logged()
 
 
 class _Flow:
     def __init__(self, nodes: list[ast.AST]) -> None:
         self._above = {each: node for node in nodes for each in ast.iter_child_nodes(node)}
+        self._aliases: set[str] = set()
+        self.texts: dict[ast.AST, str] = {}
+        for node in nodes:
+            match node:
+                case ast.Constant(str(text)):
+                    self.texts[node] = text
+                case ast.alias(name, str(alias)) if name in SOURCES:
+                    self._aliases.add(alias)
+                case ast.Assign([target], value) | ast.AnnAssign(target, _, ast.expr() as value):
+                    if self._asks(value) and _dotted(target):
+                        self._aliases.add(_dotted(target).rpartition(".")[2])
+
+    def _asks(self, node: ast.AST) -> bool:
+        name = ASKING.sub("", _dotted(node)).rpartition(".")[2]
+        return name.endswith(SOURCES) or name in self._aliases
+
+    def key_of(self, node: ast.AST) -> ast.AST | None:
+        """The variable's name, if this asks for one."""
+        match node:
+            case ast.Subscript(of, key, ast.Load()) | ast.Call(of, [key, *_]) | ast.Compare(key, _, [of]):
+                return key if self._asks(of) else None
+        return None
+
+    def only_logged(self) -> set[str]:
+        """The scheduler's variables that the code names, and nowhere for another purpose."""
+        shown: dict[str, bool] = {}
+        for node, text in self.texts.items():
+            for name in filter(OF_A_TASK.match, [text, *EXPANDED.findall(text)]):
+                shown[name] = shown.get(name, True) and self.is_only_shown(node)
+        return {name for name in shown if shown[name]}
 
     def is_only_shown(self, node: ast.AST, passed: frozenset[str] = frozenset()) -> bool:
         """Whether its value, and all that is made of it, goes only to prints, logs and saved files."""
         match above := self._above[node]:
+            case _ if self.key_of(above) is node:
+                return self.is_only_shown(above, passed)
             case ast.Call(function, arguments):
                 name = _dotted(function).rpartition(".")[2]
                 modes = {each.value for each in arguments if isinstance(each, ast.Constant)}
                 if name in SHOWING | SAVING or (name == "open" and modes & {"w", "a", "wb", "ab"}):
                     return True
                 return name in PASSING_ON and self.is_only_shown(above, passed)
-            case ast.Assign([ast.Name(name)]) if not isinstance(self._above[above], ast.ClassDef):
+            case (
+                ast.Assign([ast.Name(name)]) | ast.For(ast.Name(name)) | ast.comprehension(ast.Name(name))
+            ) if not isinstance(self._above[above], ast.ClassDef):
                 uses = [each for each in self._above if _is_use(each, name)]
                 return name in passed or (
                     bool(uses) and all(self.is_only_shown(each, passed | {name}) for each in uses)
                 )
             case ast.BoolOp(ast.Or(), [_, ast.Constant()]):
                 return self.is_only_shown(above, passed)
-        is_part = isinstance(
-            above, ast.FormattedValue | ast.JoinedStr | ast.BinOp | ast.keyword | ast.Attribute
-        )
-        return is_part and self.is_only_shown(above, passed)
+        return isinstance(above, PARTS | COLLECTIONS) and self.is_only_shown(above, passed)
 
 
 def _is_use(node: ast.AST, name: str) -> bool:

@@ -1,31 +1,31 @@
-"""The environment variables that plug-ins read. Nothing is kept of a secret.
+"""The environment variables that plug-ins read.
 
-Runs are shared, so one has a value itself only if its hash or the run's index would give that away too.
+Runs are published, and any value may be a secret. So a run has only a hash that is slow to guess from,
+unless the value is a path that its index has anyway.
 """
 
+import hashlib
 import os
 import re
 from collections.abc import Iterable, Mapping
+from functools import cache
 from pathlib import Path
 
 from blake3 import blake3
 
-from turncoat.bundle.named_variables import OF_A_TASK, named_in
+from turncoat.bundle.named_variables import named_in, only_logged_in
 from turncoat.spec.frozen.index import Frozen, digest_of
 from turncoat.system.plugin_process import first_surroundings
 
 OF_A_COMPUTER = re.compile(
-    r"LOGNAME|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS|SECRET|PASSW|API_TOKEN"
+    r"LOGNAME|^LANG$|^LC_|^TERM$|^TZ$|CUDA|THREADS"
+    r"|(?i:SECRET|PASSW|PASSPHRASE|CREDENTIAL|API_?(TOKEN|KEY)|(DB|SQL|SMTP|MAIL)_?(PASS|PWD?)$)"
     r"|(?<!^G)(?<!_G)HOST|(USER(NAME)?|TOKEN|(?<!TU)KEYS?)(?![A-Z])"
 )
 # A scheduler sets the first anew for each command, and Turncoat sets the others for its own processes.
 OF_A_PROCESS = re.compile(
-    r"JOB_?ID|RESTART_COUNT|CPUS_PER_TASK|NODE_?(NAME|LIST)|PATH$|VISIBLE_DEVICES"
+    r"JOB_?ID|RESTART_COUNT|CPUS_PER_TASK|NODE_?(NAME|LIST)|^PATH$|VISIBLE_DEVICES"
     r"|^(TURNCOAT_|PYTHON|LD_|MALLOC_|GLIBC_|ATEN_|ONEDNN_|MKL_|NPY_|OPENBLAS_|HF_)"
-)
-GUESSABLE, MAY_BE_PRIVATE = (
-    re.compile(r"[\w.,+-]{0,8}|[\d.e+-]{,14}", re.ASCII),
-    re.compile(r"PASS|PW|PIN|AUTH|CRED"),
 )
 OF_SETTINGS, MAX_TEXT_BYTES = (".py", ".yaml", ".yml", ".toml", ".ini", ".cfg", ".env"), 1 << 20
 
@@ -42,30 +42,37 @@ def values_in(modules: Iterable[str | Path]) -> dict[str, str]:
 def value_of(variable: str) -> str:
     """Its hash before any plug-in ran. Empty if it is unset or an absolute path, since no place counts."""
     value = first_surroundings()[0].get(variable)
-    return "" if value is None or value.startswith("/") else blake3(os.fsencode(value)).hexdigest()
+    return "" if value is None or value.startswith("/") else _slow_hash(variable, value)
+
+
+@cache
+def _slow_hash(variable: str, value: str) -> str:
+    """Reports compare those of any two runs, so the salt cannot be a run's own."""
+    salt = os.fsencode(f"turncoat variable {variable}")
+    return hashlib.scrypt(os.fsencode(value), salt=salt, n=1 << 14, r=8, p=1, dklen=16).hex()
+
+
+def counted(read: Mapping[str, bool], files: Mapping[str, Path]) -> list[str]:
+    """`read` has the names that a check saw a plug-in read, and whether by its own code.
+
+    Libraries read many unasked, so theirs count only if one of the plug-in's `files` has the name.
+    """
+    words = {word for each, file in files.items() if each.endswith(OF_SETTINGS) for word in _words(file)}
+    asked = {name for name, is_own in read.items() if is_own or name in words}
+    asked -= only_logged_in(file for each, file in files.items() if each.endswith(".py"))
+    return sorted(it for it in asked if not (OF_A_COMPUTER.search(it) or OF_A_PROCESS.search(it)))
 
 
 def freeze_variables(frozen: Frozen, store: Path, read: Mapping[str, Mapping[str, bool]]) -> None:
-    """`read` has, by plug-in, the names that a check saw read, and whether by its own code.
-
-    Libraries read many unasked, so theirs count only if one of the plug-in's files has the name.
-    """
     frozen.variables, frozen.asked, frozen.values = {}, {}, {}
     for place in frozen.plugins.values():
         files = {each: store / frozen.files[each] for each in frozen.used_by(place) & frozen.files.keys()}
         frozen.variables |= values_in(file for each, file in files.items() if each.endswith(".py"))
-        texts = (file for each, file in files.items() if each.endswith(OF_SETTINGS))
-        words = {word for file in texts for word in _words(file)}
-        asked = (name for name, is_own in read.get(place, {}).items() if is_own or name in words)
-        frozen.asked[place] = sorted(
-            it
-            for it in asked
-            if not (OF_A_COMPUTER.search(it) or OF_A_PROCESS.search(it) or OF_A_TASK.match(it))
-        )
+        frozen.asked[place] = counted(read.get(place, {}), files)
         frozen.variables |= {name: value_of(name) for name in frozen.asked[place]}
-    for name in (each for each in frozen.variables if not MAY_BE_PRIVATE.search(each)):
+    for name in frozen.variables:
         value = first_surroundings()[0].get(name)
-        if value is None or GUESSABLE.fullmatch(value) or held_below(frozen, value):
+        if value is None or held_below(frozen, value):
             frozen.values[name] = value
 
 
@@ -79,9 +86,25 @@ def held_below(frozen: Frozen, value: str) -> list[str]:
     )
 
 
+def meaning_of(frozen: Frozen, name: str, used: set[str]) -> str:
+    """Its hash. That of a path covers the files there that a plug-in has `used`, or the spec names."""
+    if not (path := frozen.values.get(name)):
+        return frozen.variables[name]
+    places = used.union(*frozen.named.values()).intersection(held_below(frozen, path))
+    found = sorted(f"{it.removeprefix(os.path.normpath(path))}:{frozen.files[it]}" for it in places)
+    return blake3(os.fsencode("\0".join(found))).hexdigest() if found else frozen.variables[name]
+
+
+def unlike_in_replays(frozen: Frozen) -> list[str]:
+    """Those that differ here, and that a replay cannot get from the run."""
+    return sorted(name for name in frozen.variables.keys() - frozen.values if has_changed(frozen, name))
+
+
 def has_changed(frozen: Frozen, name: str) -> bool:
-    """A path to held files has if it now leads to other contents."""
+    """A path to held files has if it now leads to other contents, or only one of the two is set."""
     then, now = frozen.values.get(name) or "", first_surroundings()[0].get(name)
+    if (then and not now) or (now and not then and held_below(frozen, now)):
+        return True
     return value_of(name) != frozen.variables[name] or any(
         digest_of(f"{now}{each.removeprefix(os.path.normpath(then))}") not in (frozen.files[each], None)
         for each in (held_below(frozen, then) if now else ())

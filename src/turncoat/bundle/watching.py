@@ -28,7 +28,7 @@ from turncoat.bundle.loaded import (
 )
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, keep_dates, keep_links, survey
-from turncoat.bundle.variables import freeze_variables
+from turncoat.bundle.variables import counted, freeze_variables
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
 from turncoat.spec.frozen.index import (
@@ -297,6 +297,14 @@ class Watcher:
             self._keep_output(
                 bundle.with_name(SCRATCH), {places[name] for name in places if may_poison(Path(name))}
             )
+
+    def variables_asked(self) -> dict[str, list[str]]:
+        """By plug-in, those that count of the environment variables that it has read so far."""
+        asked = {}
+        for place, read in self._variables().items():
+            files = {each: self._source(each) for each in self.frozen.used_by(place)}
+            asked[place] = counted(read, {each: file for each, file in files.items() if os.path.isfile(file)})
+        return asked
 
     def _variables(self) -> dict[str, dict[str, bool]]:
         found: dict[str, dict[str, bool]] = {}

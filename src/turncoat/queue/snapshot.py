@@ -32,7 +32,8 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
         hold_mentioned(frozen, spec)
     untried = {file for spec in specs for where, file in plugin_files(spec).items() if where not in TRIED}
     modules = {module for file in untried for module in frozen.imported[frozen.plugins[file]]}
-    names = variables_in(modules)
+    asked = (seen.asked.get(frozen.plugins[file], ()) for file in untried if seen)
+    names = variables_in(modules).union(*asked)
     frozen.variables = {name: _hash_of(name) for name in names if "/" not in os.environ.get(name, "/")}
     return frozen
 

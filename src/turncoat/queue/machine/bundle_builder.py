@@ -241,6 +241,7 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
             except (SpecError, PluginError) as error:  # the cluster's check decides
                 errors.append(str(error))
         watcher.forget_loaded()
+        watcher.frozen.asked = watcher.variables_asked()
     frozen = watcher.frozen
     frozen.is_checked = not any(ADVICE in each for each in errors)
     for read in frozen.seen.values():

@@ -5,9 +5,15 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from traceback import walk_stack
 
+# Python's modules that read only the variables that their callers name.
+PASSING_ON = frozenset({"os", "posixpath", "collections", "_collections_abc", "string"})
 
-def watch_variables(on_read: Callable[[str, str], None]) -> None:
-    """For good. `on_read` gets a name, and the file that asks for it. Copying them all asks for none."""
+
+def watch_variables(on_read: Callable[[str, str, bool], None]) -> None:
+    """For good. Copying them all asks for none.
+
+    `on_read` gets a name, the nearest caller outside Python's library, and whether that chose the name.
+    """
     listed: dict[str, str] = {}
 
     class Watched(os._Environ[str]):
@@ -16,10 +22,13 @@ def watch_variables(on_read: Callable[[str, str], None]) -> None:
 
         def __getitem__(self, name: str) -> str:
             if isinstance(name, str) and listed.get(name) is not name:
+                is_chosen = True
                 for frame, _ in walk_stack(sys._getframe(1)):
-                    if str(frame.f_globals.get("__name__")).partition(".")[0] not in sys.stdlib_module_names:
-                        on_read(name, frame.f_code.co_filename)
+                    module = str(frame.f_globals.get("__name__")).partition(".")[0]
+                    if module not in sys.stdlib_module_names:
+                        on_read(name, frame.f_code.co_filename, is_chosen)
                         break
+                    is_chosen &= module in PASSING_ON
             return super().__getitem__(name)
 
         def __reduce__(self) -> tuple[type, tuple[dict[str, str]]]:

@@ -67,7 +67,7 @@ class Frozen(Struct, kw_only=True):
     unmade: list[str] = []  # what those that write nothing name elsewhere, and was not there
     variables: dict[str, str] = {}  # hashes of those that plug-ins name, as a run's or an author's were
     asked: dict[str, list[str]] = {}  # by each plug-in's place, those of them that a check saw it read
-    values: dict[str, str | None] = {}  # of those that a replay gets as they were
+    values: dict[str, str | None] = {}  # for replays: those that were unset, or paths of held files
     is_checked: bool = False  # whether a submission has these from its author's disk
 
     def roots(self, place: str) -> list[str]:

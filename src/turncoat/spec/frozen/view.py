@@ -232,8 +232,8 @@ class FrozenCopy:
     def skipped_in(self, name: str) -> set[str]:
         return self.walks.skipped_in(name) if self.walks else set()
 
-    def note_variable(self, name: str, reader: str) -> None:
-        note = (BY_ITSELF if reader.startswith(f"{self.root}/") else BY_A_LIBRARY) + name
+    def note_variable(self, name: str, reader: str, is_chosen: bool) -> None:
+        note = (BY_ITSELF if is_chosen and reader.startswith(f"{self.root}/") else BY_A_LIBRARY) + name
         if name.isidentifier() and not reader.startswith(PACKAGE) and note not in self._sought:
             self._sought.add(note)
             with suppress(FileNotFoundError):  # the check has ended

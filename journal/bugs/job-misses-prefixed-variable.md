@@ -1,0 +1,7 @@
+# A job went without a variable whose name was put together
+
+- **Found by** a model tester. It finished with the default.
+- **Cause.** A submission had only the names in the code.
+- **Fix.** It also has those that the author's check saw read.
+- **Cost.** Such a job is refused unless the nodes have the same value.
+- **Test.** `test_so_is_one_that_puts_the_variables_name_together` in tests/service/test_checks_on_nodes.py.
