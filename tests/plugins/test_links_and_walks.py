@@ -2,12 +2,14 @@
 
 import os
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
 import turncoat
-from tests.lab.small_runs import small_spec
-from tests.plugins.test_frozen_folder import IN_A_STEP, finished, make, outcome
+from tests.lab.small_runs import small_spec, verdict
+from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
 from tests.service.test_authors_task import check, loading, packed
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.bundle_builder import seen_in_checks
@@ -15,6 +17,16 @@ from turncoat.queue.submission import pack
 from turncoat.spec import PluginError, SpecError
 
 MEAN = IN_A_STEP.format(1)
+
+
+@pytest.mark.parametrize("files", [[], ["table"]])
+def test_sqlite_opens_a_database_beside_the_code(tmp_path, files):
+    with closing(sqlite3.connect(tmp_path / "table")) as table:
+        table.executescript("create table sizes(k); insert into sizes values(2);")
+    k = "__import__('sqlite3').connect('TABLE'.lower()).execute('select k from sizes').fetchone()[0]"
+    finished(tmp_path, IN_A_STEP.format(k) if files else AT_THE_TOP.format(k), files=files)
+    (tmp_path / "table").unlink()
+    assert verdict(tmp_path / "run")[0]
 
 
 def test_links_lead_where_they_led(tmp_path):

@@ -50,6 +50,7 @@ UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # n
 OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
 # They also seek their settings, caches and optional parts in vain, which is no reason to end a job.
 PROBED = re.compile(r"/\.|\.so(\.|$)|^/opt/|/(lib(32|64)?|s?bin|share|etc)(/|$)")
+MAX_UNNAMED_DATABASE_BYTES = 64 << 20  # a check copies it, whether or not it is read
 PACKAGE = f"{Path(__file__).parents[2]}/"
 OUR_FRAME = re.compile(rf'  File "{re.escape(PACKAGE)}.*\n(    .*\n)*')
 WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
@@ -160,7 +161,8 @@ class FrozenCopy:
         elif place in self.frozen.files and (place.endswith(".py") or self._is_job):
             shutil.copyfile(place, copy)
         elif place in self._links:
-            os.symlink(place, copy)
+            is_small = place in self.frozen.files or self.frozen.others[place] <= MAX_UNNAMED_DATABASE_BYTES
+            (shutil.copyfile if is_small and _is_database(place) else os.symlink)(place, copy)
         else:
             os.ftruncate(file := os.open(copy, os.O_WRONLY | os.O_CREAT), self.frozen.others[place])
             os.close(file)
@@ -496,6 +498,16 @@ def _found(path: str) -> os.stat_result | None:
     with suppress(OSError, ValueError):
         return real_stat(path, follow_symlinks=False)
     return None
+
+
+def _is_database(path: str) -> bool:
+    """Or its log. SQLite opens no link, and cannot resolve those of a check."""
+    path = re.sub("-(wal|shm|journal)$", "", path)
+    with suppress(OSError):
+        if (size := real_stat(path).st_size) and not size % 512:  # the least size of a page
+            with open(path, "rb", buffering=0) as file:
+                return file.read(16) == b"SQLite format 3\0"
+    return False
 
 
 def _is_folder(path: str) -> bool:
