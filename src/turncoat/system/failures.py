@@ -97,6 +97,9 @@ def _own_errno(error: BaseException) -> int:
     for known, words in _UNNUMBERED.items():
         if words.search(said):
             return known
+    if isinstance(error, OSError) and error.errno is None and not is_ours:  # as `copytree` passes them on
+        told = map(int, re.findall(r"\[Errno (\d{1,4})\]", str(error.args)))
+        return next((each for each in told if each in (*FULL, *UNREADABLE)), 0)
     number = getattr(error, "errno", 0) if is_ours or isinstance(error, OSError) else 0
     return int(number) if isinstance(number, int) and abs(number) < 1 << 15 else 0
 
