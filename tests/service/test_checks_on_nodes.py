@@ -15,6 +15,7 @@ from turncoat.launch.sandboxes import for_a_job
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
+from turncoat.queue.snapshot import hides_variables
 from turncoat.queue.submission import CHECKED_FILE, pack
 from turncoat.spec import SpecError
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
@@ -48,6 +49,7 @@ def test_so_is_one_that_puts_the_variables_name_together(tmp_path, monkeypatch):
     monkeypatch.setenv("OWN_K", "1")
     source = AT_THE_TOP.format("os.getenv('own_k'.upper(), 3)")
     spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", source)})
+    assert hides_variables([spec], tmp_path) and not hides_variables([small_spec(tmp_path)], tmp_path)
     seen = run_apart(seen_in_checks, [spec], tmp_path)
     (tmp_path / "package").write_bytes(pack([spec], tmp_path, seen=seen))
     monkeypatch.delenv("OWN_K")

@@ -20,21 +20,24 @@ COLLECTIONS = ast.Tuple | ast.List | ast.Dict | ast.ListComp | ast.DictComp | as
 
 def named_in(modules: Iterable[str | Path]) -> set[str]:
     """If one of them computes a name, each of their texts may be that."""
-    nodes = [node for module in modules for node in _nodes(module)]
-    flow = _Flow(nodes)
-    keys = [key for node in nodes if (key := flow.key_of(node))]
-    found = {str(key.value) for key in keys if isinstance(key, ast.Constant)}
-    if not all(isinstance(key, ast.Constant) for key in keys):
+    flow = _Flow(modules)
+    found = {str(key.value) for key in flow.keys if isinstance(key, ast.Constant)}
+    if flow.is_computed:
         found.update(filter(LIKE_A_NAME.fullmatch, flow.texts.values()))
     return found - flow.only_logged()
 
 
 def only_logged_in(modules: Iterable[str | Path]) -> set[str]:
-    return _Flow([node for module in modules for node in _nodes(module)]).only_logged()
+    return _Flow(modules).only_logged()
+
+
+def computes_a_name(modules: Iterable[str | Path]) -> bool:
+    return _Flow(modules).is_computed
 
 
 class _Flow:
-    def __init__(self, nodes: list[ast.AST]) -> None:
+    def __init__(self, modules: Iterable[str | Path]) -> None:
+        nodes = [node for module in modules for node in _nodes(module)]
         self._above = {each: node for node in nodes for each in ast.iter_child_nodes(node)}
         self._aliases: set[str] = set()
         self.texts: dict[ast.AST, str] = {}
@@ -47,6 +50,8 @@ class _Flow:
                 case ast.Assign([target], value) | ast.AnnAssign(target, _, ast.expr() as value):
                     if self._asks(value) and _dotted(target):
                         self._aliases.add(_dotted(target).rpartition(".")[2])
+        self.keys = [key for node in nodes if (key := self.key_of(node))]
+        self.is_computed = not all(isinstance(key, ast.Constant) for key in self.keys)
 
     def _asks(self, node: ast.AST) -> bool:
         name = ASKING.sub("", _dotted(node)).rpartition(".")[2]

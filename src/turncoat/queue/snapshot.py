@@ -9,6 +9,7 @@ from blake3 import blake3
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.mentioned import hold_mentioned
+from turncoat.bundle.named_variables import computes_a_name
 from turncoat.bundle.survey import carried_paths, survey
 from turncoat.bundle.variables import OF_A_COMPUTER, variables_in
 from turncoat.spec import Spec, SpecError
@@ -36,6 +37,12 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
     names = variables_in(modules).union(*asked)
     frozen.variables = {name: _hash_of(name) for name in names if "/" not in os.environ.get(name, "/")}
     return frozen
+
+
+def hides_variables(specs: Sequence[Spec], base: Path) -> bool:
+    """Whether only a check can tell which environment variables the plug-ins read."""
+    plugins = sorted({file for spec in specs for file in plugin_files(spec).values()})
+    return bool(plugins) and any(map(computes_a_name, survey(base, plugins, ()).imported.values()))
 
 
 def files_of(frozen: Frozen) -> dict[str, Path]:
