@@ -10,7 +10,10 @@ from turncoat.bundle.bundle import check_spec
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.bundle_builder import check_all
 from turncoat.spec import SpecError
+from turncoat.spec.schema import ModelSpec
+from turncoat.training import models
 from turncoat.training.activations import saved_bytes
+from turncoat.training.stored import Form
 
 WIDE = {"workers": 4, "steps": 1, "model": {"hidden": [20_000]}}
 WIDE["data"] = {"name": "arrays", "path": "data.npz", "batch": 512}
@@ -62,3 +65,12 @@ def test_a_simulation_whose_activations_do_not_fit_is_refused(experiment):
     assert "smaller batch" in experiment.turncoat(
         "simulate", experiment.spec, "--out", experiment.out, *flags, code=2
     )
+
+
+@pytest.mark.parametrize("heads", [1, 16])
+def test_a_transformer_too_large_to_compute_weighs_what_it_does_on_the_processor(heads, monkeypatch):
+    monkeypatch.setattr(torch, "set_num_threads", lambda _: None)
+    model = ModelSpec(name="transformer", settings={"width": 64, "layers": 2, "heads": heads})
+    form = Form((256,), 9, tokens=True)
+    computed, large = (models.built_in_activation_bytes(model, form, size, 8) for size in (1, 10**9))
+    assert 0.9 * computed < large <= computed

@@ -121,7 +121,7 @@ class Block(nn.Module):
 
     def forward(self, x: Tensor) -> Tensor:
         query, key, value = self.attention_in(x).unflatten(2, (3, self.heads, -1)).permute(2, 0, 3, 1, 4)
-        attended = functional.scaled_dot_product_attention(query, key, value, is_causal=True)
+        attended = _attend(query, key, value)
         x = x + self.dropout(self.attention_out(attended.transpose(1, 2).flatten(2)))
         output: Tensor = x + self.dropout(self.feed_forward(x))
         return output
@@ -189,6 +189,12 @@ def built_in_activation_bytes(spec: ModelSpec, form: Form, size: int, batch: int
         module = _settings(spec).make(form)
         two, three = (saved_bytes(partial(module, torch.zeros(k, *form.shape, dtype=dtype))) for k in (2, 3))
     return max(0, three - two) * batch
+
+
+def _attend(query: Tensor, key: Tensor, value: Tensor) -> Tensor:
+    if query.is_meta:  # to be weighed. PyTorch would save each head's scores, which it does on no processor
+        return query * key + value  # saves what they are views of, as the processor's kernel does
+    return functional.scaled_dot_product_attention(query, key, value, is_causal=True)
 
 
 def _settings(spec: ModelSpec) -> Mlp | Cnn | Resnet | Transformer:
