@@ -175,3 +175,18 @@ def test_a_slow_plugins_first_dispute_holds_no_step_for_ten_seconds(monkeypatch,
     bench.dispute(kind)
     bench.answer([TRUE] * 100, each_s=0.1)
     assert bench.heard
+
+
+def test_deaths_on_a_trailing_repeat_add_up_only_while_no_step_commits(monkeypatch):
+    bench = Bench(monkeypatch, **PLUGINS["audit"])
+    bench.referees._on_started = lambda: None
+    bench.dispute("audit")
+    bench.answer([TRUE] * 2 * FIRST.least, each_s=0.004)
+    for step in range(1, 9):
+        for _ in range(2):
+            bench.referees._on_new_process(bench.asked[0].pid - 1, True)
+        bench.referees.forget(step)
+    assert not bench.failures
+    for _ in range(module.MAX_CRASHES):
+        bench.referees._on_new_process(bench.asked[0].pid - 1, True)
+    assert "referees died" in bench.failures[0]

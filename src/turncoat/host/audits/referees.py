@@ -32,7 +32,7 @@ from turncoat.worker.frames import Answer, FirstFrame, SliceRequest, encode
 MIN_TIMEOUT_S = 0.3
 FIRST_TIMEOUT_S = 5.0
 TIMEOUT_FACTOR = 20  # times the usual job
-MAX_CRASHES = 8  # of referees on one job
+MAX_CRASHES = 8  # of referees on one job, while no step commits
 
 
 @dataclass
@@ -119,6 +119,9 @@ class Referees:
     def forget(self, step: int) -> None:
         """This step is committed."""
         self._first_by = {key: pid for key, pid in self._first_by.items() if key[1] > step}
+        for job in (*self._queue, *self._busy.values()):
+            if job.panel.trails:  # it outlasts steps, and a fault may strike in each
+                job.crashes = 0
 
     def wind_up(self) -> bool:
         """The run is about to end. Whether repeats are still trailing, which all referees then make."""
