@@ -7,6 +7,7 @@ descriptor does, and cannot be taken back. So the process must start again.
 import os
 import shutil
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -19,6 +20,8 @@ from turncoat.system.sandbox import Sandbox, landlock_version
 MOST_FILES = 256  # the largest are watched
 LEAST_BYTES = 1 << 20
 LEAST_SHARE = 0.25  # of the room that is free, for which a restart pays
+FIRST_SPARED_S = 60.0  # of a process that follows such a restart. It doubles with each further one
+MOST_SPARED_S = 3600.0  # and so long without a need for one ends the doubling
 
 
 class _Held:
@@ -35,6 +38,7 @@ class _Held:
 
 _lock = threading.Lock()
 _held = weakref.WeakValueDictionary[tuple[int, int], _Held]()
+_restarts: dict[Path, tuple[float, float]] = {}  # by disk: the last one's time, and how long to spare
 
 
 def watch_pinned(sandbox: Sandbox, disk: Path) -> Callable[[], bool]:
@@ -47,10 +51,21 @@ def watch_pinned(sandbox: Sandbox, disk: Path) -> Callable[[], bool]:
             with _lock:
                 held.append(_held.setdefault((found.st_dev, found.st_ino), file))
 
+    began = time.monotonic()
+    restarted_at, spared_s = _restarts.get(disk, (began, 0.0))
+    if began - restarted_at > MOST_SPARED_S:
+        spared_s = 0.0
+
     def wastes_room() -> bool:
+        now = time.monotonic()
+        if (watched_s := now - began - spared_s) < 0:
+            return False
         with suppress(OSError):
             wasted = sum(file.wasted_bytes() for file in held)
-            return wasted >= LEAST_BYTES and wasted >= LEAST_SHARE * shutil.disk_usage(disk).free
+            if wasted >= LEAST_BYTES and wasted >= LEAST_SHARE * shutil.disk_usage(disk).free:
+                doubled_s = 2 * spared_s if watched_s < MOST_SPARED_S else 0.0
+                _restarts[disk] = now, min(max(FIRST_SPARED_S, doubled_s), MOST_SPARED_S)
+                return True
         return False
 
     return wastes_room
