@@ -16,12 +16,16 @@ import pytest
 from tests.service.lasting import lasting_cluster
 from tests.support import PATIENCE_S, eventually
 
-SEED, STEPS = 1, 120
+SEED, STEPS = 1, 220
 MODEL = """
 import torch
 
+class Own(torch.nn.Linear):  # a stock layer would need no repeaters
+    def forward(self, x):
+        return super().forward(x.tanh())
+
 def build(shape, classes):
-    return torch.nn.Linear(shape[0], classes)
+    return Own(shape[0], classes)
 """
 DEFENSE = """
 import os, time
@@ -33,7 +37,7 @@ def defend(norms):
 PROGRAM = re.compile(r"turncoat-starter|turncoat\.[\w.]+( import \w+)?")
 EVERYWHERE = {"turncoat-starter", "server import serve", "clean_process import serve"}
 OF_A_RUN = EVERYWHERE | {"host", "keeper", "etcd", "fork_server_main", "worker", "referee", "repeater"}
-OF_A_JOB = OF_A_RUN | {"node", "relay", "watch"}
+OF_A_JOB = OF_A_RUN - {"server import serve"} | {"node", "relay", "watch"}  # two machines call a defense
 
 faults = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 
@@ -54,9 +58,13 @@ def by_role(experiment):
         with suppress(OSError):
             listed |= {entry["pid"]: entry["role"] for entry in json.loads(path.read_text())}
     living, roles = {process.pid: process for process in experiment.survivors()}, {}
+    for pid in listed.keys() - living.keys():  # etcd has an environment of its own
+        with suppress(psutil.NoSuchProcess):
+            if (process := psutil.Process(pid)).ppid() in living:
+                living[pid] = process
 
     def role_of(process):
-        program = PROGRAM.search(" ".join(process.info["cmdline"] or ()))
+        program = PROGRAM.search(" ".join(process.cmdline()))
         is_named = process.name() == "repeater" or not program
         own = listed.get(process.pid) or (process.name() if is_named else program[0].rpartition(".")[2])
         return (*role_of(parent), own) if (parent := living.get(process.ppid())) else (own,)
