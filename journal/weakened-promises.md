@@ -19,7 +19,7 @@ A promise may stay weaker only if that follows from the design, or from a featur
 | V10 | An attack can read `audit.key` | **A bug**, [fixed](bugs/attack-reads-command-lines.md) |
 | V11 | Steps wait for the scorer, and for a computing attack | **Design.** Otherwise a score is lost to thinning, or an attack is weakened by the machine's speed. Both would be wrong numbers. Both waits show, and have bounds |
 | V12 | A faulty model can stall its job | **Bugs**, both fixed |
-| V13 | Statuses lag | **Bugs**, fixed. `wait_s` stays a forecast |
+| V13 | Statuses lag | **Bugs**, fixed. Those that were seen only once have causes from reading, and tests with fake clocks. `wait_s` stays a forecast |
 | V14 | A local run does not repair its data | **Design:** one computer holds one copy of a file that may be as large as its disk. The run stops, names the file, and resumes once it is restored. The deleted file's room was **a bug**, and is fixed |
 | V15 | A sole keeper's corrupt etcd needs an operator | **Chosen**, by having one keeper. The hung home folder was **a bug**, and is fixed |
 | V16 | An ended run keeps 16 MB of models | **Design.** A replay gives every model back, and 1 GB for each of 1,500 runs a year would fill the keepers. `ended_mb` keeps more |
@@ -58,7 +58,7 @@ A promise may stay weaker only if that follows from the design, or from a featur
 | X29 | Memory is never overbooked | Code |
 | X30 | Nobody foresees audits | Code. keepers names Landlock |
 | X31 | What a keeper keeps for replays | Code and text: one rule, in parents |
-| X32 | Ordered's exceptions | Code (V8) |
+| X32 | Ordered's exceptions | Code, but for a machine that is down, which is a limit (V8) |
 | X33 | What Recomputable assumes | promises names frozen files and `compute.once` |
 | X34 | Two rules for crash loops | Code: one rule |
 | X35 | Where a job writes | plugins names its folders. An absolute log is for a local run |

@@ -232,7 +232,7 @@ def test_a_liars_machine_is_lost_in_each_step_around_its_copy(experiment, monkey
     experiment.run(*flags, "--machines", 5)
 
     assert [event["step"] for event in experiment.lines("events") if event["kind"] == "fault"] == [*steps]
-    assert "failed" not in host_logs(experiment)
+    assert "failed" not in host_logs(experiment) and "planned after" in host_logs(experiment)
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
 
 

@@ -82,7 +82,7 @@ def test_a_simulation_names_tokens_that_rot(experiment):
     path, sound = flip_last_row(experiment)
     eventually(lambda: command.poll() is not None)
     summary = experiment.read("summary")
-    assert "train_x.npy has changed" in summary["reason"]
+    assert "train_x.npy has changed" in summary["reason"] and "signal 9" not in summary["reason"]
     path.write_bytes(sound)
     experiment.start("simulate", experiment.spec, "--out", experiment.out, *ENDLESS, "--cores=1")
     experiment.await_step(summary["steps"] + 3)

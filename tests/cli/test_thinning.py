@@ -124,7 +124,9 @@ def test_bytes_that_were_sent_on_both_sides_of_a_mark_verify_after_a_crash_and_a
     assert before == after != at and stored == parents
 
 
-@pytest.mark.parametrize(("machine", "seconds", "steps_left"), [(3, 1000, 0), ("'all'", 0, 3)], ids=str)
+@pytest.mark.parametrize(
+    ("machine", "seconds", "steps_left"), [(3, 1000, 0), (3, 1000, 3), ("'all'", 0, 3)], ids=str
+)
 def test_a_run_that_ends_just_after_a_crash_stores_its_last_mark_whole(
     experiment, machine, seconds, steps_left
 ):

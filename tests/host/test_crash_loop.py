@@ -73,3 +73,14 @@ def test_other_deaths_do_not(tmp_path, lives):
 )
 def test_an_error_of_the_machine_ends_nothing(tmp_path, error):
     assert not any(verdicts(tmp_path, [(9, True, (exit_code(error), ""))] * 20))
+
+
+def test_after_an_error_of_its_disk_a_host_starts_only_once_that_works(tmp_path, monkeypatch):
+    def refuse(_):
+        raise full
+
+    (machine, _), full = supervising(tmp_path), OSError(28, "still full")
+    monkeypatch.setattr("turncoat.launch.machine.require_working", refuse)
+    machine._on_host_exit("run", exit_code(full))
+    with pytest.raises(OSError, match="still full"):
+        machine._prepare_host("run", lambda: None, False, 0, [])

@@ -1,11 +1,16 @@
 """Scoring shares no process with the steps, whose code draws from the same global generators."""
 
+import os
 import re
+import signal
+from contextlib import closing
 
 import pytest
 
 from tests.lab.small_runs import simulated, verdict
+from turncoat.process.lasting import LastingProcess
 from turncoat.results.files import read_metrics
+from turncoat.system.pauses import Waker
 
 NOTING_MODEL = """
 import os, torch
@@ -82,3 +87,11 @@ def test_an_evaluator_that_is_killed_or_paused_is_replaced(tmp_path, fault, time
     run, summary = simulated(tmp_path, workers=4, steps=steps, model={"file": "model.py"})
     assert len(list(strikes.iterdir())) == times and summary.state == "finished"
     assert read_metrics(run)[0].accuracy is not None
+
+
+def test_so_is_an_evaluator_that_no_signal_wakes(tmp_path, monkeypatch):
+    """As under a debugger."""
+    monkeypatch.setattr(Waker, "_watch", lambda _: None)
+    with closing(LastingProcess()) as process:
+        os.kill(first := process.call(os.getpid), signal.SIGSTOP)
+        assert process.call(os.getpid) != first

@@ -217,7 +217,7 @@ PLANTED = [*((seed, 0) for seed in SEEDS), (0, 1), (1, 2), (2, 3)]
 
 
 @pytest.mark.parametrize(
-    ("seed", "failures", "success"), [*((*each, odds) for each in PLANTED for odds in (1, 0.9)), (1, 2, 0.5)]
+    ("seed", "failures", "success"), [(*each, odds) for each in PLANTED for odds in (1, 0.9, 0.5)]
 )
 def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_workers(
     monkeypatch, seed, failures, success
@@ -243,8 +243,9 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
         time for time, record in zip(commit_times(events), world.records, strict=True) if record.left_out
     ]
     back = next(time for time in commit_times(events) if time > short[0] and time not in short)
-    machines = 1 + bool(world.failed_replays)  # that try in turn, each with its planted failures
-    assert back - short[0] < Timing.away_s + machines * (1 + failures) * replay_s + 0.5
+    failed = world.failed_replays + sum(min(count, failures) for count in tries.values())
+    failed = failed if world.failed_replays else failures
+    assert back - short[0] < Timing.away_s + (1 + failed) * replay_s + 0.5
     assert world.records[-1].left_out == [] and 5 in world.nodes[5].agent.host.begin.placement
 
 

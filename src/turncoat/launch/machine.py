@@ -69,6 +69,7 @@ class SupervisedHost:
     strikes: Strikes
     crashes: deque[Crash] = field(default_factory=partial(deque, maxlen=CRASHES_KEPT))
     memory_kills: int = field(default_factory=memory_kills)  # of this computer, as of its last end
+    met_error: bool = False  # whether its last process ended for one that may pass
     outcome: Literal["ended", "refused"] | None = None
     refusal: str = ""
     is_unsuited: bool = False
@@ -300,7 +301,7 @@ class Machine:
     ) -> StartTerms:
         host, cluster_file, sandbox = self._hosts[run_id], self._cluster_file, None
         self._mark_disk()
-        if host.crashes:  # or it would join its run, and leave it again
+        if host.crashes or host.met_error:  # or it would join its run, and leave it again
             require_working(self.folder)
         check()
         try:
@@ -331,6 +332,7 @@ class Machine:
     def _on_host_exit(self, run_id: str, code: int) -> bool:
         host = self._hosts[run_id]
         before, host.memory_kills = host.memory_kills, memory_kills()
+        host.met_error = code == MET_PASSING_ERROR
         if code == ENDED:
             host.outcome = "ended"
         elif code in (TURNED_AWAY, FAILED_HERE):
