@@ -275,6 +275,7 @@ def test_new_workers_get_time_for_fresh_memory_until_four_inputs_have_been_in_us
 
 
 @pytest.mark.parametrize(("scale", "gradient_s", "calm_from"), [(2.5, 2.0, 0), (7.5, 6.0, 0), (1.0, 3.0, 2)])
+@pytest.mark.usefixtures("slow_steps")
 def test_slow_steps_are_no_stall(scale, gradient_s, calm_from):
     """Only a small model's first steps can be too slow to tell."""
     setting, events = Setting(Spec(workers=4, steps=6), 4, [1] * 3, [0, 1, 2]), []
@@ -285,6 +286,7 @@ def test_slow_steps_are_no_stall(scale, gradient_s, calm_from):
 
 
 @pytest.mark.parametrize("is_lost", [False, True], ids=["slow", "lost on one host"])
+@pytest.mark.usefixtures("slow_steps")
 def test_a_preview_is_given_up_only_if_no_plug_in_keeps_a_host_from_it(monkeypatch, is_lost):
     def preview(self, begin, *args):
         if begin.attempt != (1, 1):
@@ -309,6 +311,7 @@ def test_a_preview_is_given_up_only_if_no_plug_in_keeps_a_host_from_it(monkeypat
     assert world.nodes[0].agent.host.begin.attempt == (1, 1 + is_lost)
 
 
+@pytest.mark.usefixtures("slow_steps")
 def test_a_seal_is_not_given_up_while_a_plug_in_works_on_it(monkeypatch):
     def combine(self, begin, version, seal):
         calls[self.machine] += 1

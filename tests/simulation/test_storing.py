@@ -17,6 +17,7 @@ TAKES_S = 15
 
 
 @pytest.mark.parametrize("moving", [True, False])
+@pytest.mark.usefixtures("slow_steps")
 def test_it_is_sealed_again_only_if_they_stop_moving(monkeypatch, moving):
     store, tickets, slowed = LedgerCalls.store, set(), set()
 

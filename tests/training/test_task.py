@@ -128,7 +128,7 @@ def test_a_tamper_may_change_or_drop_examples(tmp_path):
         ("buffer_in_weight", SpecError, '"a.weight" and "offset" share memory'),
         ("kept_view", SpecError, 'keeps a view of "a.weight"'),
         ("misshapen", SpecError, r"logits of shape \(8, 4\)"),
-        ("counting", PluginError, "does not repeat itself"),
+        ("counting", SpecError, "does not repeat itself: it keeps state in calls"),
         ("rarely_odd", PluginError, "does not repeat itself"),
         ("unseeded", PluginError, "does not repeat itself"),
         ("raising", PluginError, r"(?s)zoo\.py.*ZeroDivisionError"),
