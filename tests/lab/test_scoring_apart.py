@@ -11,6 +11,7 @@ from tests.lab.small_runs import simulated, verdict
 from turncoat.process.lasting import LastingProcess
 from turncoat.results.files import read_metrics
 from turncoat.system.pauses import Waker
+from turncoat.system.room import usable_cores
 
 NOTING_MODEL = """
 import os, torch
@@ -93,5 +94,6 @@ def test_so_is_an_evaluator_that_no_signal_wakes(tmp_path, monkeypatch):
     """As under a debugger."""
     monkeypatch.setattr(Waker, "_watch", lambda _: None)
     with closing(LastingProcess()) as process:
-        os.kill(first := process.call(os.getpid), signal.SIGSTOP)
-        assert process.call(os.getpid) != first
+        cores = process.call(usable_cores)
+        os.kill(process._process.pid, signal.SIGSTOP)
+        assert process.call(usable_cores) == cores
