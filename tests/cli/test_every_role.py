@@ -54,7 +54,7 @@ def with_plugins(experiment, flag):
 def by_role(experiment):
     """A role is a process's program or listed role, after those of its ancestors."""
     listed = {}
-    for path in experiment.out.glob("**/processes.json"):
+    for path in experiment.out.glob("processes.json"):
         with suppress(OSError):
             listed |= {entry["pid"]: entry["role"] for entry in json.loads(path.read_text())}
     living, roles = {process.pid: process for process in experiment.survivors()}, {}
