@@ -21,6 +21,7 @@ from turncoat.ledger.quorum.database import Stored
 
 DONE = f"{ROOT}checksums"
 COUNTERS = (b"/lead/epoch", b"/incarnation")  # keys whose version is what they say
+WAS_EMPTY = b"queue/now/change"  # which a node of 0.4.0 that was left running may write again
 BATCH_BYTES = 500_000
 WAITING = "the keepers are checking the values in etcd"
 
@@ -58,7 +59,7 @@ def add_checksums(cluster: Cluster, client: Etcd, is_wrong: Callable[[Stored], b
 def lost_value(entries: Mapping[bytes, Stored]) -> str:
     """One changed bit beside a value can take it away with its checksum, and it then looks old and empty."""
     for key, entry in entries.items() if DONE.encode() in entries else ():
-        if not entry.value and _is_old(entry):
+        if not entry.value and key != WAS_EMPTY and _is_old(entry):
             return f"the value of {key[:100].decode(errors='replace')} is gone"
     return ""
 
