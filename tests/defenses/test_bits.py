@@ -39,12 +39,6 @@ class Replaying:
         return answer
 
 
-@pytest.fixture(autouse=True)
-def one_thread_afterwards():
-    yield
-    set_threads(1)
-
-
 @pytest.mark.parametrize("scope", ["slice", "whole"])
 @pytest.mark.parametrize("encoding", ["int8", "float32"])
 @pytest.mark.parametrize("table", TABLES, ids=label)

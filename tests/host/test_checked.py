@@ -3,7 +3,7 @@
 import os
 import threading
 import tracemalloc
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import nullcontext
 from dataclasses import replace
 from itertools import product
@@ -13,6 +13,7 @@ import pytest
 
 from tests.defenses.made import all_of
 from tests.host.test_stripes import MEMBERS, WORKERS, Hosts, new_input
+from tests.support import PATIENCE_S
 from turncoat.defenses import Context, Pieces, combine
 from turncoat.defenses.defense import defense_for, grid_of
 from turncoat.defenses.rounding import Rounding
@@ -92,7 +93,10 @@ def outcomes(path, defense, last=START, packs=False, defers=False):
 
     with ThreadPoolExecutor(len(MEMBERS)) as pool:
         try:
-            return zip(*pool.map(on, range(len(MEMBERS)), timeout=60), strict=True)
+            runs = [pool.submit(on, rank) for rank in range(len(MEMBERS))]
+            for run in as_completed(runs, PATIENCE_S):
+                run.result()  # the others would wait for a host that has raised an error
+            return zip(*(run.result() for run in runs), strict=True)
         finally:
             for mailbox in hosts.mailboxes:
                 mailbox.close(ticket)

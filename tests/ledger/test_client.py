@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -24,7 +25,7 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
 
 
 @pytest.fixture(scope="module")
@@ -179,11 +180,12 @@ def test_an_old_read_does_not_keep_an_incarnation_from_rising(shared, monkeypatc
 
 def test_a_range_can_ask_for_what_changed(shared):
     client = Etcd(shared.cluster)
-    first = client.txn([etcd.revision_is("t/a", 0)], [etcd.put("t/a", b"1"), etcd.put("t0", b"outside")])
-    client.put("t/b", b"2")
+    txn = partial(client.txn, repeatable=True)  # or an election would fail it
+    first = txn([etcd.revision_is("t/a", 0)], [etcd.put("t/a", b"1"), etcd.put("t0", b"outside")])
+    txn([], [etcd.put("t/b", b"2")])
     assert [entry.key for entry in client.range("t/")] == ["t/a", "t/b"]
     assert [entry.value for entry in client.range("t/", first.revision + 1)] == [b"2"]
-    assert not client.txn([etcd.revision_is("t/a", 0)], [etcd.delete("t/a")]).succeeded
+    assert not txn([etcd.revision_is("t/a", 0)], [etcd.delete("t/a")]).succeeded
 
 
 def test_whoever_lacks_the_keys_gets_no_answer(shared):

@@ -21,7 +21,7 @@ from turncoat.queue.table import QueueTable
 from turncoat.server import joining
 from turncoat.system.files import FolderBusy, lock_folder
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
 
 PORTS = range(2000, 3000, 100)  # nothing listens on them
 KEEPER = 0
@@ -63,7 +63,7 @@ def operator(running, tmp_path, monkeypatch):
     monkeypatch.setattr(joining, "Etcd", lambda _: Etcd(running))
     monkeypatch.setattr(Machine, "http_port", 0)  # which is always free
     with closing(Etcd(running)) as store:
-        store.txn([], [etcd.delete_prefix("queue/")], repeatable=True, timeout_s=60)
+        store.txn([], [etcd.delete_prefix("queue/")])
         yield Operator(store, tmp_path)
 
 

@@ -21,7 +21,7 @@ from turncoat.queue.errors import NoToken, WrongState
 from turncoat.queue.job import FORMAT, Health
 from turncoat.queue.table import QueueTable
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
 
 
 class Watched(Etcd):
@@ -34,7 +34,7 @@ class Watched(Etcd):
     def txn(self, when, then, otherwise=(), **options):
         self.before()
         self.sent.append((when, then, otherwise))
-        result = super().txn(when, then, otherwise, **options | {"timeout_s": 60})
+        result = super().txn(when, then, otherwise, **options)
         self.sizes.append(sum(len(found.entries) for found in result.found))
         return result
 
@@ -162,6 +162,17 @@ def test_no_step_commits_once_a_cancel_is_confirmed_though_there_is_no_scheduler
     lead, acks = writer.ledger.read(), {0: store.get(incarnation_key(0)).version}
     assert not writer.ledger.commit(lead.epoch, 3, lead.record_hash, bytes(32), acks)
     assert lead.status.cancelled and copy.last_steps["1"] == 2
+
+
+def test_a_write_whose_repeat_answers_first_reports_failure_and_shows_in_the_copy(store, monkeypatch):
+    (copy := QueueTable(store)).submit("ann", "first", waiting(1))
+    monkeypatch.setattr(
+        store, "txn", lambda *asked, txn=store.txn, **how: txn(*asked, **how) and txn(*asked, **how)
+    )
+    assert not copy.end(copy.jobs["1"], "cancelled", "by ann")
+    assert copy.jobs["1"].outcome == "cancelled"
+    assert copy.submit("ann", "second", waiting(1)).first == 2 and len(copy.jobs) == 2
+    assert write_grant(copy, "ann", grant("ann"))
 
 
 @pytest.mark.parametrize("requests_before", [0, 1])

@@ -118,16 +118,17 @@ for folder in (os.path.abspath("disk/a"), tempfile.mkdtemp()):
 """
 OWN_LIMITS = """
 import subprocess
+most = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - 1  # it also bounds all that the user has in sockets
 with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
     for pid in (os.getpid(), child.pid):
         before = resource.prlimit(pid, resource.RLIMIT_CPU)
         assert resource.prlimit(pid, resource.RLIMIT_CPU, (999, before[1])) == before
         assert resource.prlimit(pid, resource.RLIMIT_CPU, before) == (999, before[1])
-        psutil.Process(pid).rlimit(resource.RLIMIT_NOFILE, (98, 99))
-        assert resource.prlimit(pid, resource.RLIMIT_NOFILE) == (98, 99)
+        psutil.Process(pid).rlimit(resource.RLIMIT_NOFILE, (most - 1, most))
+        assert resource.prlimit(pid, resource.RLIMIT_NOFILE) == (most - 1, most)
 for pid in (*pids, *map(int, os.listdir(f"/proc/{pids[0]}/task")), child.pid, -1):
     assert not works(lambda: resource.prlimit(pid, resource.RLIMIT_NOFILE, (99, 99)))
-resource.prlimit(os.getpid(), resource.RLIMIT_NOFILE, (99, 99))
+resource.prlimit(os.getpid(), resource.RLIMIT_NOFILE, (most, most))
 """
 OWN_MEMORY = """
 os.fchmod(file := os.memfd_create("k"), 0o640), os.utime(file, (5, 7))
