@@ -205,11 +205,3 @@ def test_without_a_listener_a_backup_can_read_stand_ins(tmp_path):
     said = without_a_listener(tmp_path, "defense", IN_A_STEP.format(f"1 / {readable}"))
     holds("ZeroDivisionError" not in said)
     assert said.startswith("finished"), said
-
-
-@known("each evaluation is a fork, and nothing deletes an ended fork's own files")
-def test_a_run_keeps_only_the_last_file_that_a_metric_overwrites(tmp_path):
-    source = "def metric(outputs, labels):\n    open('latest', 'w').close()\n    return outputs.mean()"
-    metric = [{"file": write(tmp_path, "saving", source)}]
-    run, _ = simulated(tmp_path, workers=4, steps=6, evaluate_every=1, metric=metric)
-    holds(len({each.stat().st_ino for each in run.rglob("latest")}) <= 2)

@@ -16,6 +16,7 @@ from turncoat.process.clean_process import run_apart
 from turncoat.results.evaluator import Evaluator
 from turncoat.simulate.batch import check_sweep
 from turncoat.spec import spec_to_dict
+from turncoat.spec.frozen.boundary import tidy_up
 from turncoat.spec.sweep import expand
 from turncoat.training.stored import INITIAL_MODEL, map_array
 
@@ -140,6 +141,37 @@ def is_own():
 """
     finished(tmp_path, source + MODEL.format("1 / is_own()"), table="model", steps=3)
     assert turncoat.Run(tmp_path / "run").verify([3])
+
+
+def test_only_the_last_file_that_a_metric_overwrites_is_kept(tmp_path):
+    source = """
+def metric(outputs, labels):
+    os.makedirs("out/deep", exist_ok=True)
+    return Path("out/deep/latest").write_text(str(os.getpid()))
+"""
+    spec = small_spec(tmp_path, metric=[{"file": write(tmp_path, "m", source, HERE)}])
+    run_apart(build_bundle, spec, tmp_path, bundle := tmp_path / "run/bundle", "run", bytes(32))
+    with closing(Evaluator(bundle, is_first=True)) as evaluator:
+        for _ in range(4):
+            evaluator.evaluate(map_array(bundle, INITIAL_MODEL))
+            assert len({each.read_text() for each in tmp_path.rglob("latest")}) == 1
+    tidy_up(bundle.parent)
+    [kept] = tmp_path.rglob("latest")
+    assert kept.match(f"{tmp_path.name}/out/deep/latest") and not any(tmp_path.rglob(".forks"))
+
+
+def test_a_fork_leaves_nothing_of_a_folder_that_it_has_deleted(tmp_path):
+    source = """
+import tempfile
+def metric(outputs, labels):
+    with tempfile.TemporaryDirectory(prefix="passing", dir=".") as folder:
+        return Path(folder, "k").write_text("1")
+"""
+    spec = small_spec(tmp_path, metric=[{"file": write(tmp_path, "m", source, HERE)}])
+    run_apart(build_bundle, spec, tmp_path, bundle := tmp_path / "run/bundle", "run", bytes(32))
+    with closing(Evaluator(bundle, is_first=True)) as evaluator:
+        evaluator.evaluate(map_array(bundle, INITIAL_MODEL))
+        assert any(tmp_path.rglob(".forks")) and not any(tmp_path.rglob("passing*"))
 
 
 def test_forks_keep_each_others_lines_in_a_log_that_can_be_read_too(tmp_path):

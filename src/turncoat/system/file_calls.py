@@ -17,11 +17,11 @@ from typing import NamedTuple
 
 from turncoat.system import _file_calls, linux
 from turncoat.system.os_calls import outlast_signals, sort_listings
+from turncoat.system.scratch import FORKS
 
 READ, LOOK, LIST, WRITE, FOUND_FOLDER, READ_LINKED, AMEND = "rldwfha"
 _LINKS, _TARGET = "/.turncoat-links", "/.target"  # as in c/links.h
 _THREAD = b"%10d\0"
-_FORKS = ".forks"  # in a copy's root, as in c/locks.h
 SEES_NO_PROCESSES, IN_FIRST_LINES = 1, 2  # marks, as in c/asked.h
 _RLIMIT_LOCKS = 10
 _NO_NOTES = 0, resource.RLIM_INFINITY
@@ -104,7 +104,7 @@ class FileCalls:
         if self.is_watching and self._pid != (pid := os.getpid()):
             notes = linux.memory_file("turncoat-file-calls", sealable=True)
             linux.add_seals(notes, linux.SEAL_SHRINK)
-            of_fork = f"{self._root}/{_FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
+            of_fork = f"{self._root}/{FORKS}/{pid}-{time.monotonic_ns():x}" if self._pid else ""  # c/forks.h
             head = os.fsencode(f"{self._root}\0{of_fork}\0")
             self._sorter_at = len(head)
             head += _THREAD % 0 if self._is_ordered else b"\0"

@@ -15,6 +15,7 @@ DYING_S = 1.0
 TEMPORARY_NAME = "turncoat-scratch-"
 OWNER_VARIABLE = "TURNCOAT_SCRATCH_OF"  # how the names of a sandbox's folders begin, in the temporary root
 RECORD = ".placed-by-turncoat"  # in a folder: each thing that we have put there
+FORKS = ".forks"  # likewise, as in c/locks.h: each fork's version of a file whose latest is in its place
 
 
 def temporary_root() -> Path:
@@ -124,6 +125,7 @@ def _recorded(folder: Path) -> set[bytes]:
 def _remove_recorded(folder: Path) -> None:
     """Not what a plug-in has written over. No link is followed, since a plug-in may have made it."""
     recorded = _recorded(folder)
+    remove_tree(folder / FORKS)
     for above, folders, files, descriptor in os.fwalk(os.fsencode(folder), topdown=False):
         place = above.removeprefix(os.fsencode(folder))
         for name in (*files, *folders):

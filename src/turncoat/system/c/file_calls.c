@@ -6,6 +6,7 @@
 #include <Python.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <linux/filter.h>
 #include <linux/fs.h>
 #include <linux/seccomp.h>

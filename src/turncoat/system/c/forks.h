@@ -1,7 +1,8 @@
 /* The forks of a plug-in's process share its copy, but each reads back what it has itself written there.
  *
  * A file that a fork writes from its start lies in a folder of that fork's own. The copy has a hard link to the
- * latest, so listings, programs and forks that have not written it find it too. */
+ * latest, so listings, programs and forks that have not written it find it too. So an ended fork's folder can go,
+ * and does when the next is made. */
 
 /* Where the fork keeps its own file for that path, if it lies in the copy. */
 static bool place_in_fork(const char *path, const char *root, const char *folder, Path mine) {
@@ -15,6 +16,23 @@ static bool publish(const char *mine, const char *path, const char *folder) {
     bool is_done = join(draft, folder, ".new", "") && !link(mine, draft) && !rename(draft, path);
     unlink(draft);
     return is_done;
+}
+
+static int remove_walked(const char *path, const struct stat *found, int kind, struct FTW *place) {
+    return remove(path), 0;
+}
+
+/* Of the folders beside that one, whose names begin with their forks' process ids. */
+static void remove_ended(const char *folder) {
+    Path forks, other;
+    snprintf(forks, sizeof forks, "%.*s", (int)(strrchr(folder, '/') - folder), folder);
+    DIR *listing = fdopendir(open(forks, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    for (struct dirent *entry; listing && (entry = readdir(listing));) {
+        int pid = atoi(entry->d_name);
+        if (pid > 0 && kill(pid, 0) && errno == ESRCH && join(other, forks, "/", entry->d_name))
+            nftw(other, remove_walked, 8, FTW_DEPTH | FTW_PHYS);
+    }
+    if (listing) closedir(listing);
 }
 
 static int move_in_fork(const Call *call, const char *path, const char *root, const char *folder) {
@@ -42,10 +60,12 @@ static int answer_fork(const Call *call, const char *path, int flags, const char
     if (!place_in_fork(path, root, folder, mine)) return GO_ON;
     bool begins = kind == OPEN && (flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC);
     if (begins && (lstat(path, &found) || S_ISREG(found.st_mode))) {
+        if (access(folder, F_OK)) remove_ended(folder);
         make_folders(mine, root);
         close(open(mine, O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, (mode_t)asked.data.args[call->name.path + 2]));
         if (!publish(mine, path, folder)) unlink(mine);
     }
+    if (kind == REMOVE) rmdir(mine);
     if (lstat(mine, &found) || !S_ISREG(found.st_mode)) return GO_ON;
     if (kind == REMOVE) return unlink(path), unlink(mine) ? -errno : 0;
     if (kind == CUT) return truncate(mine, asked.data.args[1]) ? -errno : 0;
