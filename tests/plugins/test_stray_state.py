@@ -11,6 +11,7 @@ from tests.plugins.files import write
 from turncoat import Run, SpecError, aggregate
 from turncoat.plugins.process import plugin_at
 from turncoat.spec import PluginError
+from turncoat.training.stored import map_array
 
 MODEL = """
 class Lazy(nn.Linear):
@@ -145,6 +146,33 @@ def metric(outputs, labels, model): return teacher()
     metric = {"file": write(tmp_path, "mine", source), "by_batch": True}
     simulated(tmp_path, steps=1, metric=[metric], data={"name": "arrays", "path": "many.npz"})
     assert (tmp_path / "loads").read_text() == "x"
+
+
+@pytest.mark.parametrize("change", ["model.train()", "model.bias = nn.Parameter(torch.ones(3))", "pass"])
+def test_what_it_does_to_the_model_reaches_no_later_batch(tmp_path, change):
+    x = np.random.default_rng(0).normal(size=(9000, 4))
+    np.savez(tmp_path / "many.npz", x=x, y=(x[:, 0] > 0).astype(int))
+    model = """
+class Noisy(nn.Linear):
+    size = 0.0
+    def forward(self, x):
+        self.size = (logits := super().forward(nn.functional.dropout(x, 0.5, self.training))).abs().mean()
+        return logits
+def build(shape, classes): return Noisy(shape[0], classes)
+"""
+    source = f"""
+def metric(outputs, labels, model):
+    {change}
+    print(len(labels), file=open({str(tmp_path / "calls")!r}, "a"), flush=True)
+    return dict(entropy=nn.functional.cross_entropy(outputs, labels), off=model.size - outputs.abs().mean())
+"""
+    tables = table_of(tmp_path, "model", model) | {"data": {"name": "arrays", "path": "many.npz"}}
+    metric = {"file": write(tmp_path, "changing", source), "by_batch": True}
+    summary = simulated(tmp_path, steps=1, metric=[metric], **tables)[1]
+    assert summary.metrics == {"entropy": pytest.approx(summary.loss, rel=1e-5), "off": 0}
+    assert sum(map(int, (tmp_path / "calls").read_text().split())) == len(
+        map_array(tmp_path / "run/bundle", "test_y")
+    )
 
 
 def test_a_trigger_gets_no_empty_batch(tmp_path):

@@ -7,23 +7,28 @@ matters, examples with a trigger are shown a few at a time among clean ones, as 
 A loss with class weights is no mean of its batches' losses, so a researcher's loss gets all logits at once.
 """
 
+import itertools
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import torch
+from blake3 import blake3
 from torch import Tensor
 
 from turncoat.system.vigil import note_progress
 from turncoat.training.data.shards import Shards
 from turncoat.training.forked import in_fork
-from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, Tally, are_right
+from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, are_right
 from turncoat.training.network import Network, counted
 from turncoat.training.randomness import seeded
 from turncoat.training.stored import Description
 
 Tamper = Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]
 Scored = tuple[float, float, Figures]  # loss, accuracy and the metrics
+Shown = Callable[[Tensor, Tensor], None]  # each batch's logits and labels
+OfBatch = tuple[int, Figures]  # its labels, and what a metric with `by_batch` makes of it
 
 EVALUATED_AT_ONCE = 250  # examples
 TOKENS_AT_ONCE = 4096
@@ -42,20 +47,49 @@ class TestSet:
             self._batches = np.split(np.arange(count), range(at_once, count, at_once))
 
     def measure(self, network: Network, metrics: Sequence[Metric]) -> Scored:
-        def measured(some: Sequence[Metric]) -> tuple[float, float, list[Figures]]:
-            tallies = [metric.begin(network.module) for metric in some]
-            return *self.score(network, None, tallies), [each.figures() for each in tallies]
+        apart = [metric for metric in metrics if metric.needs_own_pass]
+        others = [metric for metric in metrics if metric not in apart]
 
-        def alone(metric: Metric) -> Figures:
-            return in_fork(lambda: measured([metric])[2][0], Figures)
+        def shared() -> tuple[float, float, list[Figures], list[bytes]]:
+            tallies, hashes = [metric.begin(network.module) for metric in others], list[bytes]()
+            hashing: list[Shown] = [lambda logits, _: hashes.append(_hash_of(logits))] if apart else []
+            loss, accuracy = self.score(network, None, [*hashing, *(each.add for each in tallies)])
+            return loss, accuracy, [each.figures() for each in tallies], hashes
 
-        figures = {metric: alone(metric) for metric in metrics if metric.needs_own_pass}
-        loss, accuracy, found = measured(others := [metric for metric in metrics if metric not in figures])
-        figures.update(zip(others, found, strict=True))
+        kind = tuple[float, float, list[Figures], list[bytes]]
+        loss, accuracy, found, hashes = in_fork(shared, kind) if apart else shared()
+        figures = dict(zip(others, found, strict=True))
+        figures |= {metric: self._in_own_pass(network, metric, hashes) for metric in apart}
         return loss, accuracy, {name: value for each in metrics for name, value in figures[each].items()}
 
+    def _in_own_pass(self, network: Network, metric: Metric, hashes: list[bytes]) -> Figures:
+        """Its calls share a fork, and so its caches, while the outputs have the `hashes` of the true ones.
+
+        Once it has changed the model, or a pass fails, each of the remaining calls gets a fork of its own.
+        """
+        tally, batches = metric.begin(network.module), itertools.count()
+
+        def while_true(logits: Tensor, y: Tensor) -> None:
+            if _hash_of(logits) != hashes[len(tally.kept)]:
+                raise ValueError("the metric has changed the model")
+            tally.add(logits, y)
+
+        def remaining(logits: Tensor, y: Tensor) -> None:
+            if next(batches) == len(tally.kept):
+                tally.kept.append(in_fork(partial(tally.of_batch, logits, y), OfBatch))
+
+        def after(shown: Shown, errors: tuple[type[Exception], ...]) -> list[OfBatch]:
+            with suppress(*errors):
+                self.score(network, None, [shown])
+            return tally.kept
+
+        tally.kept = in_fork(partial(after, while_true, (Exception,)), list[OfBatch])
+        if len(tally.kept) < len(hashes):
+            tally.kept = in_fork(partial(after, remaining, ()), list[OfBatch])
+        return tally.figures()
+
     def score(
-        self, network: Network, tamper: Tamper | None, tallies: Sequence[Tally] = ()
+        self, network: Network, tamper: Tamper | None, shown: Sequence[Shown] = ()
     ) -> tuple[float, float]:
         """Loss and accuracy. With `tamper` the loss is NaN, and so is the accuracy without any class."""
         loss, right, labels, kept = 0.0, 0.0, 0, []
@@ -66,8 +100,8 @@ class TestSet:
                 continue
             right += np.nan if y.is_floating_point() else int(are_right(logits, y).sum())
             labels += len(y)
-            for tally in tallies:
-                tally.add(logits, y)
+            for show in shown:
+                show(logits, y)
             if tamper is None and self._joins:
                 kept.append((logits.clone(), y))  # a model may reuse its output's memory
             elif tamper is None:
@@ -118,6 +152,10 @@ class TestSet:
             few = max(1, len(clean) // ONE_TAMPERED_IN)
             for some, their_y in zip(torch.split(x, few), torch.split(y, few), strict=True):
                 yield network.logits(torch.cat([some, clean[len(some) :]]))[: len(some)], their_y
+
+
+def _hash_of(logits: Tensor) -> bytes:
+    return blake3(np.ascontiguousarray(logits.detach().float().numpy()).view(np.uint8).data).digest()
 
 
 def _looks_at_others(network: Network, clean: Tensor, tampered: Tensor) -> bool:
