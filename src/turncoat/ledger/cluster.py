@@ -219,7 +219,7 @@ def write_machines(path: Path, machines: Sequence[Machine]) -> None:
     check_machines(machines, path)
     tables = [f"[[machine]]\n{tomli_w.dumps(msgspec.to_builtins(machine))}" for machine in machines]
     make_folder(path.parent)
-    write_atomically(path, "\n".join(["format = 1\n", *tables]).encode())
+    write_atomically(path, "\n".join(["format = 1\n", *tables]).encode(), is_edit=True)
 
 
 def load_cluster(path: Path | str) -> Cluster:

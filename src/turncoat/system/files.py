@@ -87,16 +87,22 @@ def write_atomically(
     mode: int = 0o666,
     cached: bool = True,
     owner: tuple[int, int] | None = None,
+    is_edit: bool = False,
 ) -> None:
     """Replace `path`, so that a reader sees the old bytes or the new.
 
     Without `durable` nothing is synced, and a power loss may leave the file empty.
+    An edit keeps the old file's mode, and its owner if root makes it.
     """
+    old = path.stat() if is_edit and path.exists() else None
+    owner = (old.st_uid, old.st_gid) if old and not os.geteuid() else owner
     partial = path.with_name(f".{path.name}.{threading.get_native_id()}{PARTIAL_SUFFIX}")
     try:
         with os.fdopen(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
             if owner:
                 os.fchown(file.fileno(), *owner)
+            if old:
+                os.fchmod(file.fileno(), old.st_mode & 0o777)
             if cached:
                 file.write(data)
             else:
