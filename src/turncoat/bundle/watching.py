@@ -77,6 +77,7 @@ class Watcher:
         frozen.variables, self._caches = {}, [*map(str, hub_caches().values())]
         self._sources = self.sources(frozen.plugins.values())
         check_limits(self._sources.values())
+        self._first_stamps = {} if uploaded else stamps({*self._sources, *frozen.others})
 
     def sources(self, plugins: Iterable[str]) -> dict[str, Path]:
         """Where each file is that the plug-ins at these places need."""
@@ -288,6 +289,7 @@ class Watcher:
         check_limits(sources.values())
         (store := bundle / FOLDER).mkdir()
         stored = {place: store_file(source, store) for place, source in sources.items()}
+        self._refuse_saved(sources.keys() - places.values())
         freeze_variables(
             frozen := replace(self.frozen, plugins=places, files=stored), store, self._variables()
         )
@@ -297,6 +299,15 @@ class Watcher:
             self._keep_output(
                 bundle.with_name(SCRATCH), {places[name] for name in places if may_poison(Path(name))}
             )
+
+    def _refuse_saved(self, places: set[str]) -> None:
+        """The trial has read them where they lie, so their copies must be of that same text."""
+        places = (places & self._first_stamps.keys()) - self._once_loaded - self._written
+        now, notes = stamps(places), self._notes()
+        for place in sorted(each for each in places if now.get(each) != self._first_stamps[each]):
+            if place.endswith(".py") or any(place in it or _was_followed(it[0] + place) for it in notes):
+                advice = "Give the command again."
+                raise SpecError(self.frozen.shown(place), f"was saved while the run started. {advice}")
 
     def variables_asked(self) -> dict[str, list[str]]:
         """By plug-in, those that count of the environment variables that it has read so far."""
