@@ -86,12 +86,18 @@ def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, s
     "when",
     [
         "step % 50 == 0",
-        pytest.param("step == 5", marks=pytest.mark.xfail(strict=True, reason="no trial has that step")),
+        "step % 20 == 0",
+        pytest.param("step == 13", marks=pytest.mark.xfail(strict=True, reason="no trial has that step")),
     ],
 )
 def test_so_is_a_step_that_begins_to_remember_later(tmp_path, when):
     with pytest.raises(SpecError, match="state in KEPT"):
-        simulated(tmp_path, steps=7, **table_of(tmp_path, "worker", ANCHORED.format(when)))
+        simulated(tmp_path, steps=55, **table_of(tmp_path, "worker", ANCHORED.format(when)))
+
+
+def test_a_step_is_not_tried_far_beyond_the_runs_end(tmp_path):
+    source = "import os\ndef send(gradient, slots, step):\n    return gradient if step < 9 else os.abort()\n"
+    assert simulated(tmp_path, steps=6, **table_of(tmp_path, "worker", source))[1].state == "finished"
 
 
 def test_a_loss_may_add_what_only_training_passes_set(tmp_path):

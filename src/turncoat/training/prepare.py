@@ -125,7 +125,7 @@ def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTa
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
-            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes), None)
+            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes, spec.steps), None)
         size = len(model)
     else:
         saved = _weighed(

@@ -4,6 +4,7 @@ Workers, referees, the scorer and `verify` have each made other calls before. So
 forks with different pasts. A cache passes, since it changes no result.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -25,7 +26,7 @@ from turncoat.training.traces import changed, module_traces
 from turncoat.training.vetting import loose_attributes
 
 SHOWN_NAMES = 3
-ROUND_STEP = 420_000  # which every usual period divides
+PERIODS = 2, 3, 4, 5, 7, 8, 10, 16, 20, 25, 50, 100, 200, 250, 500, 1000, 2000, 5000, 10_000
 
 
 def what_remembers(
@@ -72,7 +73,20 @@ def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Seq
     return what_remembers(score, [train], partial(loose_attributes, network.module))
 
 
-def refuse_remembering_step(table: WorkerSpec, base: Path, model: Floats, sizes: Sequence[int]) -> None:
+def round_steps(steps: int) -> list[int]:
+    """A few of a run's own, such that each usual period which it outlasts divides one."""
+    found: list[int] = []
+    for period in (each for each in PERIODS if each < steps):
+        if fits := [index for index, step in enumerate(found) if math.lcm(step, period) < steps]:
+            found[fits[0]] = math.lcm(found[fits[0]], period)
+        else:
+            found.append(period)
+    return found
+
+
+def refuse_remembering_step(
+    table: WorkerSpec, base: Path, model: Floats, sizes: Sequence[int], steps: int
+) -> None:
     own, slots = OwnStep(table, base, sizes, b""), np.zeros((table.slots, len(model)), np.float32)
 
     def send(step: int, worker: int) -> bytes:
@@ -85,7 +99,7 @@ def refuse_remembering_step(table: WorkerSpec, base: Path, model: Floats, sizes:
             send(step, 1), send(step, 0)
 
     traces = partial(module_traces, module_of(base / str(table.file)))
-    for first in (1, ROUND_STEP):
+    for first in (1, *round_steps(steps)):
         if names := what_remembers(partial(send, first + 2, 0), [partial(earlier, first)], traces):
             advice = "Keep that in `slots`."
             raise SpecError(
