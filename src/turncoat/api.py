@@ -21,6 +21,7 @@ from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.branching import Fork
 from turncoat.replay.rebuild import inputs_of, state_after
+from turncoat.replay.variables import blaming_variables
 from turncoat.report.compare import make_grids
 from turncoat.report.contents import gather
 from turncoat.report.exports import export
@@ -143,16 +144,21 @@ class Run:
         """The model after a step, by default the last. Step 0 is the initial model."""
         from turncoat.training.state_dicts import packed_state_dict, unpacked
 
-        state = state_after(self.folder, len(results.read_steps(self.folder)) if step is None else int(step))
+        step = len(results.read_steps(self.folder)) if step is None else int(step)
         bundle = self.folder / results.BUNDLE
-        packed = run_apart(packed_state_dict, bundle, read_manifest(bundle)[0].files, state[MODEL_ROW].data)
+        with blaming_variables(self.folder):
+            state = state_after(self.folder, step)
+            packed = run_apart(
+                packed_state_dict, bundle, read_manifest(bundle)[0].files, state[MODEL_ROW].data
+            )
         return {name: unpacked(entry) for name, entry in packed}
 
     def inputs(self, step: int, workers: Iterable[int] | None = None) -> "dict[int, torch.Tensor]":
         """What each worker admitted to a step had sent, as the defense got it. By default that of all."""
         import torch
 
-        found = inputs_of(self.folder, int(step), None if workers is None else set(map(int, workers)))
+        with blaming_variables(self.folder):
+            found = inputs_of(self.folder, int(step), None if workers is None else set(map(int, workers)))
         return {worker: torch.from_numpy(vector) for worker, vector in found.items()}
 
     def test_set(self) -> "tuple[torch.Tensor, torch.Tensor]":

@@ -12,11 +12,14 @@ from tests.plugins.files import write
 from tests.plugins.test_files_by_seed import places
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
 from tests.service.made_runs import make_run
+from turncoat import Run
 from turncoat.bundle.changes import Changes
 from turncoat.bundle.identity import differences, experiment_of
 from turncoat.bundle.mended import mended_in
 from turncoat.bundle.variables import values_in
+from turncoat.replay.branching import Fork
 from turncoat.report.runs import read_run
+from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError
 from turncoat.training.arithmetic import KEPT_HEAP, NUMPY_KERNELS, PINNED
 from turncoat.verify.command import CannotReproduce
@@ -54,8 +57,10 @@ def test_no_secret_does_and_nothing_that_differs_between_processes(tmp_path):
             "__import__('click').Argument(['k'], envvar='OWN_K').resolve_envvar_value(None) or 1"
         ),
         "def knob(name): return os.environ.get(name, 1)\n" + IN_A_STEP.format("knob('OWN_K')"),
+        IN_A_STEP.format("len(os.environ.get('OWN_K', 'a'))"),
+        IN_A_STEP.format("(lambda env: env.get('OWN_K', 1))(os.environ)"),
     ],
-    ids=["computed", "expanded", "by a library", "by a helper in a step"],
+    ids=["computed", "expanded", "by a library", "by a helper in a step", "like a mode", "passed on"],
 )
 def test_a_variable_counts_however_it_is_read(tmp_path, monkeypatch, source):
     monkeypatch.setenv("UNREAD", "1")
@@ -110,6 +115,32 @@ def test_a_path_counts_that_chooses_among_held_files(tmp_path, monkeypatch):
     assert one != other == same
     monkeypatch.delenv("OWN_CONFIG")
     assert "variable OWN_CONFIG" in str(outcome(tmp_path, source, "b", files=["configs"], steps=2))
+
+
+@pytest.mark.parametrize("name", ["other/k", "other", "nothing"])
+def test_so_does_one_that_is_newly_set_and_a_replay_goes_without_it(tmp_path, monkeypatch, name):
+    make(tmp_path, {"usual/k": "1", "other/k": "2"})
+    finished(
+        tmp_path, AT_THE_TOP.format("open(os.getenv('OWN_K', 'usual').removesuffix('/k') + '/k').read()")
+    )
+    monkeypatch.setenv("OWN_K", str(tmp_path / name))
+    assert changed(tmp_path) == (None if name == "nothing" else "the environment variable OWN_K")
+    assert verdict(tmp_path / "run")[0]
+
+
+def test_any_replay_names_the_variable_that_it_needs(tmp_path, monkeypatch):
+    monkeypatch.setenv("OWN_RATE", "3")
+    source = (
+        "def update(model, gradient, slots, rate): return model - gradient * float(os.getenv('OWN_RATE', 1))"
+    )
+    tables = {"workers": 4, "steps": 3, "optimizer": {"file": write(tmp_path, "o", source)}}
+    run, _ = simulated(tmp_path, cores=1, **tables)
+    monkeypatch.delenv("OWN_RATE")
+    for ask in (Run(run).state_dict, Run(run).inputs):
+        with pytest.raises(CannotReproduce, match="variable OWN_RATE than"):
+            ask(2)
+    with pytest.raises(SpecError, match="variable OWN_RATE than"):
+        simulate(small_spec(tmp_path, **tables), tmp_path, tmp_path / "branch", cores=1, fork=Fork(run, 2))
 
 
 def test_a_task_that_a_check_sees_read_counts_and_not_what_python_reads_unasked(tmp_path, monkeypatch):

@@ -19,7 +19,7 @@ from turncoat.spec.flaws import EDITION
 from turncoat.spec.frozen.index import ADVICE
 from turncoat.training.likeness import DATA, differences, print_of
 
-OF_MACHINE = "float(os.environ['OF_MACHINE'])"
+OF_MACHINE = "float(os.environ.copy()['OF_MACHINE'])"  # unseen, like a library that differs
 STARTS_FROM = """
 def build(shape, classes):
     nn.init.constant_((model := nn.Linear(shape[0], classes)).bias, {})

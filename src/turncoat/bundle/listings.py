@@ -112,7 +112,7 @@ class Surroundings:
     @property
     def variables(self) -> dict[str, str]:
         """The hashes of the environment variables that it names, or that a check saw it read."""
-        names = self._reach.texts.union(self._frozen.asked.get(self._place, ()))
+        names = self._reach.all_texts.union(self._frozen.asked.get(self._place, ()))
         return {it: meaning_of(self._frozen, it, self.used) for it in self._frozen.variables if it in names}
 
     @property

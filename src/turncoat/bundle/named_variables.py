@@ -19,7 +19,7 @@ COLLECTIONS = ast.Tuple | ast.List | ast.Dict | ast.ListComp | ast.DictComp | as
 
 
 def named_in(modules: Iterable[str | Path]) -> set[str]:
-    """If one of them computes a name, each of their texts may be that."""
+    """If one of them computes a name or passes the environment on, each of their texts may be that."""
     flow = _Flow(modules)
     found = {str(key.value) for key in flow.keys if isinstance(key, ast.Constant)}
     if flow.is_computed:
@@ -29,10 +29,6 @@ def named_in(modules: Iterable[str | Path]) -> set[str]:
 
 def only_logged_in(modules: Iterable[str | Path]) -> set[str]:
     return _Flow(modules).only_logged()
-
-
-def computes_a_name(modules: Iterable[str | Path]) -> bool:
-    return _Flow(modules).is_computed
 
 
 class _Flow:
@@ -52,6 +48,9 @@ class _Flow:
                         self._aliases.add(_dotted(target).rpartition(".")[2])
         self.keys = [key for node in nodes if (key := self.key_of(node))]
         self.is_computed = not all(isinstance(key, ast.Constant) for key in self.keys)
+        calls = (node for node in nodes if isinstance(node, ast.Call))
+        passed = (each for call in calls for each in (*call.args, *(it.value for it in call.keywords)))
+        self.is_computed |= any(map(self._asks, passed))
 
     def _asks(self, node: ast.AST) -> bool:
         name = ASKING.sub("", _dotted(node)).rpartition(".")[2]

@@ -18,6 +18,7 @@ AS_A_SCRIPT = "__name__ == '__main__'"
 class Reach(NamedTuple):
     names: frozenset[str]  # of variables and attributes
     texts: frozenset[str]  # but for those on lines that write
+    all_texts: frozenset[str]
 
 
 @lru_cache(maxsize=64)
@@ -30,14 +31,17 @@ def reach_of(modules: tuple[bytes, ...], settings: frozenset[str]) -> Reach:
         elif not (isinstance(node, ast.If) and ast.unparse(node.test) == AS_A_SCRIPT and not node.orelse):
             waiting.append(node)
     names, texts = {"attack", *FUNCTIONS.values()}, set(settings)
+    constants = set(settings)
     while waiting := waiting + [it for name in unnamed.keys() & (names | texts) for it in unnamed.pop(name)]:
         for each in ast.walk(node := waiting.pop()):
             match each:
                 case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name, asname=str()):
                     names.add(name)
+                case ast.Constant(str(text)):
+                    constants.add(text)
         with suppress(RecursionError, ValueError):
             texts.update(texts_of(ast.unparse(node).encode()))
-    return Reach(frozenset(names), frozenset(texts))
+    return Reach(frozenset(names), frozenset(texts), frozenset(constants))
 
 
 def _statements(module: bytes) -> Iterator[ast.stmt]:

@@ -8,12 +8,14 @@ import hashlib
 import os
 import re
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
 from blake3 import blake3
 
 from turncoat.bundle.named_variables import named_in, only_logged_in
+from turncoat.spec.frozen.environment import USUAL_PLACES
 from turncoat.spec.frozen.index import Frozen, digest_of
 from turncoat.system.plugin_process import first_surroundings
 
@@ -42,11 +44,11 @@ def values_in(modules: Iterable[str | Path]) -> dict[str, str]:
 def value_of(variable: str) -> str:
     """Its hash before any plug-in ran. Empty if it is unset or an absolute path, since no place counts."""
     value = first_surroundings()[0].get(variable)
-    return "" if value is None or value.startswith("/") else _slow_hash(variable, value)
+    return "" if value is None or value.startswith("/") else slow_hash(variable, value)
 
 
 @cache
-def _slow_hash(variable: str, value: str) -> str:
+def slow_hash(variable: str, value: str) -> str:
     """Reports compare those of any two runs, so the salt cannot be a run's own."""
     salt = os.fsencode(f"turncoat variable {variable}")
     return hashlib.scrypt(os.fsencode(value), salt=salt, n=1 << 14, r=8, p=1, dklen=16).hex()
@@ -57,7 +59,7 @@ def counted(read: Mapping[str, bool], files: Mapping[str, Path]) -> list[str]:
 
     Libraries read many unasked, so theirs count only if one of the plug-in's `files` has the name.
     """
-    words = {word for each, file in files.items() if each.endswith(OF_SETTINGS) for word in _words(file)}
+    words = words_in(files)
     asked = {name for name, is_own in read.items() if is_own or name in words}
     asked -= only_logged_in(file for each, file in files.items() if each.endswith(".py"))
     return sorted(it for it in asked if not (OF_A_COMPUTER.search(it) or OF_A_PROCESS.search(it)))
@@ -101,14 +103,30 @@ def unlike_in_replays(frozen: Frozen) -> list[str]:
 
 
 def has_changed(frozen: Frozen, name: str) -> bool:
-    """A path to held files has if it now leads to other contents, or only one of the two is set."""
+    """A path to held files has if it now leads to other contents, or only one of the two is set.
+
+    So has one that was unset and now leads to any file, which the plug-in might read.
+    """
     then, now = frozen.values.get(name) or "", first_surroundings()[0].get(name)
     if (then and not now) or (now and not then and held_below(frozen, now)):
+        return True
+    if now and frozen.values.get(name, "") is None and not USUAL_PLACES.match(name) and _has_contents(now):
         return True
     return value_of(name) != frozen.variables[name] or any(
         digest_of(f"{now}{each.removeprefix(os.path.normpath(then))}") not in (frozen.files[each], None)
         for each in (held_below(frozen, then) if now else ())
     )
+
+
+def _has_contents(path: str) -> bool:
+    with suppress(OSError):
+        return Path(path).is_file() or any(Path(path).iterdir())
+    return False
+
+
+def words_in(files: Mapping[str, Path]) -> set[str]:
+    """Of the code and the settings among them, by their places."""
+    return {word for each, file in files.items() if each.endswith(OF_SETTINGS) for word in _words(file)}
 
 
 def _words(file: Path) -> list[str]:

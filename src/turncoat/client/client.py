@@ -32,7 +32,7 @@ from turncoat.queue.snapshot import hides_variables
 from turncoat.queue.submission import CHECK_S, Trial, pack
 from turncoat.results.files import BUNDLE, StepLine, read_steps
 from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
-from turncoat.spec.frozen.index import ADVICE
+from turncoat.spec.frozen.index import ADVICE, Frozen
 from turncoat.spec.sweep import expand, load_sweep
 from turncoat.system.files import lock_folder, make_folder, names_in, sync, sync_tree
 from turncoat.training.likeness import may_differ
@@ -115,7 +115,8 @@ class Client:
             try:
                 package = pack(specs, base, machines, seen, trials)
             except SpecError:  # too much to carry, but the nodes may have what `load` reads
-                package, seen = pack(specs, base, machines, None, trials), None
+                asked = Frozen(folder=seen.folder, asked=seen.asked) if seen else None
+                package, seen = pack(specs, base, machines, asked, trials), None
         try:
             return self._put(path, package)
         except BadRequest as error:  # a node refuses whatever only a check here can answer

@@ -1,21 +1,30 @@
 """The frozen folder of a submission: how its author's computer takes it, and what a node demands of it."""
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from turncoat.bundle.bundle import plugin_files
 from turncoat.bundle.mentioned import hold_mentioned
-from turncoat.bundle.named_variables import computes_a_name
 from turncoat.bundle.survey import carried_paths, survey
-from turncoat.bundle.variables import OF_A_COMPUTER, variables_in
+from turncoat.bundle.variables import (
+    OF_A_COMPUTER,
+    OF_A_PROCESS,
+    held_below,
+    slow_hash,
+    value_of,
+    variables_in,
+    words_in,
+)
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.index import HUBS, Frozen, in_hubs_cache
 
-TRIED = ("data", "model", "loss")  # the tables whose outcome a node compares with the author's
+OF_A_TRIAL = ("model", "loss")  # whose first gradient shows what a library's own variables do
+ASKING = frozenset({"environ", "environb", "getenv", "expandvars"})
 
 
 def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Frozen | None:
@@ -31,18 +40,37 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
         frozen.folders = seen.folders | frozen.folders
     for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
         hold_mentioned(frozen, spec)
-    untried = {file for spec in specs for where, file in plugin_files(spec).items() if where not in TRIED}
-    modules = {module for file in untried for module in frozen.imported[frozen.plugins[file]]}
-    asked = (seen.asked.get(frozen.plugins[file], ()) for file in untried if seen)
-    names = variables_in(modules).union(*asked)
-    frozen.variables = {name: _hash_of(name) for name in names if "/" not in os.environ.get(name, "/")}
+    frozen.variables = {name: _hash_of(name) for name in _variables_needed(specs, frozen, seen)}
     return frozen
 
 
+def _variables_needed(specs: Sequence[Spec], frozen: Frozen, seen: Frozen | None) -> Iterator[str]:
+    """Those that are set here, and that the nodes must have alike. The data is compared by its outcome."""
+
+    def places(is_wanted: Callable[[str], bool]) -> set[str]:
+        files = (file for spec in specs for where, file in plugin_files(spec).items() if is_wanted(where))
+        return {frozen.plugins[file] for file in files}
+
+    def named(is_wanted: Callable[[str], bool]) -> set[str]:
+        return variables_in({module for place in places(is_wanted) for module in frozen.imported[place]})
+
+    of_steps, of_data = places(lambda where: where != "data"), named(lambda where: where == "data")
+    names = {name for name in named(OF_A_TRIAL.__contains__) if not OF_A_PROCESS.search(name)}
+    names |= named(lambda where: where not in (*OF_A_TRIAL, "data"))
+    names.update(*(seen.asked.get(place, ()) for place in of_steps if seen))
+    held = set[str]().union(*frozen.named.values(), *map(frozen.used_by, of_steps))
+    of_these = replace(frozen, files=dict.fromkeys(held, ""))
+    for name in names.intersection(os.environ):
+        is_place = (value := os.environ[name]).startswith("/")  # which may differ, unless it chooses files
+        if not is_place or held_below(of_these, value) or (name not in of_data and Path(value).is_file()):
+            yield name
+
+
 def hides_variables(specs: Sequence[Spec], base: Path) -> bool:
-    """Whether only a check can tell which environment variables the plug-ins read."""
-    plugins = sorted({file for spec in specs for file in plugin_files(spec).values()})
-    return bool(plugins) and any(map(computes_a_name, survey(base, plugins, ()).imported.values()))
+    """Whether the plug-ins may read environment variables, which only a check can tell for sure."""
+    frozen = take_snapshot(specs, base, None)
+    words = words_in(files_of(frozen)) if frozen else set()
+    return bool(words & ASKING) or any(value_of(name) for name in words.intersection(os.environ))
 
 
 def files_of(frozen: Frozen) -> dict[str, Path]:
@@ -77,4 +105,4 @@ def check_snapshot(stored: Mapping[str, bytes]) -> None:
 def _hash_of(variable: str) -> str:
     """Empty for one that is unset, or is no submitter's business."""
     value = None if OF_A_COMPUTER.search(variable) else os.environ.get(variable)
-    return "" if value is None else blake3(os.fsencode(value)).hexdigest()
+    return "" if value is None else slow_hash(variable, value)

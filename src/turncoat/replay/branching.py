@@ -18,6 +18,7 @@ from turncoat.process.clean_process import CannotReproduce
 from turncoat.protocol.manifest import FILE_NAME, read_manifest
 from turncoat.replay.inheritance import Inheritance
 from turncoat.replay.rebuild import admitted_and_expelled, replayed
+from turncoat.replay.variables import blaming_variables
 from turncoat.results.files import BUNDLE
 from turncoat.spec import Spec, SpecError
 from turncoat.system.room import usable_cores
@@ -98,7 +99,8 @@ def _inheritance(spec: Spec, base: Path, run: Path) -> Inheritance:
 def _start(spec: Spec, base: Path, source: Path, step: int) -> BranchStart:
     wanted, expelled = admitted_and_expelled(source, step) if spec.has_parents else ({}, ())
     inheritance = _inheritance(spec, base, source)
-    with replayed(source, step, min(usable_cores(), spec.workers), wanted) as engine:
+    cores = min(usable_cores(), spec.workers)
+    with blaming_variables(source), replayed(source, step, cores, wanted) as engine:
         nothing = zero_input(engine.layout)
         has_parents = read_description(source / BUNDLE).has_parents
         theirs = map_array(source / BUNDLE, INITIAL_PARENTS) if has_parents else [nothing] * spec.workers

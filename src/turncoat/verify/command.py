@@ -9,15 +9,14 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from turncoat.bundle.needs import GIB, engine_bytes
-from turncoat.bundle.variables import unlike_in_replays
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
 from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
+from turncoat.replay.variables import blaming_variables, refuse_other_variables
 from turncoat.results.files import BUNDLE, SUMMARY_FILE
 from turncoat.results.summary import failed_to_repeat
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.errors import Hindered
 from turncoat.spec.frozen.boundary import tidy_up
-from turncoat.spec.frozen.index import FOLDER, read_index
 from turncoat.system.failures import errno_of
 from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.verify.stored_files import StoredFiles
@@ -120,18 +119,8 @@ def _problems(run: Path, named: list[int] | None, cores: int) -> list[str]:
     check_room_to_replay(files.manifest, cores)
     from turncoat.verify.recheck import recheck  # loads PyTorch
 
-    frozen = read_index(run / BUNDLE / FOLDER)
-    unlike = unlike_in_replays(frozen) if frozen else []
-    try:
+    with blaming_variables(run):
         problems = recheck(files, sample_steps(files.manifest.spec, head) if named is None else named, cores)
-    except (FormatError, PluginError, SpecError, Crashed, CannotReproduce) as error:
-        if not unlike:
-            raise
-        problems = [str(error)]
-    if problems and unlike:
-        raise CannotReproduce(
-            f"The files are sound, but a plug-in finds another value of the environment variable "
-            f"{' and of '.join(unlike)} than in the run. Set it as it was, and verify again. "
-            f"With this value: {problems[0]}"
-        )
+    if problems:
+        refuse_other_variables(run, problems[0])
     return problems

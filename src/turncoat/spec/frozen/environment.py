@@ -1,12 +1,14 @@
 """Lets a check see which environment variables are asked for, and gives a replay the run's."""
 
 import os
+import re
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from traceback import walk_stack
 
 # Python's modules that read only the variables that their callers name.
 PASSING_ON = frozenset({"os", "posixpath", "collections", "_collections_abc", "string"})
+USUAL_PLACES = re.compile(r"(HOME|TMPDIR|TORCH_HOME|HUGGINGFACE_HUB_CACHE)$|XDG_")  # of any computer
 
 
 def watch_variables(on_read: Callable[[str, str, bool], None]) -> None:
@@ -38,9 +40,9 @@ def watch_variables(on_read: Callable[[str, str, bool], None]) -> None:
 
 
 def restore_variables(values: Mapping[str, str | None]) -> None:
-    """One that was unset may now name a place on this computer."""
+    """One that was unset may now name a place that libraries need on this computer."""
     for name, value in values.items():
         if value is not None:
             os.environ[name] = value
-        elif not os.environ.get(name, "/").startswith("/"):
-            del os.environ[name]
+        elif not USUAL_PLACES.match(name):
+            os.environ.pop(name, None)
