@@ -16,6 +16,7 @@ from turncoat.launch.sandboxes import for_a_job
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
+from turncoat.queue.parts import FOUND, Parts
 from turncoat.queue.snapshot import check_snapshot, hides_variables
 from turncoat.queue.submission import CHECKED_FILE, Submission, pack
 from turncoat.spec import SpecError
@@ -78,7 +79,8 @@ def test_so_is_one_whose_variable_only_a_check_sees(tmp_path, monkeypatch, k):
         ("defense", "{}/project/configs", True),
         ("defense", "{}/far", True),
         ("defense", "{}/logs", False),
-        ("data", "0.9", False),
+        ("data", "0.9", True),
+        ("data", "{}/far", False),
     ],
 )
 def test_a_variable_must_reach_the_node_unless_it_is_only_a_place(
@@ -95,6 +97,17 @@ def test_a_variable_must_reach_the_node_unless_it_is_only_a_place(
     monkeypatch.delenv("OWN_K")
     with pytest.raises(SpecError, match="differ in the variable OWN_K") if counts else nullcontext():
         check_snapshot(stored)
+
+
+@pytest.mark.parametrize("table", ["data", "model", "loss"])
+def test_a_used_key_notices_it_too(tmp_path, monkeypatch, table):
+    spec = small_spec(
+        tmp_path, **{table: {"file": write(tmp_path, "d", SOURCES[table], "os.getenv('OWN_K')")}}
+    )
+    before = Parts(pack([spec], tmp_path)).digests()
+    monkeypatch.setenv("OWN_K", "1")
+    now = Parts(pack([spec], tmp_path)).digests()
+    assert [name for name in now if now[name] != before[name]] == [FOUND + table]
 
 
 def test_bytes_that_do_not_fit_their_hash_are_the_submissions_fault(tmp_path):

@@ -23,7 +23,7 @@ from turncoat.bundle.variables import (
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.frozen.index import HUBS, Frozen, in_hubs_cache
 
-OF_A_TRIAL = ("model", "loss")  # whose first gradient shows what a library's own variables do
+TRIED = ("data", "model", "loss")  # a trial shows what the variables of libraries do to these
 ASKING = frozenset({"environ", "environb", "getenv", "expandvars"})
 
 
@@ -45,7 +45,7 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
 
 
 def _variables_needed(specs: Sequence[Spec], frozen: Frozen, seen: Frozen | None) -> Iterator[str]:
-    """Those that are set here, and that the nodes must have alike. The data is compared by its outcome."""
+    """Those that are set here, and that the nodes must have alike."""
 
     def places(is_wanted: Callable[[str], bool]) -> set[str]:
         files = (file for spec in specs for where, file in plugin_files(spec).items() if is_wanted(where))
@@ -55,8 +55,8 @@ def _variables_needed(specs: Sequence[Spec], frozen: Frozen, seen: Frozen | None
         return variables_in({module for place in places(is_wanted) for module in frozen.imported[place]})
 
     of_steps, of_data = places(lambda where: where != "data"), named(lambda where: where == "data")
-    names = {name for name in named(OF_A_TRIAL.__contains__) if not OF_A_PROCESS.search(name)}
-    names |= named(lambda where: where not in (*OF_A_TRIAL, "data"))
+    names = {name for name in named(TRIED.__contains__) if not OF_A_PROCESS.search(name)}
+    names |= named(lambda where: where not in TRIED)
     names.update(*(seen.asked.get(place, ()) for place in of_steps if seen))
     held = set[str]().union(*frozen.named.values(), *map(frozen.used_by, of_steps))
     of_these = replace(frozen, files=dict.fromkeys(held, ""))
