@@ -105,6 +105,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [returning](returning.md) | How does a machine come back quickly, without holding up the others? |
 | [counting-returns](counting-returns.md) | How can an outsider tell that a machine is back, once its workers have moved? |
 | [preview-and-seal](preview-and-seal.md) | How does what an attack saw follow from what was admitted? |
+| [crowded-cores](crowded-cores.md) | Why did elections and replays feed each other on crowded cores? |
 | [slow-machines](slow-machines.md) | How is a slow machine told from the healthy ones that wait for it? |
 | [bad-disks](bad-disks.md) | What does a hung, dead or full disk cost a job, and whose error is it? |
 | [fair-share](fair-share.md) | How do workers get a share of the cores, and still run behind their host? |

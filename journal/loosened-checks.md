@@ -138,10 +138,10 @@ The status, the logs and the code point to a circle.
 3. Moved workers need replays. One that nobody has asked for in 6 s is given up, and so is one that a returning host might shorten. One host gave up 20 in 90 s, and ended one.
 4. Replays give way to all else. In one sample they had 0.2 of a core, against 1.6 for hosts, 0.8 for nodes and 0.5 for etcd.
 
-[An attempt](../tests/testers/bad-disks/crowded.patch) breaks the first two. While most hosts keep standing still, silence counts from 2.5 s, a leader has 6 s for its beat, and only a hung disk is newly named.
+An attempt broke the first two. While most hosts keep standing still, silence counts from 2.5 s, a leader has 6 s for its beat, and only a hung disk is newly named.
 In [the simulator](../tests/simulation/test_crowded_cores.py) it leaves no election where there were two.
 With it, `many` ran again on the same seed and cores, and was stopped after five faults for lack of time. Commits resumed 134 s after the power loss, where 30 are allowed, and seven earlier gaps took 10 to 30 s. **So it is not enough.**
-It is not applied, since the other seeds and tests have not run with it.
+[crowded-cores](crowded-cores.md) has the causes that it missed, the fix, and the check's figures since.
 
 `window` and `transformer` have not run. `plugins` ran only as a trial of the driver, with two faults and beside other tests. All its steps verified.
 Removing a dead machine cost it 34 s, since every host restarts.

@@ -128,6 +128,20 @@ def test_parents_come_back_bit_for_bit_and_nothing_is_left(tmp_path, copied, hea
     assert max(len(each.recent.steps()) for each in hosts.quick) <= KEPT_STEPS // SHIFTS
 
 
+def test_a_result_outlasts_a_slower_replay_beside_it_but_not_its_workers_next_input(tmp_path, monkeypatch):
+    hosts, late = Hosts(tmp_path, 50, 110), SimpleNamespace(monotonic=lambda: time.monotonic() + 3600)
+    monkeypatch.setattr(understudies, "KEPT_S", 5.0)
+    hosts.look()
+    hosts.quick[0].replay(hosts, 110, dict(enumerate(hosts.parents)))
+    monkeypatch.setattr(understudies, "time", late)
+    for each in hosts.quick:
+        each.recent.latest = msgspec.structs.replace(each.recent.latest, parents=[*hosts.parents[:3], b"new"])
+        each.understudies.tidy()
+    hosts.look()
+    assert [bool(hosts.fetch(digest)) for digest in hosts.parents] == [True, True, True, False]
+    assert sum(len(each.understudies.copies()) for each in hosts.quick) == 3
+
+
 def test_all_machines_share_a_long_replay_and_just_those_that_worked_say_so(tmp_path):
     long, short = Hosts(tmp_path / "long", 50, 110), Hosts(tmp_path / "short", 50, 60)
     assert long.replayed() == short.replayed()

@@ -106,3 +106,12 @@ def test_of_two_that_cannot_hear_each_other_the_one_that_seems_slow_goes():
     for slow in (2, 3):
         kept = contacts_of_first(deaf=[(2, 3)]).connected(EVERYONE, 0.0, False, lambda m, s=slow: m == s)
         assert set(MACHINES) - kept.keys() == {slow}
+
+
+def test_a_machine_that_only_others_have_heard_is_not_looked_at_for_death():
+    contacts = Contacts(0, MACHINES, Timing(scale=4))
+    contacts.on_ping(0, Ping(BOOT, 1, True, True, STEP, [], None), 0.0)
+    contacts.on_link(1, True)
+    contacts.on_ping(1, Ping(BOOT, 1, False, True, STEP, [], None, heard_ms={2: 10}), 0.0)
+    contacts.look_for_dead(0.5, lambda machine: 0.5)
+    assert contacts.unheard(0.5) == [1, 2, 3, 4]

@@ -3,15 +3,70 @@
 import pytest
 
 from tests.simulation.test_silences import settled
+from turncoat.protocol.timing import Timing
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="crowded cores cause storms of elections")
-def test_hosts_that_all_keep_standing_still_keep_their_leader():
-    world, _, commits = settled(4)
-    courses = [world.faults.stutter(machine, (0.1, 0.8), (0.05, 0.3)) for machine in range(4)]
+def crowded(machines, seed=0):
+    """As `settled`, with each machine's stutter."""
+    world, _, commits = settled(machines, seed)
+    courses = [world.faults.stutter(machine, (0.1, 0.8), (0.05, 0.3)) for machine in range(machines)]
     for course in courses:
         next(course)
     world.clock.run_for(10.0)
+    return world, world.ledger.lead.leader, commits, courses
+
+
+def graces_s(world):
+    return [node.agent.grace_s for node in world.nodes.values()]
+
+
+def test_hosts_that_all_keep_standing_still_keep_their_leader():
+    world, _, commits, _ = crowded(4)
     epoch, steps = world.ledger.lead.epoch, len(commits)
     world.clock.run_for(40.0)
     assert world.ledger.lead.epoch == epoch and len(commits) >= steps + 4
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_they_keep_their_places_and_none_is_named_slow(seed):
+    world, leader, _, _ = crowded(8, seed)
+    world.clock.run_for(20.0)  # one that was named before the crowding showed is on probation
+    attempt = world.nodes[leader].agent.host.begin.attempt
+    world.clock.run_for(20.0)
+    begin = world.nodes[leader].agent.host.begin
+    assert (begin.attempt, len(begin.members), world.ledger.lead.status.slow) == (attempt, 8, ())
+
+
+@pytest.mark.parametrize("leads", [True, False])
+def test_one_that_stops_for_good_still_goes(leads):
+    world, leader, _, courses = crowded(8)
+    victim = leader if leads else (leader + 3) % 8
+    next(courses[victim], None)
+    world.clock.run_for(1.0)
+    world.nodes[victim].process.pause()
+    world.clock.run_for(Timing.most_grace_s + 4.0)
+    members = world.nodes[world.ledger.lead.leader].agent.host.begin.members
+    assert [member.machine for member in members] == [m for m in range(8) if m != victim]
+
+
+def test_the_grace_ends_after_the_crowding():
+    world, _, _, courses = crowded(4)
+    assert graces_s(world) == [Timing.most_grace_s] * 4
+    for course in courses:
+        next(course, None)
+    world.clock.run_for(40.0)
+    assert not any(graces_s(world))
+
+
+def test_half_of_the_hosts_earn_no_grace_and_nor_does_one_pause_of_all():
+    world, _, _ = settled(4)
+    pauses = [world.faults.pause_host(machine) for machine in range(4)]
+    for course in pauses:
+        next(course)
+    world.clock.run_for(8.0)
+    for course in [*pauses, *(world.faults.stutter(machine) for machine in range(2))]:
+        next(course, None)
+    for _ in range(100):
+        world.clock.run_for(0.1)
+        assert not any(graces_s(world))
+    assert [node.agent.is_crowded for node in world.nodes.values()] == [True, True, False, False]

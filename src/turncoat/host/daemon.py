@@ -37,6 +37,7 @@ CHORES_S = 0.1
 GARBAGE_S = 3.0
 ONLY_LATE = "worker", "referee"  # if they are paused, which a scripted fault may want
 SWITCH_S = 0.0002  # for which a thread that comes back from a kernel waits for the GIL, while the cores idle
+CROWDED_SWITCH_S = 0.01  # a thread that waits wakes this often, and takes a core from the one with the GIL
 
 
 class HostDaemon:
@@ -86,6 +87,7 @@ class HostDaemon:
         self._loop.call_later(CHORES_S, self._do_chores)
         drop_backlog()
         node = self._node
+        sys.setswitchinterval(CROWDED_SWITCH_S if node.agent.is_crowded else SWITCH_S)
         self._entries = entries = self._processes(node.agent.leader is not None, node.fork_server.changes)
         spent = node.agent.host.host_seal is not None and node.agent.host.host_seal.proposed is not None
         milestones = self._milestones()

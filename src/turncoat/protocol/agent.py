@@ -89,9 +89,17 @@ class Agent:
     @property
     def is_set(self) -> bool:
         """Whether its workers run, it reads etcd, and it has caught up."""
-        oldest = self._ports.now() - self._timing.blind_s
+        oldest = self._ports.now() - self._timing.blind_s - self.grace_s
         caught_up = any(time > oldest and self.host.step >= step for time, step in self._reads)
         return self._workers_started and caught_up and self._machine in self._machines
+
+    @property
+    def grace_s(self) -> float:
+        return self._contacts.grace_s
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._contacts.is_crowded
 
     @property
     def is_benched(self) -> bool:
@@ -128,7 +136,7 @@ class Agent:
         if gap_s > PAUSE_S:
             self._contacts.excuse(gap_s)
             self._present_at.update([(machine, time + gap_s) for machine, time in self._present_at.items()])
-        if self._timing.least_silence_s > self._timing.dead_s:
+        if self._timing.least_silence_s + self.grace_s > self._timing.dead_s:
             self._contacts.look_for_dead(now, self._ports.unacknowledged_s)
         self._ping()
         self._plan_read(now)
@@ -233,7 +241,7 @@ class Agent:
         if last is None or (lead.epoch, lead.step, lead.beat) != (last.epoch, last.step, last.beat):
             self._changed_at = now
         self.lead, self._has_tried = lead, False
-        kept_s = self._timing.in_step_s + self._unwanted_at - self._read_at
+        kept_s = self._timing.in_step_s + self.grace_s + self._unwanted_at - self._read_at
         self._reads = [read for read in self._reads if now - read[0] < kept_s]
         self._reads.append((self._unwanted_at, lead.step))  # it may have been under way for all of a pause
         self._read_at = self._unwanted_at = now
@@ -298,17 +306,18 @@ class Agent:
             return False
         if not (self.ready and self._mustered(now)):
             return False
+        changed_at = self._changed_at + self.grace_s  # a leader's beats wait for a core too
         if lead.leader != self._machine and not self._contacts.is_among_first(FEW, now):
-            return self._read_at - self._changed_at >= 2 * self._timing.usurp_s  # none of those has
+            return self._read_at - changed_at >= 2 * self._timing.usurp_s  # none of those has
         slow = {each.machine for each in lead.status.slow if each.taken != "nothing"}
         if self._machine in slow:  # it leads only if nobody else does
-            return now - self._changed_at >= self._timing.usurp_s
+            return now - changed_at >= self._timing.usurp_s
         if lead.leader in slow:
             return True
         if lead.leader is None or lead.leader == self._machine or self._contacts.is_lost(lead.leader, now):
             return True
         alive = self._contacts.hears(lead.leader, now) and self._contacts.pings[lead.leader].leading
-        return now - self._changed_at >= (self._timing.usurp_s if alive else self._timing.silence_s)
+        return now - changed_at >= (self._timing.usurp_s if alive else self._timing.silence_s)
 
     def _mustered(self, now: float) -> bool:
         """A run that starts or resumes does not leave out the machines that merely start more slowly."""
@@ -341,8 +350,10 @@ class Agent:
         self._has_link_news = False
         contacts.on_ping(self._machine, ping, now)
         due = self._pinging.take_due(now, self._peers if leading else contacts.leaders, has_news)
-        if due and not leading:
-            ping = replace(ping, heard_ms=contacts.just_heard_ms(now), still_s=contacts.still_s)
+        if due:
+            ping = replace(
+                ping, heard_ms={} if leading else contacts.just_heard_ms(now), still_s=contacts.still_s
+            )
         for machine in due:
             self._ports.send(machine, ping)
         if now - self._chores_at >= self._timing.ping_s:

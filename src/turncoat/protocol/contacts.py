@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import islice, takewhile
 
+from turncoat.protocol.crowding import Crowding
 from turncoat.protocol.messages import Ping
 from turncoat.protocol.pinging import slack_s
 from turncoat.protocol.timing import Timing
@@ -31,6 +32,7 @@ class Contacts:
         self._alive_at: dict[int, float] = {}  # when any host last heard each
         self._young_until: dict[int, float] = {}  # of hosts that have restarted
         self.still_s = 0.0  # for which this host has not run, in all
+        self._crowding = Crowding(machines, timing)
         self.regained_at: dict[int, float] = {}  # each one's first ping after a silence or a new connection
         self._relinked: set[int] = set()  # since their last ping
         self._reachable = {machine}
@@ -41,6 +43,14 @@ class Contacts:
         self._read_at = self._reading_since = -math.inf  # this host's latest read of etcd, and their spell
         self._ready_at: dict[int, float] = {}  # when each machine last said so
 
+    @property
+    def grace_s(self) -> float:
+        return self._crowding.grace_s
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._crowding.holds_up(self.machine)
+
     def on_ping(self, machine: int, ping: Ping, now: float) -> None:
         if self.pings.get(machine, ping).boot != ping.boot:
             self._young_until[machine] = now + YOUNG_S
@@ -50,6 +60,7 @@ class Contacts:
         self._on_alive(machine, now, now)
         self._note_gap(self._gaps_s.pop(machine, 0.0))
         self._dead.discard(machine)
+        self._crowding.on_told(machine, self.still_s if machine == self.machine else ping.still_s)
         self.pings[machine] = ping
         self._heard_at[machine] = now
         if ping.ready:
@@ -73,14 +84,15 @@ class Contacts:
 
     def on_tick(self, gap_s: float) -> None:
         self.still_s += gap_s if gap_s > 2 * self._timing.ping_s else 0.0
+        self._crowding.on_tick(gap_s)
         self._gap_s *= 0.5 ** (gap_s / GAP_HALF_LIFE_S)
         self._note_gap(gap_s + 2 * self._timing.ping_s / GAP_FACTOR)
 
     def look_for_dead(self, now: float, unacknowledged_s: Callable[[int], float]) -> None:
-        """A large model's host may stand still for seconds. Its kernel does not."""
+        """A large model's host, or one on crowded cores, may stand still for seconds. Its kernel does not."""
         dead_s = self._timing.dead_s
         quiet = (m for m, time in self._alive_at.items() if now - time > dead_s and m != self.machine)
-        pinged = (m for m in quiet if self._pings_often(m) and not self._is_congested(m))
+        pinged = (m for m in quiet if m in self.pings and self._pings_often(m) and not self._is_congested(m))
         self._dead.update(m for m in pinged if unacknowledged_s(m) > dead_s)
 
     def _note_gap(self, gap_s: float) -> None:
@@ -100,7 +112,11 @@ class Contacts:
         (self._relinked.add if up else self._relinked.discard)(machine)
 
     def excuse(self, paused_s: float) -> None:
-        """This host did not run for a while, so the others' silence in that time is not theirs."""
+        """This host did not run for a while, so the others' silence in that time is not theirs.
+
+        Half of the grace is for that already. Pauses that keep coming must not excuse a silence for ever.
+        """
+        paused_s = max(0.0, paused_s - self.grace_s / 2)
         self._heard_at = {machine: time + paused_s for machine, time in self._heard_at.items()}
         self._alive_at = {machine: time + paused_s for machine, time in self._alive_at.items()}
         self._heads = deque(((time + paused_s, step) for time, step in self._heads), MAX_HEADS)
@@ -108,20 +124,23 @@ class Contacts:
     def hears(self, machine: int, now: float) -> bool:
         if machine not in self._reachable or machine not in self._heard_at or machine in self._dead:
             return False
-        timing, silent_s = self._timing, now - self._heard_at[machine]
+        timing, silent_s = self._timing, now - self._heard_at[machine] - self.grace_s
         if machine == self.machine or silent_s < timing.least_silence_s:
             return True
         if self._is_congested(machine):
             return silent_s < timing.congested_silence_s + self._slack_s
         if self._pings_often(machine):
-            limit_s = max(timing.least_silence_s, GAP_FACTOR * self._gap_s)
+            limit_s = max(timing.least_silence_s, GAP_FACTOR * self._gap_s) + self.grace_s
             is_alive = now - self._alive_at[machine] < limit_s or not self._is_punctual(machine, now)
             return is_alive and silent_s < timing.silence_s
         return silent_s < timing.silence_s + self._slack_s - timing.ping_s
 
     def silence_s(self, machine: int) -> float:
         """How old the latest word of a healthy machine may be."""
-        return self._timing.congested_silence_s if self._is_congested(machine) else self._timing.silence_s
+        timing = self._timing
+        return self.grace_s + (
+            timing.congested_silence_s if self._is_congested(machine) else timing.silence_s
+        )
 
     def _is_congested(self, machine: int) -> bool:
         return self.pings[machine].congested or self.pings[self.machine].congested
@@ -152,7 +171,7 @@ class Contacts:
 
     def out_of_touch(self, now: float) -> set[int]:
         """For the leader: whose pings are overdue or do not get through, even if they count as heard."""
-        since = now - self._timing.dead_s * self._timing.scale
+        since = now - self._timing.dead_s * self._timing.scale - self.grace_s
         late = {m for m, time in self._heard_at.items() if time < since and self._pings_often(m)}
         return late.union(m for m in self.pings if not self._talks_with(m, now))
 
@@ -173,7 +192,7 @@ class Contacts:
     def is_blind(self, machine: int) -> bool:
         """Whether a machine has not been ready for a while, in which etcd did answer this one."""
         since = max(self._reading_since, self._ready_at.get(machine, -math.inf))
-        return not self.pings[machine].ready and self._read_at - since > self._timing.in_step_s
+        return not self.pings[machine].ready and self._read_at - since > self._timing.in_step_s + self.grace_s
 
     def connected(
         self,
@@ -191,7 +210,9 @@ class Contacts:
         for machine in self._machines:
             if self.hears(machine, now):
                 ping = self.pings[machine]
-                may_join = admit and ping.ready and self.in_step(machine, now - self._timing.lag_s)
+                may_join = (
+                    admit and ping.ready and self.in_step(machine, now - self._timing.lag_s - self.grace_s)
+                )
                 if members.get(machine) == ping.boot or may_join:
                     chosen.add(machine)
         while conflicts := self.conflicts(chosen):

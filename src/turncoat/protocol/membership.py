@@ -129,6 +129,7 @@ class Membership:
         if vitals.reads_history:
             self._keepers_serve_until = now + 2 * self._timing.vitals_s
         serves = machine in self._setting.keepers and now < self._keepers_serve_until
+        self.relief.grace_s = self._contacts.grace_s
         self.relief.on_vitals(machine, vitals, now, step_s, wait_s, vitals.recovers or serves)
         if machine in (suspects := self.relief.suspects):
             for each in machine, *self.relief.witnesses():

@@ -6,6 +6,7 @@ a probation, which doubles each time that it turns out slow again.
 
 Late inputs count only on a machine whose own gauges show the cause, so no worker can make one look slow.
 Nor does a report count for a time in which its machine did the work of a recovery.
+On crowded cores every gauge times the wait for a core, so only a hung disk is a sign.
 """
 
 import math
@@ -85,6 +86,7 @@ class Relief:
         self._trials = LinkTrials(timing, self._charts)
         self._losses = LinkLosses(timing)
         self.burdens: dict[int, float] = {}  # how many times its own workers a machine runs, if more
+        self.grace_s = 0.0  # as in `Crowding`
         self._usual: Usual | None = None
         self._usual_at = now - timing.vitals_s
         self._publish()
@@ -128,7 +130,7 @@ class Relief:
         if (chart := self._charts.get(machine)) is None:  # a very small run leaves it idle
             return
         chart.reported_at = now
-        if is_excused and not chart.slow and vitals.sync_s <= HUNG_SYNC_S * self._timing.scale:
+        if is_excused and not chart.slow and vitals.sync_s <= self._hung_sync_s:
             chart.is_ailing = False
             return self._trials.dismiss(machine)
         chart.vitals = vitals
@@ -137,12 +139,14 @@ class Relief:
             self._take_stock(now)
         before, sign = chart.slow, None
         self._losses.on_vitals(machine, vitals.segments, now)
-        if usual := self._usual:
+        if self.grace_s and vitals.sync_s <= self._hung_sync_s:
+            self._trials.dismiss(machine)
+        elif usual := self._usual:
             others = Echoes(usual.echo_s, usual.long_echo_s)
             is_lossy = bool(self._losses.judge(machine, chart.is_named_for_link))
             self._trials.on_vitals(machine, vitals, others, wait_s, now, is_lossy)
             sign = self._sign(machine, vitals, usual, step_s)
-        elif self._is_pair and vitals.sync_s > HUNG_SYNC_S * self._timing.scale:
+        elif self._is_pair and vitals.sync_s > self._hung_sync_s:
             sign = self._disk_sign(machine, vitals, step_s, is_late=False)
         chart.is_ailing = sign.holds_up if sign else not before and self._trials.is_in_doubt(machine)
         if sign:
@@ -165,6 +169,10 @@ class Relief:
         for chart in self._charts.values():
             chart.slow, chart.score_s = None, 0.0
         self._publish()
+
+    @property
+    def _hung_sync_s(self) -> float:
+        return HUNG_SYNC_S * self._timing.scale + self.grace_s
 
     def _publish(self) -> None:
         self.slow = tuple(chart.slow for _, chart in sorted(self._charts.items()) if chart.slow)
@@ -210,7 +218,7 @@ class Relief:
         if vitals.sync_s > max(LEAST_SYNC_S, SYNC_SHARE * step_s):
             usual_s = self._usual_sync_s(machine)
             if vitals.sync_s > SYNC_FACTOR * usual_s:
-                is_hung = vitals.sync_s > HUNG_SYNC_S * self._timing.scale
+                is_hung = vitals.sync_s > self._hung_sync_s
                 return Sign(
                     "disk", _beside("a sync takes", vitals.sync_s, usual_s), is_late or is_hung, is_hung
                 )

@@ -15,6 +15,7 @@ class Timing:
     beat_s = 0.15
     retry_s = 0.1
     dead_s = 0.3  # without a ping or a sign from its kernel, before a machine counts as unheard at any size
+    most_grace_s = 2.5  # on crowded cores, on top of the limits on a host's silence and lag
 
     deadline_factor = 2.5  # times the time that two thirds of the inputs took
     floor_s = 0.2

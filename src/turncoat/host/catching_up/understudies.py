@@ -32,6 +32,9 @@ from turncoat.worker.memory import shared_file
 from turncoat.worker.understudy import Redo
 
 KEPT_S = 5.0  # for which a result or an idle process is. It grows with the model
+AWAITED_FACTOR = (
+    120  # for a worker's present parent, which is fetched only once all that went with it are back
+)
 LOOK_S = 0.25
 
 
@@ -126,14 +129,16 @@ class Understudies:
         return copy
 
     def tidy(self) -> None:
-        oldest = time.monotonic() - KEPT_S * self._scale
+        now, kept_s, latest = time.monotonic(), KEPT_S * self._scale, self.recent.latest
         for worker in self._held.copy():
             with self._locks[worker]:
-                if self._held[worker].since < oldest:
+                copy, _, since = self._held[worker]
+                is_awaited = latest is not None and latest.parents[worker] == copy.digest
+                if now - since > kept_s * (AWAITED_FACTOR if is_awaited else 1):
                     del self._held[worker]
                     self._drop(worker)
         with contextlib.suppress(IndexError):
-            while self._idle[0].used_at < oldest:
+            while now - self._idle[0].used_at > kept_s:
                 self._idle.popleft().stop()
 
     def _await(self, copy: Copy, data: Bytes, last: int, until: float) -> tuple[Copy, Bytes]:
