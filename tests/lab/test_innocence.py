@@ -63,3 +63,11 @@ def test_a_bug_that_convicts_under_built_in_code_is_not_hidden(tmp_path, monkeyp
     summary = scorer.finish("finished")
     assert (summary.state, summary.convicted, summary.void_convictions) == ("failed", before.convicted, [])
     assert "worker 4 followed the protocol" in summary.reason and "built in" in summary.reason
+
+
+def test_a_plug_ins_own_words_void_no_conviction(tmp_path):
+    lines = "def defend(rows, step):", f"assert step < 9, {NOT_REPEATABLE!r}", "return rows.mean(0)"
+    (tmp_path / "mine.py").write_text("\n    ".join(lines))
+    tables = {"defense": {"file": "mine.py"}, "attack": [{"name": "sign_flip", "count": 1}]}
+    summary = simulated(tmp_path, workers=8, **tables)[1]
+    assert (summary.state, len(summary.convicted), summary.void_convictions) == ("failed", 1, [])

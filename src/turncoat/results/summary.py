@@ -172,8 +172,13 @@ def summarize(
 
 
 def failed_to_repeat(ending: Status | Summary) -> bool:
-    """Whether a run ended because its code does not repeat itself. Stored runs say so only in words."""
-    return ending.state == "failed" and NOT_REPEATABLE in ending.reason
+    """Whether a run ended because its code does not repeat itself. Stored runs say so only in words.
+
+    Of a traceback only Turncoat's own errors count, since the other words are a plug-in's.
+    """
+    own, _, quoted = ending.reason.partition("Traceback (most recent call last)")
+    texts = [own, *(line for line in quoted.splitlines() if line.startswith("turncoat."))]
+    return ending.state == "failed" and any(NOT_REPEATABLE in text for text in texts)
 
 
 def over_bound(distance: float | None, bound: float | None) -> bool:
