@@ -181,7 +181,8 @@ class Watcher:
                 finally:
                     publish()
         with turn_in(folder, is_alone=True):
-            before, examples = self._stamps(), load()
+            first, self._first_stamps = self._first_stamps, {}  # if it fails, its own writes are not to blame
+            before, examples, self._first_stamps = self._stamps(), load(), first
             self._loaded = set_aside(self._written_since(before), self._folder)
         return examples
 
@@ -300,8 +301,17 @@ class Watcher:
                 bundle.with_name(SCRATCH), {places[name] for name in places if may_poison(Path(name))}
             )
 
+    @contextmanager
+    def blaming_saves(self) -> Iterator[None]:
+        try:
+            yield
+        except (PluginError, SpecError):
+            others = {each for each in self._first_stamps if not each.endswith(".py")}
+            self._refuse_saved(others.union(self._sources))
+            raise
+
     def _refuse_saved(self, places: set[str]) -> None:
-        """The trial has read them where they lie, so their copies must be of that same text."""
+        """If it is a module, or has been read. A trial uses such files where they lie."""
         places = (places & self._first_stamps.keys()) - self._once_loaded - self._written
         now, notes = stamps(places), self._notes()
         for place in sorted(each for each in places if now.get(each) != self._first_stamps[each]):
@@ -375,7 +385,8 @@ def watching(
                 changes[name] = str(own)
                 shutil.copytree(cache, own, True, lambda *_: [".locks"], os.symlink, dirs_exist_ok=True)
         os.environ.update(changes)
-        yield watcher
+        with watcher.blaming_saves():
+            yield watcher
     finally:
         around_data.clear()
         for name, value in before.items():
