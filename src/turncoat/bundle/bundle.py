@@ -64,6 +64,7 @@ from turncoat.spec.schema import (
 )
 from turncoat.spec.seeds import derive
 from turncoat.spec.task import task_of
+from turncoat.system import sandbox
 from turncoat.system.files import PARTIAL_SUFFIX, make_folder, sync
 from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.checked_task import CheckedTask
@@ -281,6 +282,11 @@ def build_bundle(
                 if watcher and (of_steps := {name: files[name] for name in files if name != spec.data.file}):
                     watcher.learn()
                     watcher.freeze(draft, of_steps, given)
+            if task.examples != task.stored_examples and sandbox.MARK not in os.environ:
+                from turncoat.training.prepare import with_settled_source
+
+                with watching_files([given], base):
+                    task = with_settled_source(replace(spec, data=given.data), base, task)
             if watcher and spec.has_own_gradient:
                 _try_frozen(draft, task.probe)
             if task.device:

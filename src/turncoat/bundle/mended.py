@@ -81,6 +81,11 @@ def _may_draw(parts: Collection[str], least: int, manifest: Manifest, bundle: Pa
     return sum(code.may_mention(where, *DRAWING) for where in code.tables(*parts)) >= least
 
 
+def _may_cache(manifest: Manifest, bundle: Path) -> bool:
+    code = Code(manifest.spec, bundle)
+    return any(code.may_mention(where, "_version", "def train(") for where in code.tables("model", "loss"))
+
+
 def _has_other_black(_: Manifest, bundle: Path) -> bool:
     """Than what a stored 0 becomes."""
     scale = msgspec.json.decode((bundle / READING_FILE).read_bytes(), type=Reading).scale
@@ -101,6 +106,7 @@ SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "loose_statistics": _writes_own_inputs,
     "loose_defense_state": partial(_needs_exact_state, "defense"),
     "unseeded_top_levels": partial(_may_draw, ["loss", "worker"], 1),
+    "stale_caches": _may_cache,
     "alike_stages": partial(_may_draw, ["defense"], 2),
     "loose_attack_state": partial(_needs_exact_state, "attack"),
 }

@@ -153,6 +153,7 @@ class Lane:
         tensors = *self._network.parameters, *self._network.statistics.tensors()
         for tensor, own in zip(tensors, [*self._weights, *self._running], strict=True):
             tensor.data = own
+        self._network.note_new_weights()
         if self._stream:
             torch.cuda.default_generators[self._stream.device_index].graphsafe_set_state(self._generator)
 
@@ -190,6 +191,7 @@ def logits_of(network: Network, model: Tensor, ask: Ask) -> Told:
     """In float32 and in evaluation mode."""
     for parameter, view in zip(network.parameters, _cut(model, network.parameters), strict=True):
         parameter.data = view.clone()  # for its alignment
+    network.note_new_weights()
     statistics = network.statistics.tensors()
     for tensor, view in zip(
         statistics, _cut(model[len(model) - network.statistics.size :], statistics), strict=True

@@ -457,6 +457,12 @@ FLAWS = (
         lambda spec: bool(spec.loss.file or spec.worker.file),
         "anything that a loss or a worker's step draws at the top of its file is the same for every seed",
     ),
+    Flaw(
+        "stale_caches",
+        "model",
+        lambda spec: spec.has_own_gradient,
+        "anything that the model caches of its weights may stay that of earlier ones",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -54,6 +54,7 @@ class Network:
         self.strays: Strays | None = None
         self.stale_views: StaleViews | None = None
         self._aligned: Tensor | None = None
+        self.renews_caches = False  # whether the module gets plain PyTorch's signs to drop them
 
     def vector(self, padded: int) -> Floats:
         """A copy of the parameters, and of the running statistics if there is room."""
@@ -87,6 +88,7 @@ class Network:
     def bind(self, model: Floats) -> None:
         """Point the parameters at `model`. The module may be used only while the caller holds that array."""
         address = self._address_of(model)
+        self.note_new_weights()
         if self._holds_statistics(model):
             self.statistics.load(self.statistics.within(model))
         if address % ALIGN:  # a matrix library may add in another order at another alignment
@@ -107,6 +109,11 @@ class Network:
         for parameter, view in zip(self.parameters, self._views[address], strict=True):
             parameter.data = view
         self._address = address
+
+    def note_new_weights(self) -> None:
+        """As an optimizer's step does."""
+        if self.renews_caches:
+            torch.autograd.graph.increment_version(self.parameters)
 
     def logits(self, x: Tensor) -> Tensor:
         """A Hugging Face model gives them under that name, among other things."""
@@ -138,6 +145,8 @@ class Network:
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         modes = [(layer, layer.training) for layer in self.module.modules()]
+        if self.renews_caches:
+            self.module.train()
         self.module.eval()
         try:
             with torch.no_grad():

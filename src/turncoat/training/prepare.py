@@ -79,7 +79,11 @@ from turncoat.training.stored import (
     write_array,
     write_description,
 )
-from turncoat.training.stray_state import refuse_remembering_step, what_network_remembers
+from turncoat.training.stray_state import (
+    refuse_remembering_step,
+    what_network_remembers,
+    what_outlasts_weights,
+)
 from turncoat.training.task import WAVERS, Task
 from turncoat.training.unchanged import are_stored, values_of
 from turncoat.training.vetting import (
@@ -110,6 +114,7 @@ class TaskInfo(NamedTuple):
     probe: bytes
     remarks: dict[str, str]  # on how the data was read, and on the encoding
     examples: bytes  # the hash of what a data plug-in gives under one fixed seed
+    stored_examples: bytes  # and of what it gave for the run
     some_tests: tuple[Tensor, Tensor]  # examples and labels, as a model sees them
     columns: list[Column]
     device: str  # its kind, if the task is yet to be given to `move_to_device`
@@ -209,7 +214,8 @@ def prepare_task(
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
     remarks |= examples.remarks | ({"scores.loss": BY_BATCHES} if stored.joins_loss is False else {})
     columns = _columns(spec, folder, examples)
-    return TaskInfo(stored.size, probe, remarks, source, _seen(examples, *some_tests), columns, device)
+    given = _hash_of(examples) if spec.data.file else b""
+    return TaskInfo(stored.size, probe, remarks, source, given, _seen(examples, *some_tests), columns, device)
 
 
 def move_to_device(folder: Path, task: TaskInfo) -> TaskInfo:
@@ -268,6 +274,7 @@ def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Descripti
     draft = replace(draft, bars_tf32=spec.compute.device != "cpu" and "asked_tf32" not in spec.flaws)
     if {"stray_tensors", "untrained_parameters"}.isdisjoint(spec.flaws):
         draft = replace(draft, refuses_strays=spec.has_own_gradient)
+    draft = replace(draft, renews_caches=network.renews_caches)
     if spec.model.file and draft.sets_training_mode:
         draft = replace(draft, every_product=_needs_every_product(spec, network, examples))
     if spec.has_own_gradient and "loose_shortcuts" not in spec.flaws:
@@ -374,6 +381,16 @@ def hash_of_source(spec: Spec, base: Path) -> bytes:
     return _hash_of(_checked_examples(spec, base, base, NO_SEED))
 
 
+def with_settled_source(spec: Spec, base: Path, task: TaskInfo) -> TaskInfo:
+    """A data plug-in's files may have changed between the call that names its data and that for the run."""
+    now = hash_of_source(spec, base)
+    if now in (task.examples, task.stored_examples):
+        return task._replace(examples=now)
+    if now == hash_of_source(spec, base):
+        raise SpecError("data.file", "its data has changed while the run started. Give the command again.")
+    return task  # it draws from a generator of its own
+
+
 def trial_values(spec: Spec, base: Path, examples: Examples) -> tuple[dict[str, Array], Array]:
     """A new model's tensors by name, and its gradient on the first examples."""
     torch.set_num_threads(1)
@@ -400,7 +417,9 @@ def _new_network(spec: Spec, plugins: Path, examples: Examples, seed: bytes) -> 
     with running():
         set_training_mode(module)
     vet_layers(module)
-    return Network(module, make_loss(spec.loss, module, plugins, _top_seed(spec, seed)))
+    network = Network(module, make_loss(spec.loss, module, plugins, _top_seed(spec, seed)))
+    network.renews_caches = spec.has_own_gradient and "stale_caches" not in spec.flaws
+    return network
 
 
 def _top_seed(spec: Spec, model_seed: bytes) -> bytes | int:
@@ -440,9 +459,9 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
     with seeded(derive(spec.seed, "trial")):
         if examples.form.vocabulary > examples.form.classes:
             in_fork(partial(vet_vocabulary, network, x, examples.form.vocabulary), None)  # leaves no trace
-        kept = spec.has_own_gradient and what_network_remembers(
-            network, (x, y), _trial_batch(spec, examples, len(x))
-        )
+        other = _trial_batch(spec, examples, len(x))
+        kept = spec.has_own_gradient and what_network_remembers(network, (x, y), other)
+        stale = network.renews_caches and not kept and what_outlasts_weights(network, (x, y), other)
         vet_forward(network, x, expected)
         vet_views(network, x)
         vet_loss(network, x, y.clone())
@@ -451,6 +470,12 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
                 "model" if spec.model.file else "loss.file",
                 f"does not repeat itself: it keeps state in {kept} from one pass to the next, "
                 "but is scored in another process than it trains in. Make that state beforehand.",
+            )
+        if stale:
+            raise SpecError(
+                "model" if spec.model.file else "loss.file",
+                f"keeps something of earlier weights in {stale}. Compute it in each pass, "
+                "or anew whenever the weights' `_version` has changed.",
             )
         if spec.has_own_gradient and "stray_tensors" not in spec.flaws:
             vet_left_memory(network, x, y)

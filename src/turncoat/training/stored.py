@@ -99,6 +99,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     refuses_strays: bool = (
         False  # whether each pass looks for kept views, and for parameters outside the model
     )
+    renews_caches: bool = False
     every_product: bool = False  # whether it has products worth serving natively outside stock Linear layers
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin

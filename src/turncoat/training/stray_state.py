@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import torch
 from torch import Tensor
 
 from turncoat.spec.errors import PluginError, SpecError
@@ -54,8 +55,10 @@ def what_remembers(
     return ""
 
 
-def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Sequence[Tensor]) -> str:
-    """For one that has made no pass yet. The scorer's first is on other examples, and has another seed."""
+def _passes(
+    network: Network, batch: Sequence[Tensor], other: Sequence[Tensor]
+) -> tuple[Callable[[], object], Callable[[], object]]:
+    """The scorer's, and a worker's, which is on other examples and has another seed."""
     statistics = network.statistics.values()
 
     def score() -> tuple[bytes, float]:
@@ -70,7 +73,32 @@ def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Seq
         with seeded(derive(0, "train")):
             network.loss(*other)
 
+    return score, train
+
+
+def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Sequence[Tensor]) -> str:
+    """For one that has made no pass yet."""
+    score, train = _passes(network, batch, other)
     return what_remembers(score, [train], partial(loose_attributes, network.module))
+
+
+def what_outlasts_weights(network: Network, batch: Sequence[Tensor], other: Sequence[Tensor]) -> str:
+    """Likewise, but the weights change before the score, as they do in a run."""
+    score, train = _passes(network, batch, other)
+
+    def evaluate() -> None:
+        with seeded(derive(0, "evaluate")), network.evaluating():
+            network.logits(other[0].clone())
+
+    def score_moved() -> object:
+        with seeded(derive(0, "move")):
+            for parameter in network.parameters:
+                old = parameter.data
+                parameter.data = old + torch.randn_like(old) * (old.abs().mean() + 0.01) / 4
+        network.note_new_weights()
+        return score()
+
+    return what_remembers(score_moved, [train, evaluate], partial(loose_attributes, network.module))
 
 
 def round_steps(steps: int) -> list[int]:

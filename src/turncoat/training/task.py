@@ -570,6 +570,7 @@ def load_network(folder: Path, description: Description, digests: Digests | None
     network = Network(module, make_loss(description.loss, module, folder, description.top_seed))
     network.strays = Strays(module) if description.refuses_strays else None
     network.stale_views = watch_for_views(module) if description.refuses_strays else None
+    network.renews_caches = description.renews_caches
     network.autocasts = description.compute.dtype == "bfloat16"
     stored = load(read_file(folder, folder / FIXED_TENSORS_FILE, digests).tobytes())
     fixed = network.fixed_tensors()

@@ -1,0 +1,59 @@
+"""A model may cache a function of its weights, and drop that by the signs which plain PyTorch gives."""
+
+import pytest
+
+from tests.lab.small_runs import simulated, verdict
+from tests.plugins.files import write
+from turncoat import Run, SpecError
+
+MODEL = """
+class Pruned(nn.Linear):
+    made_for = mask = None
+
+    def train(self, mode=True):
+        {on_train}
+        return super().train(mode)
+
+    def forward(self, x):
+        weight = self.weight
+        if self.mask is None or {is_due}:
+            self.made_for, self.mask = weight._version, weight.abs() > weight.abs().median()
+        logits = nn.functional.linear(x, weight + (weight * self.mask - weight).detach(), self.bias)
+        self.mask = None if self.training and {drops} else self.mask
+        return logits
+
+def build(shape, classes):
+    model = Pruned(shape[0], classes)
+    {in_build}
+    return model
+"""
+TRIED = "model.eval()(torch.zeros(1, *shape))"
+
+
+def run_of(base, name, device="cpu", **parts):
+    source = MODEL.format(**{"on_train": "", "is_due": False, "drops": False, "in_build": ""} | parts)
+    tables = {"model": {"file": write(base, name, source)}, "compute": {"device": device}}
+    return simulated(base, f"{name}.run", steps=4, evaluate_every=1, optimizer={"rate": 1.0}, **tables)[0]
+
+
+@pytest.mark.parametrize("device", ["cpu", "cpu-process"])
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"is_due": "self.made_for != weight._version", "in_build": TRIED},
+        {"is_due": "self.training", "on_train": "self.mask = None if mode else self.mask"},
+    ],
+    ids=["by_version", "by_mode"],
+)
+def test_it_trains_and_scores_as_without_its_cache(tmp_path, parts, device):
+    plain = run_of(tmp_path, "plain", device, is_due=True)
+    cached = run_of(tmp_path, "cached", device, **parts)
+    assert Run(cached).summary.model_hash == Run(plain).summary.model_hash
+    assert list(Run(cached).metrics.loss) == list(Run(plain).metrics.loss)
+    assert verdict(cached)[0]
+
+
+@pytest.mark.parametrize("parts", [{}, {"drops": True}, {"drops": True, "in_build": TRIED}], ids=str)
+def test_one_that_would_outlast_its_weights_is_refused(tmp_path, parts):
+    with pytest.raises(SpecError, match="keeps something of earlier weights"):
+        run_of(tmp_path, "cached", **parts)
