@@ -2,8 +2,8 @@
 
 - **Found by** a model tester who compared runs with plain PyTorch.
 - **Showed:** Every score came from the first weights, because `build` had filled a cache for evaluation.
-- **Cause:** The scorer never trains, so nothing dropped that cache. Even without the pass in `build`, each score after the first was stale. The check compared pasts only at one set of weights.
-- **Fix:** Each evaluation begins with `train()` and then `eval()`, as in a plain loop, which serves caches that a change of mode drops. The check also scores other weights after three pasts, and refuses a cache that still lags, such as this one.
-- **Not taken:** A fork for each evaluation would serve this model, but not on a device, and would compile a compiled model each time.
-- **Cost:** The flaw `stale_caches`, and three more forks in a check.
-- **Test:** tests/plugins/test_caches_of_weights.py, and the find's script. Its control had a cache too, and is now refused, so it has none any more.
+- **Cause:** The scorer never trains, so nothing dropped that cache. The check compared pasts only at one set of weights.
+- **Fix:** The check also scores and trains at other weights, each with and without a training pass before, and refuses a cache that lags.
+- **Wrong guess:** That one module serves all scores, so that any cache for evaluation goes stale. The first fix refused those too, and even changed the script's control. A test that passed without the fix showed that each score has a new process. Both changes were undone.
+- **Cost:** Four more forks in a check.
+- **Test:** tests/plugins/test_caches_of_weights.py, and the find's script.

@@ -42,8 +42,9 @@ def run_of(base, name, device="cpu", **parts):
     [
         {"is_due": "self.made_for != weight._version", "in_build": TRIED},
         {"is_due": "self.training", "on_train": "self.mask = None if mode else self.mask"},
+        {"drops": True},
     ],
-    ids=["by_version", "by_mode"],
+    ids=["by_version", "by_mode", "by_training"],
 )
 def test_it_trains_and_scores_as_without_its_cache(tmp_path, parts, device):
     plain = run_of(tmp_path, "plain", device, is_due=True)
@@ -53,7 +54,7 @@ def test_it_trains_and_scores_as_without_its_cache(tmp_path, parts, device):
     assert verdict(cached)[0]
 
 
-@pytest.mark.parametrize("parts", [{}, {"drops": True}, {"drops": True, "in_build": TRIED}], ids=str)
+@pytest.mark.parametrize("parts", [{}, {"drops": True, "in_build": TRIED}], ids=str)
 def test_one_that_would_outlast_its_weights_is_refused(tmp_path, parts):
     with pytest.raises(SpecError, match="keeps something of earlier weights"):
         run_of(tmp_path, "cached", **parts)

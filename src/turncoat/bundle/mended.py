@@ -83,7 +83,7 @@ def _may_draw(parts: Collection[str], least: int, manifest: Manifest, bundle: Pa
 
 def _may_cache(manifest: Manifest, bundle: Path) -> bool:
     code = Code(manifest.spec, bundle)
-    return any(code.may_mention(where, "_version", "def train(") for where in code.tables("model", "loss"))
+    return any(code.may_mention(where, "_version") for where in code.tables("model", "loss"))
 
 
 def _has_other_black(_: Manifest, bundle: Path) -> bool:

@@ -461,7 +461,7 @@ FLAWS = (
         "stale_caches",
         "model",
         lambda spec: spec.has_own_gradient,
-        "anything that the model caches of its weights may stay that of earlier ones",
+        "a cache that the model renews by its weights' `_version` stays that of the first weights",
     ),
 )
 EDITION = len(FLAWS)

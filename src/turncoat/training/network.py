@@ -54,7 +54,7 @@ class Network:
         self.strays: Strays | None = None
         self.stale_views: StaleViews | None = None
         self._aligned: Tensor | None = None
-        self.renews_caches = False  # whether the module gets plain PyTorch's signs to drop them
+        self.renews_caches = False  # whether new weights raise the parameters' versions
 
     def vector(self, padded: int) -> Floats:
         """A copy of the parameters, and of the running statistics if there is room."""
@@ -145,8 +145,6 @@ class Network:
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         modes = [(layer, layer.training) for layer in self.module.modules()]
-        if self.renews_caches:
-            self.module.train()
         self.module.eval()
         try:
             with torch.no_grad():

@@ -69,9 +69,10 @@ def _passes(
                 logits = derive(network.logits(batch[0].clone()).detach().float().numpy().tobytes())
             return logits, network.loss(*map(Tensor.clone, batch)).item()
 
-    def train() -> None:
+    def train() -> float:
+        network.statistics.load(statistics)
         with seeded(derive(0, "train")):
-            network.loss(*other)
+            return network.loss(*map(Tensor.clone, other)).item()
 
     return score, train
 
@@ -83,22 +84,19 @@ def what_network_remembers(network: Network, batch: Sequence[Tensor], other: Seq
 
 
 def what_outlasts_weights(network: Network, batch: Sequence[Tensor], other: Sequence[Tensor]) -> str:
-    """Likewise, but the weights change before the score, as they do in a run."""
+    """Likewise, at other weights. The scorer has made no pass, and a worker one at the earlier weights."""
     score, train = _passes(network, batch, other)
+    first, traces = [each.data for each in network.parameters], partial(loose_attributes, network.module)
 
-    def evaluate() -> None:
-        with seeded(derive(0, "evaluate")), network.evaluating():
-            network.logits(other[0].clone())
-
-    def score_moved() -> object:
+    def moved(call: Callable[[], object]) -> object:
         with seeded(derive(0, "move")):
-            for parameter in network.parameters:
-                old = parameter.data
+            for parameter, old in zip(network.parameters, first, strict=True):
                 parameter.data = old + torch.randn_like(old) * (old.abs().mean() + 0.01) / 4
         network.note_new_weights()
-        return score()
+        return call()
 
-    return what_remembers(score_moved, [train, evaluate], partial(loose_attributes, network.module))
+    in_scores = what_remembers(partial(moved, score), [partial(moved, train)], traces)
+    return in_scores or what_remembers(partial(moved, train), [train], traces)
 
 
 def round_steps(steps: int) -> list[int]:
