@@ -58,3 +58,35 @@ def test_it_trains_and_scores_as_without_its_cache(tmp_path, parts, device):
 def test_one_that_would_outlast_its_weights_is_refused(tmp_path, parts):
     with pytest.raises(SpecError, match="keeps something of earlier weights"):
         run_of(tmp_path, "cached", **parts)
+
+
+@pytest.mark.parametrize(
+    "frozen",
+    [
+        "model.weight",
+        pytest.param("model", marks=pytest.mark.xfail(strict=True, reason="a check never unmerges")),
+    ],
+)
+def test_a_layer_may_merge_into_a_frozen_weight_for_evaluation(tmp_path, frozen):
+    source = f"""
+class Merging(nn.Linear):
+    is_merged = False
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            self.weight.data += (-1 if mode else 1) * self.delta.data
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, x):
+        return super().forward(x) + (0 if self.is_merged else x @ self.delta.T)
+
+def build(shape, classes):
+    model = Merging(shape[0], classes)
+    {frozen}.requires_grad_(False)
+    model.delta = nn.Parameter(torch.zeros_like(model.weight))
+    return model
+"""
+    assert (
+        simulated(tmp_path, steps=2, model={"file": write(tmp_path, "lora", source)})[1].state == "finished"
+    )
