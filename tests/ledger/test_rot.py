@@ -65,9 +65,14 @@ def stored_everywhere(rig, has_checksum=True):
         eventually(lambda: Etcd(rig.cluster).put("job", TRUE) or True)
     else:
         put_as_of_earlier_releases(rig, "job", TRUE)
-    eventually(lambda: all(holds(rig, keeper, TRUE) for keeper in rig.cluster.keepers))
-    eventually(lambda: Etcd(rig.cluster).put("next", LATER) or True)  # shows that the first commit has ended
-    eventually(lambda: all(holds(rig, keeper, LATER) for keeper in rig.cluster.keepers))
+    await_databases(rig, TRUE, "next", LATER)
+
+
+def await_databases(rig, value, later_key, later):
+    """Until then only etcd's log has the value, which rot in a database does not reach."""
+    eventually(lambda: all(holds(rig, keeper, value) for keeper in rig.cluster.keepers))
+    eventually(lambda: Etcd(rig.cluster).put(later_key, later) or True)  # shows that the commit has ended
+    eventually(lambda: all(holds(rig, keeper, later) for keeper in rig.cluster.keepers))
 
 
 def answers(rig):
@@ -113,6 +118,7 @@ def test_a_rotten_value_of_an_earlier_release_is_never_served(rig):
     stop_as_an_earlier_release(rig)
     rig.start()
     rig.ready()
+    await_databases(rig, checksums.with_checksum(b"job", TRUE), "last", b"after the upgrade")
     rig.stop()
     rot(rig, 0)
     rig.start()
@@ -197,8 +203,7 @@ def test_a_stopped_database_reads_as_etcd_serves_it_and_no_changed_byte_passes_f
     client.txn([], [etcd.delete_prefix("k5")], repeatable=True)
     served = {e.key: e for e in client.everything(client.read(etcd.get("k")).revision) if e.key[:1] == b"k"}
     folder = rig.disk(0) / "etcd"
-    client.txn([], [etcd.put("last", TRUE)], repeatable=True)
-    eventually(lambda: holds(rig, 0, TRUE))
+    stored_everywhere(rig)
     rig.stop()
     whole = read_database(folder)
     assert len(served) == 589 and served == {k: each for k, each in whole.entries.items() if k[:1] == b"k"}
