@@ -137,9 +137,7 @@ class JobActions:
 
     def score_only(self, runs: Collection[str]) -> None:
         for run, scorer in self._scorers.copy().items():
-            if run in runs:
-                scorer.kill_if_hung()
-            else:
+            if run not in runs or scorer.kill_if_hung():
                 self._stop_scorer(run)
 
     def is_scored(self, job: Job) -> bool:
@@ -293,7 +291,7 @@ class JobActions:
         files, folder, summary = self._job_files, self._job_files.live_folder(job.run), None
         if scorer.is_hopeless:
             scorer.stop()
-            scorer.child.join()
+            scorer.await_end()
         else:
             with suppress(FileNotFoundError, FormatError):
                 summary = read_summary(folder)

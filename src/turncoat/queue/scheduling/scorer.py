@@ -26,6 +26,7 @@ from turncoat.queue.table import QueueTable
 from turncoat.queue.watch import ENDING_FILE, UNREADABLE
 from turncoat.results import events
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, SUMMARY_FILE
+from turncoat.system.family import VANISH_S
 from turncoat.system.files import write_atomically
 from turncoat.system.processes.programs import module_command
 
@@ -71,15 +72,17 @@ class SupervisedScorer:
             return (self._folder / events.FILE_NAME).stat().st_size
         return 0
 
-    def kill_if_hung(self) -> None:
+    def kill_if_hung(self) -> bool:
+        """Whether it does not even go when it is killed, as when it waits for a disk that hangs."""
         now, written_ns = time.monotonic(), 0
         with suppress(OSError):
             written_ns = (self._folder / STATUS_FILE).stat().st_mtime_ns
         if (sign := (self.child.pid or 0, written_ns)) != self._sign:
             self._sign, self._sign_at = sign, now
-        elif now - self._sign_at > HUNG_S:
-            self._sign_at = now
+        elif sign[0] and now - self._sign_at > HUNG_S:
             self.child.kill()
+            return now - self._sign_at > HUNG_S + VANISH_S
+        return False
 
     def check_sources(self) -> bool:
         """Whether the bundle is still what it was started on. If not, the next scorer drops the tails."""
@@ -93,6 +96,12 @@ class SupervisedScorer:
     def stop(self) -> None:
         self.child.stop(0.0)
         self.child.kill()
+
+    def await_end(self) -> None:
+        """After `stop`. A killed process writes nothing new, but a preparation may be rewriting logs."""
+        self.child.join(VANISH_S)
+        if not (self.child.done or self.child.pid):
+            raise NotNow("its scorer has yet to stop")
 
     def _prepare(self) -> StartTerms:
         self.is_ready = False
