@@ -10,6 +10,7 @@ import typer
 from checks.promises import clients, figures
 from checks.promises.evidence import RECALL, WORKERS, Evidence, read_evidence
 from checks.promises.mirror import Mirror
+from checks.promises.returns import truants_of
 from checks.promises.rules import RULES
 from turncoat.spec import load_spec
 
@@ -63,10 +64,12 @@ def _read(record: Path, spec_file: Path, sets: list[str] | None) -> Evidence:
     from turncoat.lab.roster import Roster  # slow to import, and the mirror must start at once
 
     spec = load_spec(spec_file, sets or ())
-    attackers = set(Roster(spec, spec_file.parent).attackers)
-    return read_evidence(
-        record, spec.workers, attackers, spec.exchange.late == "wait", spec.worker.participation
+    roster = Roster(spec, spec_file.parent)
+    evidence = read_evidence(
+        record, spec.workers, set(roster.attackers), spec.exchange.late == "wait", spec.worker.participation
     )
+    evidence.truants = truants_of(roster)
+    return evidence
 
 
 def _until_signalled() -> threading.Event:

@@ -117,6 +117,7 @@ class Evidence:
     waits_for_all: bool = False  # as with late = "wait"
     participation: float = 1.0
     has_submitted: bool = False  # whether or not a node acknowledged it
+    truants: set[int] = field(default_factory=set)  # the attackers whose script may keep them out of a step
 
     @property
     def drawn(self) -> int:

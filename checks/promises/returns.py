@@ -8,8 +8,12 @@ is away from a step if its input was left out, or if another machine than its fi
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import PurePath
+from typing import TYPE_CHECKING
 
 from checks.promises.evidence import Evidence, Fault, Step
+
+if TYPE_CHECKING:
+    from turncoat.lab.roster import Roster
 
 RETURN_S = 10.0  # from a fault's end until its workers are back
 MIRRORED_PARTS = 5  # TIME/runs/RUN/adopted/WORKER.log
@@ -25,6 +29,20 @@ class Return:
     after_s: float
     seen: bool
     may_have_moved: bool = False  # the inputs came back, and the record cannot say from where
+
+
+def truants_of(roster: "Roster") -> set[int]:
+    """The attackers who withhold, delay or flood, or send nothing usable. A plug-in's `speak` may, too."""
+    from turncoat.lab.attacks import disruption, solo  # slow to import
+
+    return {
+        worker
+        for each in roster.coalitions
+        if each.attack.withholds()
+        or isinstance(each.attack, disruption.Slow | disruption.Flood | solo.NotFinite)
+        or (each.guard and "speak" in each.guard.traits.own)
+        for worker in each.members
+    }
 
 
 def machine_of(name: str) -> str | None:
@@ -56,11 +74,14 @@ class Absences:
         self._left_out = {line.step: line.left_out for line in evidence.metrics if line.left_out is not None}
 
     def left_out(self, step: Step) -> set[int]:
-        return set(self._left_out.get(step.step, [UNNAMED] if step.inputs < self._evidence.drawn else []))
+        """But for those whom their own script or a conviction may keep out."""
+        evidence = self._evidence
+        lacking = set(self._left_out.get(step.step, [UNNAMED] if step.inputs < evidence.drawn else []))
+        convicted = (each.worker for each in evidence.recall.convicted if each.step <= step.step)
+        return lacking.difference(evidence.truants, convicted)
 
     def away(self, step: Step) -> set[int]:
-        """An attacker may stay out of its own accord."""
-        return {*(self.left_out(step) - self._evidence.attackers), *self._moved.get(step.step, ())}
+        return {*self.left_out(step), *self._moved.get(step.step, ())}
 
     def _away_since_the_last(self, fault: Fault, before: list[Step]) -> set[int]:
         """The workers whom an earlier fault's figure is still following, if that one is counted."""

@@ -188,7 +188,7 @@ def _due(evidence: Evidence, since: float, signs: list[float]) -> float:
 def _late_returns(evidence: Evidence) -> Iterator[str]:
     """A spare may take a machine's place for good, so one that never returns counts if inputs lack."""
     absences = Absences(evidence)
-    is_lacking = any(absences.left_out(step) - evidence.attackers for step in evidence.recall.steps[-1:])
+    is_lacking = any(absences.left_out(step) for step in evidence.recall.steps[-1:])
     for fault in evidence.faults:
         due = fault.end + RETURN_S
         is_alone = not any(other.start < due and other.end > fault.end for other in evidence.faults)

@@ -15,7 +15,10 @@ from checks.promises.evidence import (
     Step,
 )
 from checks.promises.figures import drift, steps_to_verify
+from checks.promises.returns import truants_of
 from checks.promises.rules import RULES
+from turncoat.lab.roster import Roster
+from turncoat.spec import spec_from_dict
 from turncoat.worker.adoptions import Adoption, Rejoin
 
 WORKERS, ATTACKER = 6, 5
@@ -109,6 +112,28 @@ def test_a_silent_attacker_neither_makes_a_return_late_nor_hides_a_late_one(
     for k in range(6, 23):
         left_out = [0] * (k <= away_until) + [ATTACKER] * (k <= silent_until)
         evidence.metrics.append(Measured(k, [], None, None, left_out))
+    assert broken(evidence) == breaches
+
+
+@pytest.mark.parametrize(
+    ("attack", "convicted_at", "breaches"),
+    [
+        *((name, None, set()) for name in ("silent", "withhold", "slow", "flood", "not_finite")),
+        *((name, None, {"Live"}) for name in ("alie", "sign_flip", "label_flip", "false_accuser")),
+        ("sign_flip", 6, set()),
+        ("sign_flip", 21, {"Live"}),
+    ],
+)
+@pytest.mark.parametrize("away_until", [19, 99])
+def test_an_attacker_must_return_too_unless_its_script_or_a_conviction_keeps_it_out(
+    evidence, tmp_path, attack, convicted_at, breaches, away_until
+):
+    return_late(evidence)
+    spec = spec_from_dict({"workers": 6, "steps": 22, "attack": [{"name": attack, "ids": [4]}]}, tmp_path)
+    evidence.attackers.add(4)
+    evidence.truants = truants_of(Roster(spec, tmp_path))
+    evidence.recall.convicted.extend([Convicted(4, convicted_at, "false_input")] if convicted_at else [])
+    evidence.metrics += [Measured(k, [], None, None, [4] * (k <= away_until)) for k in range(6, 23)]
     assert broken(evidence) == breaches
 
 
