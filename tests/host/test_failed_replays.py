@@ -1,9 +1,11 @@
 """No replay of lost parents is tried again in the same way for ever."""
 
 import errno
+import math
 import os
 import signal
 from collections import Counter
+from itertools import count
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -17,7 +19,7 @@ from turncoat.host.catching_up import recovery
 from turncoat.host.catching_up.recovery import FAILURES, Recovery
 from turncoat.host.copies import copy_server, parent_copies
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Holders
+from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Get, Holders
 from turncoat.host.copies.rolling_copy import RollingCopy
 from turncoat.host.health import troubles
 from turncoat.host.real_ports import RealPorts
@@ -137,6 +139,42 @@ def test_a_host_steps_out_once_the_run_has_long_stood_still_for_replays_without_
     monkeypatch.setattr(recovery, "GIVE_UP_S", 0)
     assert hosts.obtain(1) is None and hosts.reasons == []
     assert [str(error) in reason for reason in left] == [True] * leaves
+
+
+def withholding(hosts, machines, times=math.inf):
+    """They list their copies, and the first so many calls for one fail, as on a disk that hangs."""
+
+    def call(machine, call, *parts):
+        if isinstance(call, Get) and machine in machines and next(calls) < times:
+            return None
+        return real(machine, call, *parts)
+
+    real, calls, hosts._call = hosts._call, count(), call
+    hosts.folders[1].write(Copy(STEP, 2, STEP, DIGEST), PARENT)
+    return hosts
+
+
+@pytest.mark.parametrize(
+    ("machines", "times", "replays"),
+    [({1}, 1, {}), ({1}, math.inf, {2: 1}), ({1, 2}, math.inf, {2: 1, 0: 1})],
+)
+def test_a_copy_that_keeps_failing_to_come_is_replayed_elsewhere(tmp_path, machines, times, replays):
+    hosts = withholding(Hosts(tmp_path, {}), machines, times)
+    assert hosts.obtain(tries=6) == [(STEP, PARENT)]
+    assert (hosts.replays, hosts.reasons) == (replays, [])
+
+
+@pytest.mark.parametrize("is_past", [False, True])
+def test_a_host_that_can_fetch_no_copy_says_so_and_in_the_end_steps_out(tmp_path, monkeypatch, is_past):
+    monkeypatch.setattr(troubles, "LASTING_S", 0)
+    hosts, left = withholding(Hosts(tmp_path, {}), set(HOMES)), []
+    hosts.recovery._leave, hosts.recovery._troubles = left.append, troubles.Troubles(tmp_path)
+    for _ in range(12):
+        hosts.recovery._recover(SimpleNamespace(step=STEP, parents={2: DIGEST}), [2], lambda: None)
+    assert "machines [0, 1, 2] do not send it" in troubles.read_trouble(tmp_path) and left == []
+    monkeypatch.setattr(recovery, "GIVE_UP_S", 0)
+    assert hosts.obtain(1, is_past) is None and (hosts.replays, hosts.reasons) == ({2: 1, 0: 1}, [])
+    assert ["do not send it" in reason for reason in left] == [True] * (not is_past)
 
 
 def recrafted(tmp_path, vectors, write_input, sent):

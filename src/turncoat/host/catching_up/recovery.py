@@ -5,14 +5,15 @@ where the hosts keep the models since if that can be. Otherwise the full replay 
 machine, or to the next one that answers. So however many hosts share out the workers of a lost machine, only
 one fetches the models that their replay needs.
 
-A replay that fails goes to the next machine. One that fails in the code wherever it runs ends the run.
-If it keeps failing for memory or a disk while the run stands still, the host that waits for it steps out.
+A replay that fails goes to the next machine, and so does a parent that its holder lists and does not send.
+A replay that fails in the code wherever it runs ends the run. If replays or fetches keep failing otherwise
+while the run stands still, the host that waits for them steps out.
 """
 
 import contextlib
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -37,11 +38,16 @@ from turncoat.worker.hooks import Sent
 
 RETRY_S = 1.0
 FETCHES_AT_ONCE = 4
+FETCH_TRIES = 2  # after which a copy counts as missing, though it is still asked for
 FAILURES, FAILING_MACHINES = 4, 2  # in the code, of one parent's replay, before the run fails
 GIVE_UP_S = 60.0  # from the first of as many other failures, with no commit since
 SLOW_LINK_BYTES = 16 << 20  # of a machine's parents; more are replayed sooner than sent over a slow link
 AWAY_S = 2.5  # a machine that returns sooner was probably only paused, and has its parents
 AWAIT_S_PER_STEP = 0.05  # for a silent host that may have a copy, for each step that a replay without takes
+
+
+def _not_sent_by(machines: Collection[int]) -> str:
+    return f"machines {sorted(machines)} do not send it"
 
 
 class Recovery:
@@ -75,6 +81,7 @@ class Recovery:
         self._lacked_at: dict[int, float] = {}  # since when no copy of a worker's parent has been found
         self._failures: dict[bytes, list[tuple[int, ReplayFailure]]] = {}  # by digest, each with its machine
         self._failed_at: dict[bytes, list[float]] = {}  # likewise, for those since the last commit
+        self._unsent: dict[bytes, Counter[int]] = {}  # likewise, how often each holder has failed to send it
 
     def start(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         """`then` is called once some of their parents are here, or after a failure."""
@@ -137,6 +144,8 @@ class Recovery:
         if self._troubles and failures:
             machine, failure = failures[0]
             self._troubles.on_failure(RECOVER, f"its replay failed on machine {machine}: {failure.reason}")
+        elif self._troubles and (unsent := next(filter(None, map(self._unsent.get, digests)), None)):
+            self._troubles.on_failure(RECOVER, _not_sent_by(unsent))
         elif self._troubles:
             self._troubles.on_over(RECOVER)
 
@@ -152,16 +161,24 @@ class Recovery:
             for worker, digest in (wanted if is_past else self._current(step, wanted)).items():
                 senders[digest].append(worker)
             with ThreadPoolExecutor(FETCHES_AT_ONCE) as pool:
-                found = [*chain(*pool.map(partial(self._fetch, holders), senders, senders.values()))]
+                fetch = partial(self._fetch, holders, is_past)
+                found = [*chain(*pool.map(fetch, senders, senders.values()))]
         if not found:
             time.sleep(RETRY_S)
         # The copy may be of the same bytes that somebody sent later, and must not pass for a later input.
         return [(min(sent_step, step), sent) for sent_step, sent in found]
 
-    def _fetch(self, holders: Holders, digest: bytes, workers: Collection[int]) -> list[tuple[int, Sent]]:
+    def _fetch(
+        self, holders: Holders, is_past: bool, digest: bytes, workers: Collection[int]
+    ) -> list[tuple[int, Sent]]:
         self._work.note()
         if not (fetched := holders.fetch(digest)):
+            if machines := {machine for _, machine in holders.copies.get(digest, ())}:
+                self._unsent[digest] = self._unsent.get(digest, Counter()) + Counter(machines)
+                if not is_past and machines.issuperset(holders.answered):  # so no replay can help
+                    self._on_setback(digest, f"a lost parent cannot be fetched: {_not_sent_by(machines)}")
             return []
+        self._unsent.pop(digest, None)
         self._failures.pop(digest, None)
         self._failed_at = {}
         for worker in workers:
@@ -181,7 +198,9 @@ class Recovery:
         def lost() -> dict[int, bytes]:
             holders.look()
             current = wanted if is_past else self._current(step, wanted)
-            return {worker: digest for worker, digest in current.items() if digest not in holders.copies}
+            return {
+                worker: digest for worker, digest in current.items() if not self._is_held(holders, digest)
+            }
 
         def has_none_yet(machine: int) -> bool:
             if not (answer := holders.call(machine, Rebuild(step, orders[machine]))):
@@ -202,14 +221,22 @@ class Recovery:
             lacking = lost().keys()
             orders = {machine: orders[machine] for machine in awaited if lacking & orders[machine].keys()}
 
+    def _is_held(self, holders: Holders, digest: bytes) -> bool:
+        unsent = self._unsent.get(digest, Counter())
+        return any(unsent[machine] < FETCH_TRIES for _, machine in holders.copies.get(digest, ()))
+
     def _on_failure(self, step: int, digest: bytes, failure: ReplayFailure) -> None:
         reason = f"a lost parent cannot be replayed up to step {step}: {failure.reason}"
-        (times := self._failed_at.setdefault(digest, [])).append(time.monotonic())
         if failure.awaits_keepers:
-            times.clear()
+            self._failed_at.pop(digest, None)
         elif self._is_hopeless(digest):
             self._inbox.post(self._fail, reason)
-        elif len(times) >= FAILURES and times[-1] - times[0] >= GIVE_UP_S:
+        else:
+            self._on_setback(digest, reason)
+
+    def _on_setback(self, digest: bytes, reason: str) -> None:
+        (times := self._failed_at.setdefault(digest, [])).append(time.monotonic())
+        if len(times) >= FAILURES and times[-1] - times[0] >= GIVE_UP_S:
             self._inbox.post(self._leave, reason)
 
     def _is_hopeless(self, digest: bytes) -> bool:
@@ -230,7 +257,8 @@ class Recovery:
                 orders[holders.rebuilding[digest]][worker] = digest
             elif home in copied or not self._may_yet_find_copy(holders, step, worker):
                 failed = [machine for machine, _ in self._failures.get(digest, ())]
-                *_, replayer = min((failed.count(m), m < home, m) for m in holders.answered)
+                holding = {machine for _, machine in holders.copies.get(digest, ())}  # and not sending
+                *_, replayer = min((m in holding, failed.count(m), m < home, m) for m in holders.answered)
                 orders[replayer][worker] = digest
         return orders
 
