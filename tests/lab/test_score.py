@@ -1,3 +1,4 @@
+import errno
 import itertools
 import math
 import shutil
@@ -17,6 +18,8 @@ from turncoat.process.clean_process import Killed
 from turncoat.results import score, trouble
 from turncoat.results.files import Evaluation, read_metrics, read_steps
 from turncoat.results.score import Scorer
+from turncoat.spec.errors import Hindered
+from turncoat.system.failures import Failure
 
 RESULTS = ("steps.jsonl", "metrics.jsonl", "summary.json")
 
@@ -185,6 +188,25 @@ def test_the_last_scoring_outlasts_kills_that_pass(run, monkeypatch, steps, stat
     scorer.measure_the_rest()  # so that no thread meets the kills first
     scorer.catch_up(Growing(run, list(range(steps))))
     assert scorer.finish(state).state == (state if patience_s else "failed")
+
+
+@pytest.mark.parametrize("is_job", [False, True])
+def test_a_plugins_disk_error_is_not_held_against_the_run(run, monkeypatch, is_job):
+    def evaluate(model):
+        if next(tries) < 3:
+            raise Failure("no room", errno=errno.ENOSPC).exception()
+        return half_right(model)
+
+    monkeypatch.setattr(score, "RETRY_S", 0.01)
+    tries, scorer = itertools.count(), Scorer(run, evaluate, is_job=is_job)
+    scorer.measure_the_rest()  # so that no thread meets the errors first
+    scorer.catch_up(FolderHistory(run))
+    if is_job:
+        with pytest.raises(Hindered, match="no room"):
+            scorer.finish("finished")
+        assert scorer.failure is None and not scorer.measured
+    else:
+        assert scorer.finish("finished").state == "finished"
 
 
 @pytest.mark.parametrize("kind", ["record", "lab", "aggregate"])

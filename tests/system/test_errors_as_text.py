@@ -3,6 +3,8 @@
 import errno
 import os
 import shutil
+import subprocess
+import sys
 from unittest.mock import Mock
 
 import pytest
@@ -17,3 +19,41 @@ def test_copytree_passes_a_disks_error_on(tmp_path, number, found):
     with pytest.raises(shutil.Error) as raised:
         shutil.copytree(tmp_path / "from", tmp_path / "to", copy_function=failing)
     assert errno_of(raised.value) == found
+
+
+SAVES = """
+import os, sqlite3, numpy, torch, safetensors.torch
+from turncoat.system.failures import errno_of
+
+rows = numpy.zeros(100_000, "f4")
+for save in (
+    lambda: numpy.save("f", rows),
+    lambda: rows.tofile("f", sep=","),
+    lambda: torch.save(torch.tensor(rows), "f"),
+    lambda: torch.save(torch.tensor(rows), "f", _use_new_zipfile_serialization=False),
+    lambda: safetensors.torch.save_file({"rows": torch.tensor(rows)}, "f"),
+    lambda: sqlite3.connect("f").execute("create table a as select zeroblob(400000)"),
+    lambda: [numpy.zeros(1 << 14, "f4").tofile("ballast"), torch.save(torch.zeros(3), "f")],
+):
+    try:
+        save()
+    except Exception as error:
+        print(errno_of(error))
+    for name in os.listdir():
+        os.unlink(name)
+"""
+
+
+def test_libraries_that_save_a_file_tell_of_a_full_disk(tmp_path):
+    mount = [
+        "unshare",
+        "-Urm",
+        "sh",
+        "-c",
+        'mount -t tmpfs -o size=64k none "$0" && cd "$0" && "$@"',
+        tmp_path,
+    ]
+    if subprocess.call([*mount, "true"]):
+        pytest.skip("it needs a file system of its own")
+    said = subprocess.check_output([*mount, sys.executable, "-c", SAVES])
+    assert list(map(int, said.split())) == [errno.ENOSPC] * 7

@@ -199,3 +199,4 @@ class Board(Struct, frozen=True, kw_only=True):
     paces: dict[str, Pace] = {}
     problems: dict[str, str] = {}  # job: what keeps the scheduler from getting on with it
     shunned: list[int] = []  # machines that lately could not commit a job's step
+    hindering: dict[str, list[int]] = {}  # job: keepers whose machines kept it from being prepared or scored

@@ -21,11 +21,13 @@ from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd
 from turncoat.ledger.replication.health import diagnose
 from turncoat.ledger.trust.permit import Permit
+from turncoat.process.exits import MET_PASSING_ERROR
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import Manifest, read_manifest
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import BUNDLE
 from turncoat.results.follow import POLL_S, Follower
+from turncoat.spec.errors import Hindered
 from turncoat.system.processes.programs import take_handed
 
 ENDING_FILE = "ending.json"
@@ -66,6 +68,8 @@ def watch(cluster: Cluster, machine: int, folder: Path, turn: int) -> None:
             time.sleep(POLL_S)
             if follower.scorer.rot:
                 sys.exit(follower.scorer.rot)
+            if follower.scorer.hindered:
+                raise Hindered(follower.scorer.hindered)
             if time.monotonic() - faults.read_at > FAULTS_EVERY_S:
                 with suppress(Unavailable):
                     faults.catch_up()
@@ -85,6 +89,9 @@ def main() -> None:
         watch(take_handed(Permit).cluster(), flags.machine, flags.folder, flags.turn)
     except Unavailable as error:
         sys.exit(f"{UNREADABLE}: {error}")
+    except Hindered as error:
+        print(error, file=sys.stderr)
+        sys.exit(MET_PASSING_ERROR)
 
 
 if __name__ == "__main__":

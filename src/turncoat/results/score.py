@@ -46,7 +46,9 @@ from turncoat.results.files import (
 from turncoat.results.summary import step_line, step_metrics, summarize
 from turncoat.results.trouble import STUCK_S, Trouble
 from turncoat.spec import PluginError, SpecError
+from turncoat.spec.errors import Hindered
 from turncoat.system.disk import require_working
+from turncoat.system.failures import Failure
 from turncoat.system.files import sync
 from turncoat.training.stored import Rotten
 
@@ -66,6 +68,7 @@ class Scorer:
     ) -> None:
         self._waits_for_disk, self._is_job = waits_for_disk, is_job
         self.rot = ""  # in a job's bundle, which is mended before its next scorer starts
+        self.hindered = ""  # a job's plug-in, by this machine. Another keeper may fare better
         self._run, self._bundle = run, run / BUNDLE
         self._began = time.time()
         self._manifest, self._genesis = read_manifest(self._bundle)
@@ -158,7 +161,9 @@ class Scorer:
         while not (self._killed or self._abandoned):
             try:
                 return self._measure(final=True)
-            except Killed as error:
+            except (Killed, Hindered) as error:
+                if self.hindered:
+                    raise
                 self.trouble, step = _cannot_score(error), self.measured + 1
                 killed_s = time.monotonic() - killed_at.setdefault(step, time.monotonic())
                 if not has_result or killed_s >= STUCK_S:
@@ -264,6 +269,9 @@ class Scorer:
                 raise
             if not self._abandoned:
                 require_working(self._run)
+                if Failure.of(error).blame == "machine" and not isinstance(error, Rotten):
+                    self.hindered = str(error) if self._is_job else ""
+                    raise Hindered(str(error)) from error
                 self._unscored = unscored(self._spec, step, str(error))
             return Evaluation()
 

@@ -104,6 +104,7 @@ class NodeDaemon:
             self._keep_files: FILES_EVERY_S,
             self._scrub: FILES_EVERY_S,
             self._fitness.try_disk: DISK_EVERY_S,
+            self._fitness.try_temporary_folder: DISK_EVERY_S,
             self._mind_disk: TICK_S,
             self._try_links: PROBE_EVERY_S,
             self._wake_helpers: WAKE_EVERY_S,

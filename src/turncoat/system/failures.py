@@ -24,7 +24,12 @@ _UNNUMBERED = {
         r"Cannot allocate memory|can't allocate memory|std::bad_alloc|can't start new thread|ALLOC_FAILED"
         r"|failed to map segment from shared object|cannot map zero-fill pages|CUDA\b.*out of memory"
     ),
-    errno.ENOSPC: re.compile("No usable temporary directory"),
+    errno.ENOSPC: re.compile(
+        r"No usable temporary directory|database or disk is full"
+        r"|^\d+ requested and \d+ written|^problem writing element \d+ to file"  # NumPy
+        r"|unexpected pos \d+ vs \d+|^basic_ios::clear: iostream error|failed with No space left"  # PyTorch
+        r"|\(os error (28|122)\)"  # libraries in Rust
+    ),
 }
 
 _kinds: dict[type[Exception], Blame] = {OSError: "machine"}

@@ -7,6 +7,8 @@ drop only large packets, so each try sends some of those both ways. Work that fa
 
 import errno
 import math
+import os
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -17,7 +19,8 @@ from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import GetReport
 from turncoat.queue.files.peers import ANSWER_S, TRANSFER_S, Peers, Silent
-from turncoat.system.disk import FULL, add_block, sync_block
+from turncoat.system.disk import FULL, UNREADABLE, add_block, sync_block
+from turncoat.system.failures import errno_of
 from turncoat.system.stopwatch import Stopwatch
 
 PROBE_FILE = "probe"
@@ -36,7 +39,7 @@ class Fitness:
         self._peers = Peers(cluster, index)
         self._writing: Stopwatch | None = None
         self._is_hung = False
-        self._disk_error = ""
+        self._disk_error = self._temporary_problem = ""
         self._disk_failures = self._keeper_failures = self._node_failures = 0
         self._tried_at = self._stuck_at = self._healed_at = -math.inf
         self.is_full = False
@@ -64,7 +67,7 @@ class Fitness:
         is_stuck = self._stuck_at > max(time.monotonic() - STUCK_S, self._healed_at + TRANSFER_S)
         is_alone = self._node_failures >= TRIES or is_stuck
         return self.host_problem or (
-            f"machine {self._index} reaches too few keepers' nodes" if is_alone else ""
+            f"machine {self._index} reaches too few keepers' nodes" if is_alone else self._temporary_problem
         )
 
     def try_disk(self) -> None:
@@ -79,6 +82,16 @@ class Fitness:
                 self._disk_failures = 0 if self.is_full else self._disk_failures + 1
         finally:
             self._writing = None
+
+    def try_temporary_folder(self) -> None:
+        """Jobs with plug-ins are prepared and scored there, and it may lie on a disk of its own."""
+        problem = ""
+        try:
+            add_block(Path(tempfile.gettempdir()))
+        except OSError as error:
+            if (number := errno_of(error)) in (*FULL, *UNREADABLE):
+                problem = f"machine {self._index} cannot write temporary files ({os.strerror(number)})"
+        self._temporary_problem = "" if self.is_full else problem  # a full disk is told and ranked as such
 
     def time_disk(self) -> None:
         """Call it every `TICK_S`, on a thread that never touches the disk."""

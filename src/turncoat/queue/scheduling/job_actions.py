@@ -5,9 +5,11 @@ for a scorer, which takes as long as a researcher's code does.
 """
 
 import errno
+import math
 import secrets
 import shutil
 import threading
+import time
 from collections import Counter
 from collections.abc import Collection
 from contextlib import closing, suppress
@@ -37,7 +39,7 @@ from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.disks import disk_of_job
 from turncoat.queue.policy.widths import TIMED_STEPS
 from turncoat.queue.scheduling.retention import latest_time
-from turncoat.queue.scheduling.scorer import SupervisedScorer, write_ending
+from turncoat.queue.scheduling.scorer import PATIENCE_S, SupervisedScorer, write_ending
 from turncoat.queue.table import QueueTable
 from turncoat.results.events import Event, read_events
 from turncoat.results.files import (
@@ -49,8 +51,9 @@ from turncoat.results.files import (
     write_status,
 )
 from turncoat.spec import PluginError, SpecError
-from turncoat.spec.errors import as_reason
-from turncoat.system.disk import OF_A_PATH, require_working
+from turncoat.spec.errors import Hindered, as_reason
+from turncoat.system.disk import FULL, OF_A_PATH, UNREADABLE, require_working
+from turncoat.system.failures import Failure
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
 LASTING_ERRORS = (*OF_A_PATH, errno.ENOENT, errno.EACCES, errno.EINVAL)  # on a disk that works
@@ -65,6 +68,7 @@ class JobActions:
         self._job_files = job_files
         self._bundle_builder = BundleBuilder(partial(for_a_job, cluster.path, job_files.folder.parent))
         self._crashes: Counter[str] = Counter()
+        self._hindered_at: dict[str, float] = {}  # by job: when this machine first failed its preparation
         self._scorers: dict[str, SupervisedScorer] = {}  # by run
         self._at_rest: dict[str, int] = {}  # by run: the turn after which its logs were saved whole
         self._weighed: dict[str, int] = {}  # by run that is scored: the last step that was
@@ -79,9 +83,14 @@ class JobActions:
             try:
                 bundle = self._bundle_builder.prepare(job, package, scratch, self._cluster.secret)
             except (SpecError, PluginError, Diverged, NotRepeatable, Crashed, OSError) as error:
+                failure, now = Failure.of(error), time.monotonic()
+                is_hindered = failure.errno in (*FULL, *UNREADABLE) or failure.is_a(Hindered)
+                since = self._hindered_at.setdefault(job.id, now) if is_hindered else -math.inf
                 if isinstance(error, OSError) and error.errno not in LASTING_ERRORS:
                     raise
                 require_working(scratch)
+                if now - since < PATIENCE_S:  # by when the office has gone to any keeper that has yet to try
+                    raise NotNow(str(error)) from error
                 self._crashes[job.id] += 1
                 may_pass = isinstance(error, Crashed | OSError) and not isinstance(error, Hung)
                 if may_pass and self._crashes[job.id] < PREPARE_TRIES:
@@ -142,6 +151,12 @@ class JobActions:
 
     def is_scored(self, job: Job) -> bool:
         return job.run in self._scorers
+
+    def is_hindered(self, job: Job) -> bool:
+        """Whether its code has met an error of this machine, such as a full temporary folder."""
+        if job.bundle is None:
+            return job.id in self._hindered_at
+        return (scorer := self._scorers.get(job.run)) is not None and scorer.is_hindered
 
     def scorer_stopped(self, job: Job) -> bool:
         scorer = self._scorers.get(job.run)

@@ -8,12 +8,15 @@ for another's, and no job's error ends a round.
 """
 
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import islice
+
+from msgspec.structs import replace
 
 from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
@@ -123,8 +126,7 @@ class Scheduler:
             if fit and (table.board.machine is None or table.board_age_s > patience_s):
                 self._boarded_at = time.monotonic()
                 self._blocked.inherit(now)
-                old = table.board
-                table.write_board(Board(machine=index, usage=old.usage, paces=old.paces, shunned=old.shunned))
+                table.write_board(replace(table.board, machine=index, problems={}))
             return
         live = table.live_jobs()
         scored = [job for job in live if job.phase in ("running", "closing")]
@@ -160,15 +162,16 @@ class Scheduler:
     def _is_fit(self) -> bool:
         """A keeper that cannot prepare, score, store and commit leaves the office to one that can."""
 
-        def rank(keeper: int, health: Health | None) -> tuple[bool, ...]:
+        def rank(keeper: int, health: Health | None) -> tuple[float, ...]:
             lacks_gpus = not self._cluster.machines[keeper].gpus
             return (
-                (True,) * 4
+                (True, True, True, math.inf)
                 if health is None
                 else (
                     not health.can_schedule,
                     is_full(health),
                     lacks_gpus,
+                    sum(keeper in each for each in self._table.board.hindering.values()),
                     keeper in self._table.board.shunned,
                 )
             )
@@ -379,6 +382,16 @@ class Scheduler:
         self._sent_at = {key: at for key, at in self._sent_at.items() if key in self._table.jobs}
         return {key: text[-MAX_PROBLEM_LENGTH:] for key, text in islice(problems.items(), MAX_PROBLEMS)}
 
+    def _hindering(self, jobs: list[Job]) -> dict[str, list[int]]:
+        """The office goes to the keeper that hinders the fewest, so each tries a job before that fails."""
+        known = self._table.jobs
+        found = {
+            key: by for key, by in self._table.board.hindering.items() if key in known and known[key].live
+        }
+        for job in filter(self._job_actions.is_hindered, jobs):
+            found[job.id] = sorted({*found.get(job.id, ()), self._machine.index})
+        return found
+
     def _post(self, outlook: Outlook, jobs: list[Job], paces: dict[str, Pace]) -> None:
         now, table = time.monotonic(), self._table
         if now - self._boarded_at < BOARD_EVERY_S:
@@ -387,6 +400,7 @@ class Scheduler:
         usage = fair.charge(table.board.usage, outlook.running.values(), outlook.capacity, elapsed_s)
         self._boarded_at = now
         problems, shunned = self._problems_of(jobs), self._blocked.shunned(now)
-        table.write_board(
-            Board(machine=self._machine.index, usage=usage, paces=paces, shunned=shunned, problems=problems)
+        board = Board(
+            machine=self._machine.index, usage=usage, paces=paces, shunned=shunned, problems=problems
         )
+        table.write_board(replace(board, hindering=self._hindering(jobs)))

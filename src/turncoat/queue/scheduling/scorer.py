@@ -13,6 +13,7 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.replication.health import problem_of, survey
 from turncoat.ledger.trust.permit import permit_for
+from turncoat.process.exits import MET_PASSING_ERROR
 from turncoat.process.supervised import StartTerms, Supervised
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError, read_manifest
@@ -56,6 +57,7 @@ class SupervisedScorer:
         self._sign, self._sign_at = (0, 0), time.monotonic()
         self.is_ready = False  # whether the folder has been prepared for it
         self.is_told = False  # that its run has ended
+        self.is_hindered = False  # by its machine, as it last ended
         self.saved_events_bytes = 0
 
     @property
@@ -139,6 +141,7 @@ class SupervisedScorer:
         )
 
     def _on_exit(self, code: int) -> bool:
+        self.is_hindered = code == MET_PASSING_ERROR
         if code == 0:
             return True
         self._last_words = self.child.last_logged() if code > 0 else f"it was killed by signal {-code}"
