@@ -9,7 +9,7 @@ import pkgutil
 import sys
 from importlib import import_module
 from importlib.metadata import version
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -63,7 +63,20 @@ def make_app() -> typer.Typer:
     return app
 
 
+class _Lossy(io.FileIO):
+    """Standard error has only progress and notes, so no work ends for a reader that left or a full disk."""
+
+    def write(self, data: Any) -> int:
+        try:
+            return super().write(data) or len(data)
+        except OSError:
+            return len(data)
+
+
 def main() -> None:
+    if (given := sys.__stderr__) and sys.stderr is given:
+        lossy = io.BufferedWriter(_Lossy(given.fileno(), "w", closefd=False))
+        sys.stderr = io.TextIOWrapper(lossy, given.encoding, given.errors, line_buffering=True)
     if isinstance(sys.stdout, io.TextIOWrapper):  # a name may have letters that the locale lacks
         sys.stdout.reconfigure(errors="backslashreplace")
     try:

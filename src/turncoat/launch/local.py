@@ -40,7 +40,7 @@ from turncoat.ledger.quorum.member import check_etcd
 from turncoat.ledger.quorum.wal import reserve_space
 from turncoat.ledger.trust.keys import KEYS_FOLDER, TOKEN_FILE
 from turncoat.ledger.trust.signing import drop_keys, keep_secret, passing_keys, signing_secret
-from turncoat.process.clean_process import CleanProcess
+from turncoat.process.clean_process import CleanProcess, despite_kills
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError
 from turncoat.replay.branching import Fork, build_any_bundle, with_origin
@@ -89,12 +89,15 @@ def run(
     machines = len(cpus) or machines
     check_folder(out)
     spec = with_origin(spec, base, fork, out)
-    try:
+
+    def begin_or_resume() -> Summary:
         if (out / BUNDLE).exists():
             return _resume(spec, base, out, machines, cpus, watch)
-        hosts = _default_hosts(spec) if machines is None else machines
-        machines = DEFAULT_MACHINES if machines is None else machines
-        return _begin(spec, base, out, machines, hosts, cpus, watch, fork)
+        sizes = (DEFAULT_MACHINES, _default_hosts(spec)) if machines is None else (machines, machines)
+        return _begin(spec, base, out, *sizes, cpus, watch, fork)
+
+    try:
+        return despite_kills(begin_or_resume)
     finally:
         tidy_up(out)
 
@@ -156,12 +159,14 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
         if not summary:
             refuse_rotten(out / BUNDLE, manifest)
         check_sources(spec, base, out / BUNDLE)
+        if summary:
+            with suppress(OSError):  # these only tidy up, and the folder may be read-only
+                drop_keys(out, manifest)
+                write_status(out, summary.state, summary.steps, summary.reason)
+            return summary
         drop_keys(out, manifest)
         if more_steps:
             check_extension(out, manifest.spec)
-        elif summary:
-            write_status(out, summary.state, summary.steps, summary.reason)
-            return summary
         listed = read_machines(out / CLUSTER_FILE)
         had, hosts = len(listed), len(hosts_among(listed))
         if machines is not None and hosts < had:

@@ -37,6 +37,7 @@ from turncoat.training.arithmetic import pin, worker_environment
 T = TypeVar("T")
 
 STOP_GRACE_S = 20.0
+KILLED_TRIES = 3
 MAX_LAST_WORDS_BYTES = 16_000
 COLLECTION_THRESHOLDS = 700, 10, 100  # full ones would take a sixth of the time to import PyTorch
 
@@ -63,6 +64,11 @@ class Hung(Crashed):
 @carried("machine")
 class Killed(Crashed):
     """From outside, or for a disk that hangs. That says nothing against what it computed."""
+
+
+@carried("machine")
+class HeldUp(Killed):
+    """For a disk that hangs, which may also keep it from ending."""
 
 
 def watch_only_if(has_plugins: bool) -> None:
@@ -95,7 +101,7 @@ def death(code: int, last_words: int | None = None, verdict: str = "") -> Crashe
 
 
 def held_up(watch: Vigil) -> Killed:
-    return Killed(f"a computation {watch.verdict}")
+    return HeldUp(f"a computation {watch.verdict}")
 
 
 class CleanProcess:
@@ -202,6 +208,18 @@ def run_apart(
 ) -> T:
     with CleanProcess(flaws=flaws) as process:
         return process.call(function, *arguments, hear=hear)
+
+
+def despite_kills(work: Callable[[], T]) -> T:
+    """For work that is safe to begin again whenever one of its clean processes is killed from outside."""
+    for _ in range(KILLED_TRIES - 1):
+        try:
+            return work()
+        except HeldUp:
+            raise
+        except Killed:
+            pass
+    return work()
 
 
 def serve(channel: int, last_words: int, page: int) -> None:

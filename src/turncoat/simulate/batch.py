@@ -30,7 +30,7 @@ from turncoat.bundle.disk import disk_of, in_gb, with_storage_that_fits
 from turncoat.bundle.needs import check_folder, estimate
 from turncoat.bundle.planned import PLANNED_FILE, plan, read_planned, write_planned
 from turncoat.bundle.rot import refuse_rotten
-from turncoat.process.clean_process import CleanProcess, Crashed
+from turncoat.process.clean_process import CleanProcess, Crashed, despite_kills
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
 from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary
 from turncoat.simulate.command import final_summary, simulate
@@ -146,6 +146,10 @@ def _keep_earlier_cells(out: Path, keys: set[str]) -> None:
 def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None = None) -> SweepNeeds:
     """Refuse the sweep if `out` or a cell is wrong, or if the disk cannot hold it."""
     _check_out(out)
+    return despite_kills(lambda: _check_cells(cells, base, out, cores))
+
+
+def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None) -> SweepNeeds:
     sizes, new = {}, []
     for cell in cells:
         with _naming(cell):

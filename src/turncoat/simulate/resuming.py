@@ -13,15 +13,13 @@ import numpy as np
 from turncoat.bundle.bundle import plugins_of_steps
 from turncoat.lab.roster import Roster
 from turncoat.ledger.files.history import FolderHistory
-from turncoat.process.clean_process import CleanProcess, Killed, tell
+from turncoat.process.clean_process import CleanProcess, Killed, despite_kills, tell
 from turncoat.protocol.manifest import read_manifest
 from turncoat.replay.engine import Engine
 from turncoat.replay.plan import Goals
 from turncoat.replay.replayer import Replayer
 from turncoat.results.files import BUNDLE
 from turncoat.spec.frozen.boundary import repeating_steps
-
-TRIES = 3  # of a process that is killed from outside
 
 
 def resume(engine: Engine, out: Path, head: int, parents: set[int], stopped: Callable[[], bool]) -> None:
@@ -35,18 +33,18 @@ def resume(engine: Engine, out: Path, head: int, parents: set[int], stopped: Cal
                 engine.set_state(step, np.frombuffer(state, np.float32).reshape(-1, engine.layout.padded))
                 engine.convicted = set(convicted)
 
-    if not (head and plugins_of_steps(engine.spec, out / BUNDLE)):
-        return _reach(engine, out, head, parents, stopped)
-    for tries_left in reversed(range(TRIES)):
+    def replay_apart() -> None:
         try:
             with CleanProcess(must_end=stopped, flaws=engine.spec.flaws) as process:
-                return process.call(_replay, out, engine.cores, head, parents, hear=hear)
+                process.call(_replay, out, engine.cores, head, parents, hear=hear)
         except Killed:
-            if stopped():
-                return None
-            if not tries_left:
+            if not stopped():
                 raise
-    return None
+
+    if head and plugins_of_steps(engine.spec, out / BUNDLE):
+        despite_kills(replay_apart)
+    else:
+        _reach(engine, out, head, parents, stopped)
 
 
 def _reach(engine: Engine, out: Path, head: int, parents: set[int], stopped: Callable[[], bool]) -> None:

@@ -1,0 +1,8 @@
+# A kill of the process that checks a spec refused the sweep or the run
+
+- **Found by** a developer, from a lead by reading.
+- **Showed:** `sweep` and `run` exited with 2 and "a computing process ended with signal 9". Nothing was lost.
+- **Cause:** Only a simulation's own process was started again.
+- **Fix:** One rule, `despite_kills`, begins such work again, up to three times in all. A process that a hung disk holds is not replaced, since it may not have gone.
+- **Cost:** A check that runs out of memory does so three times.
+- **Test:** tests/cli/test_surroundings.py, `test_a_check_that_is_killed_starts_again` and the one after it.
