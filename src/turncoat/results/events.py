@@ -1,6 +1,8 @@
 """events.jsonl: what happened to a run besides its steps, as seen by whoever supervises it."""
 
+import threading
 import time
+from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -11,9 +13,14 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from turncoat.protocol.lead import State
 from turncoat.protocol.record import Conviction
+from turncoat.system.disk import FULL
 from turncoat.system.files import append_line, salvage_lines
 
 FILE_NAME = "events.jsonl"
+MAX_UNWRITTEN = 10_000
+
+_writing = threading.Lock()
+_unwritten: "dict[Path, deque[Event]]" = {}  # by folder
 
 
 class Timing(Struct, frozen=True):
@@ -37,8 +44,22 @@ class Event(Struct, frozen=True, kw_only=True):
 
 
 def log_event(folder: Path, event: Event) -> None:
-    with suppress(OSError):  # a full disk must not stop the supervisor
-        append_line(folder / FILE_NAME, msgspec.json.encode(event))
+    """A full disk must not stop the supervisor. What it refuses is kept, in order, for the next call."""
+    with _writing:
+        _unwritten.setdefault(folder, deque(maxlen=MAX_UNWRITTEN)).append(event)
+    log_unwritten(folder)
+
+
+def log_unwritten(folder: Path) -> None:
+    with _writing:
+        try:
+            while waiting := _unwritten.get(folder):
+                append_line(folder / FILE_NAME, msgspec.json.encode(waiting[0]))
+                waiting.popleft()
+        except OSError as error:
+            if error.errno in FULL:
+                return
+        _unwritten.pop(folder, None)
 
 
 def conviction_event(conviction: Conviction) -> Event:

@@ -23,7 +23,7 @@ from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.protocol.stalls import AWAITS_SCORER
 from turncoat.protocol.step_time import StepTime
 from turncoat.protocol.timing import Timing
-from turncoat.results.events import Event, conviction_event, log_event, read_events
+from turncoat.results.events import Event, conviction_event, log_event, log_unwritten, read_events
 from turncoat.results.files import BUNDLE, Summary, write_status
 from turncoat.results.score import RETRY_S, Scorer
 from turncoat.results.stalls import UNSEEN_STEPS
@@ -372,6 +372,7 @@ class Follower:
         if status.state != self._logged.state and not (is_false or is_early):
             text = self._turn if status.state == "starting" and self._is_job else status.reason
             self._log_state(Event(kind="state", step=self.step, state=status.state, text=text))
+        log_unwritten(self._folder)
         write_status(self._folder, status.state, self.step, status.reason, status.slow)
 
     def _log_state(self, event: Event) -> None:

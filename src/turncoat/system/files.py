@@ -192,7 +192,9 @@ def append_line(path: Path, line: bytes) -> None:
     with path.open("a+b", buffering=0) as file:
         size = file.tell()
         torn = size > 0 and os.pread(file.fileno(), 1, size - 1) != b"\n"
-        file.write((b"\n" if torn else b"") + line + b"\n")
+        data = (b"\n" if torn else b"") + line
+        if file.write(data + b"\n") < len(data):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
 
 
 def cut_zeros(path: Path, header_bytes: int = 0, entry_bytes: int = 1) -> None:
