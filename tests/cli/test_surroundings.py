@@ -81,6 +81,15 @@ def test_a_check_that_is_killed_starts_again(experiment, flag, command):
     assert not flag.exists() and json.loads(summary.read_text())["state"] == "finished"
 
 
+@pytest.mark.parametrize("command", ["run", "sweep"])
+def test_but_not_if_a_plugin_may_have_left_half_a_file(experiment, flag, command):
+    flag.touch()
+    experiment.plant(KILLS_ITS_CHECK.format(flag=str(flag), once=True))
+    experiment.spec.with_name("mine.py").write_text("def defend(rows): return rows[0]")
+    experiment.add('[defense]\nfile = "mine.py"\n' + "[sweep]\nseed = [1]" * (command == "sweep"))
+    assert "signal 9" in experiment.turncoat(command, experiment.spec, "--out", experiment.out, code=2)
+
+
 def test_one_that_is_always_killed_is_given_up(experiment, flag):
     flag.touch()
     experiment.plant(KILLS_ITS_CHECK.format(flag=str(flag), once=False))

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, with_encoding
+from turncoat.bundle.bundle import check_sources, check_spec, open_bundle, plugin_files, with_encoding
 from turncoat.bundle.extending import check_extension, extend, prepare_to_extend, undone_if_it_fails
 from turncoat.bundle.needs import check_folder, check_new_run, check_room, open_files
 from turncoat.bundle.rot import refuse_rotten
@@ -97,7 +97,7 @@ def run(
         return _begin(spec, base, out, *sizes, cpus, watch, fork)
 
     try:
-        return despite_kills(begin_or_resume)
+        return begin_or_resume() if plugin_files(spec) else despite_kills(begin_or_resume)
     finally:
         tidy_up(out)
 

@@ -211,7 +211,10 @@ def run_apart(
 
 
 def despite_kills(work: Callable[[], T]) -> T:
-    """For work that is safe to begin again whenever one of its clean processes is killed from outside."""
+    """Begin the work again whenever one of its clean processes is killed from outside.
+
+    That is not safe while plug-ins can change their own files: one might read back half of a cache.
+    """
     for _ in range(KILLED_TRIES - 1):
         try:
             return work()

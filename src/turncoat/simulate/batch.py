@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -24,6 +25,7 @@ from turncoat.bundle.bundle import (
     check_task_here,
     check_with_task_here,
     open_bundle,
+    plugin_files,
     with_encoding,
 )
 from turncoat.bundle.disk import disk_of, in_gb, with_storage_that_fits
@@ -146,7 +148,8 @@ def _keep_earlier_cells(out: Path, keys: set[str]) -> None:
 def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None = None) -> SweepNeeds:
     """Refuse the sweep if `out` or a cell is wrong, or if the disk cannot hold it."""
     _check_out(out)
-    return despite_kills(lambda: _check_cells(cells, base, out, cores))
+    check = partial(_check_cells, cells, base, out, cores)
+    return check() if any(plugin_files(cell.spec) for cell in cells) else despite_kills(check)
 
 
 def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None) -> SweepNeeds:

@@ -19,7 +19,7 @@ from turncoat.bundle.extending import check_extension, extend, prepare_to_extend
 from turncoat.bundle.needs import check_new_run, check_simulation_room
 from turncoat.bundle.rot import check_arrays, refuse_rotten
 from turncoat.ledger.files.history import FolderHistory
-from turncoat.process.clean_process import CleanProcess, Crashed, Killed, despite_kills
+from turncoat.process.clean_process import CleanProcess, Crashed, Killed
 from turncoat.protocol.manifest import Manifest, flaws_in, read_manifest
 from turncoat.replay.branching import Fork, with_origin
 from turncoat.replay.unprobed import refuse_other_bits
@@ -63,7 +63,7 @@ def simulate(
 def _simulate_apart(
     spec: Spec, base: Path, out: Path, cores: int, hear: Callable[[Any], None], fork: Fork | None
 ) -> Summary:
-    if ended := despite_kills(partial(_ended_already, spec, base, out)):
+    if ended := _ended_already(spec, base, out):
         return ended
     flaws, kills = flaws_in(out / BUNDLE) or spec.flaws, Counter[int]()
     while True:
