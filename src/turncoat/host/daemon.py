@@ -16,7 +16,7 @@ from turncoat.exchange.threads import Latest
 from turncoat.host.health.crash_loop import ENDED, FAILED_HERE, TURNED_AWAY
 from turncoat.host.real_ports import Config, RealPorts
 from turncoat.kernels.parallel import set_threads
-from turncoat.process.exits import CRASHED_ASIDE, crash
+from turncoat.process.exits import CRASHED_ASIDE, MET_PASSING_ERROR, crash
 from turncoat.process.output import drop_backlog
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
@@ -171,6 +171,8 @@ class HostDaemon:
 
     def _leave(self, refusal: str | None) -> NoReturn:
         if refusal is None:
+            if self._node.fork_server.met_passing_error:  # whose cause is the last line of our log
+                self._exit(MET_PASSING_ERROR)
             print("the fork server died", file=sys.stderr, flush=True)
             if self._node.fork_server.was_killed:  # which the supervisor then judges as a kill of the host
                 os.kill(os.getpid(), signal.SIGKILL)

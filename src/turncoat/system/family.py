@@ -72,8 +72,17 @@ def processor_ns(pid: int | None) -> int | None:
 
 def was_killed(pid: int) -> bool:
     """Whether this dead process, which nobody has reaped yet, was ended by SIGKILL or SIGTERM."""
+    return _wait_status(pid) in (signal.SIGKILL, signal.SIGTERM)
+
+
+def has_exited_with(pid: int, code: int) -> bool:
+    """Likewise, whether it ended by itself with this code."""
+    return _wait_status(pid) == code << 8
+
+
+def _wait_status(pid: int) -> int | None:
     try:
         fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
     except OSError:
-        return False
-    return int(fields[EXIT_CODE_FIELD]) in (signal.SIGKILL, signal.SIGTERM)
+        return None
+    return int(fields[EXIT_CODE_FIELD])

@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from turncoat.kernels.switchboard import Switchboard
+from turncoat.process.exits import MET_PASSING_ERROR
 from turncoat.system import linux
-from turncoat.system.family import was_killed
+from turncoat.system.family import has_exited_with, was_killed
 from turncoat.system.packets import send_whole
 from turncoat.system.processes.programs import start_program
 from turncoat.training.arithmetic import worker_environment
@@ -73,6 +74,11 @@ class ForkServer:
     def was_killed(self) -> bool:
         """Once it is lost: whether it was ended from outside, as against by itself."""
         return was_killed(self._process.pid)
+
+    @property
+    def met_passing_error(self) -> bool:
+        """Likewise, whether its machine lacked something for the moment, such as room for a process."""
+        return has_exited_with(self._process.pid, MET_PASSING_ERROR)
 
     def fork(self, kind: bytes = b"f") -> socket.socket:
         """The socket of a new process, which takes frames at once and answers when it has started."""
