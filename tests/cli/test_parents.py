@@ -295,7 +295,7 @@ def test_so_does_one_from_the_mark_with_thinned_aggregates_and_no_copy(experimen
 HANGING_READS = """
 import sys, time
 
-if "--machine=3" in sys.orig_argv and "host_main" in " ".join(sys.orig_argv):
+if {"--machine=1", "--machine=2"} & {*sys.orig_argv} and "host_main" in " ".join(sys.orig_argv):
     from turncoat.host.copies.parent_copies import CopyFolder
 
     CopyFolder.read = lambda *_: time.sleep(1e6)
@@ -305,9 +305,9 @@ if "--machine=3" in sys.orig_argv and "host_main" in " ".join(sys.orig_argv):
 def test_parents_that_their_holder_lists_and_cannot_read_are_replayed_elsewhere(experiment):
     experiment.plant(HANGING_READS)
     experiment.add(
-        '[exchange]\nlate = "wait"\n[[fault]]\naction = "kill"\ntarget = "host"\nmachine = 3\nstep = 6'
+        '[exchange]\nlate = "wait"\n[[fault]]\naction = "kill"\ntarget = "host"\nmachine = 1\nstep = 6'
     )
     experiment.run()
     replayers = {log.parts[-4] for log in experiment.out.rglob("host.log") if replayed_steps(log.read_text())}
-    assert replayers > {"3"}
+    assert replayers & {"1", "2"} and replayers & {"0", "3"}  # a late home leaves the first try to machine 2
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash()
