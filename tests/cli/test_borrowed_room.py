@@ -9,7 +9,7 @@ from tests.support import eventually
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.quorum.wal import SEGMENT_BYTES
 from turncoat.process.clean_process import run_apart
-from turncoat.protocol.record import COPY_PERIOD
+from turncoat.protocol.record import COPY_PERIOD, decode_record
 
 NEARLY_FULL = """
 import sys
@@ -43,12 +43,14 @@ def test_momentum_comes_back_after_the_keepers_have_dropped_the_start_of_its_win
             copy.unlink()
     step = history.head()[0]
     assert history.outline(step).replay_from == 0
+    left_out = [decode_record(history.record(each)).left_out for each in range(1, 70)]
+    admitted = max(sum(worker not in each for each in left_out) for worker in (9, 10, 11))  # 69, unless late
     launcher = experiment.launch(*FLAGS)
     eventually(lambda: any(line["inputs"] == 12 for line in experiment.lines("steps")[step:]))
     launcher.terminate()
     launcher.wait()
 
-    assert max(replayed_steps(host_logs(experiment))) > COPY_PERIOD + 10
+    assert max(replayed_steps(host_logs(experiment))) >= max(admitted, COPY_PERIOD + 11)
     assert experiment.read("summary")["model_hash"] == run_apart(model_hash_without_a_crash, experiment.out)
     experiment.turncoat("verify", experiment.out)
 

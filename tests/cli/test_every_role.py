@@ -8,13 +8,14 @@ import random
 import re
 import signal
 from contextlib import suppress
-from functools import partial
 
 import psutil
 import pytest
 
 from tests.service.lasting import lasting_cluster
 from tests.support import PATIENCE_S, eventually
+from turncoat.system.family import is_paused
+from turncoat.system.stopwatch import Stopwatch
 
 SEED, STEPS = 1, 220
 MODEL = """
@@ -37,7 +38,7 @@ def defend(norms):
 PROGRAM = re.compile(r"turncoat-starter|turncoat\.[\w.]+( import \w+)?")
 EVERYWHERE = {"turncoat-starter", "server import serve", "clean_process import serve"}
 OF_A_RUN = EVERYWHERE | {"host", "keeper", "etcd", "fork_server_main", "worker", "referee", "repeater"}
-OF_A_JOB = OF_A_RUN - {"server import serve"} | {"node", "relay", "watch"}  # two machines call a defense
+OF_A_JOB = OF_A_RUN | {"node", "relay", "watch"}
 
 faults = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 
@@ -130,13 +131,21 @@ def test_a_local_run_finishes(experiment, flag, command, fault):
 @pytest.mark.cluster
 @faults
 def test_a_job_finishes(tmp_path, flag, fault):
-    """All faults strike the scheduler's machine, since a cluster can spare only one."""
+    """All faults strike the scheduler's machine, since a cluster can spare only one.
+
+    But for the defense's process, which only two machines have.
+    """
+
+    def may_strike(process):
+        with suppress(psutil.NoSuchProcess):
+            return "server import serve" in " ".join(process.cmdline()) or is_on([machine], process)
+
     with lasting_cluster(tmp_path, "--machines", 3) as cluster:
         with_plugins(cluster, flag)
         admin, machine = cluster.admin, cluster.scheduler()
         [job] = admin.submit(cluster.spec, ["exchange.late=drop"], machines=3)
         try:
-            strike_all(cluster, fault, lambda: admin.job(job).step, partial(is_on, [machine]), OF_A_JOB)
+            strike_all(cluster, fault, lambda: admin.job(job).step, may_strike, OF_A_JOB)
             flag.unlink()
             cluster.await_job(job, lambda now: now.state == "finished")
             cluster.on("fetch", job, "--out", tmp_path / "fetched")
@@ -155,5 +164,9 @@ def test_a_model_that_opens_files_outlives_a_pause_of_its_fork_server(experiment
     experiment.machines = None
     experiment.launch("--set=model={file='model.py'}", "--set=steps=20000", "--set=exchange.late=wait")
     experiment.await_step(2)
-    eventually(lambda: experiment.listed(role="worker"))[0].parent().suspend()
+    fork_server = eventually(lambda: experiment.listed(role="worker"))[0].parent()
+    fork_server.suspend()
+    paused = Stopwatch()  # which leaves out any time in which the whole computer stands still
+    eventually(lambda: paused.read() > 1 and not is_paused(fork_server.pid))
+    assert paused.read() < 10
     experiment.await_step(len(experiment.lines("steps")) + 100)
