@@ -77,6 +77,7 @@ class NodeDaemon:
         self._stopping = threading.Event()
         self._upkeep = Upkeep(cluster, self._index, self._table, self._job_files, self._stopping)
         self._fitness = Fitness(cluster, self._index, machine.folder / NODE_FOLDER)
+        self._is_in_the_way = False
         self._crash_loops = CrashLoops(self._table, machine, self._fitness)
         self._failures = Failures()
         self._helpers = Helpers()
@@ -166,9 +167,12 @@ class NodeDaemon:
         roster.apply(self._cluster)
 
     def _mind_disk(self) -> None:
-        """Jobs go on without a machine whose disk does not work, as without any that is paused."""
+        """Jobs go on without a machine whose disk does not work, as without any that is paused.
+
+        And without one that has stalled a job and alone cannot reach the keepers, to which it may owe inputs.
+        """
         self._fitness.time_disk()
-        self._machine.set_hosts_aside(bool(self._fitness.disk_problem))
+        self._machine.set_hosts_aside(bool(self._fitness.disk_problem) or self._is_in_the_way)
 
     def _retain(self) -> None:
         if self._has_read.is_set():
@@ -253,8 +257,18 @@ class NodeDaemon:
         jobs, heads, now = self._table.jobs, self._table.heads, time.monotonic()
         hosted = [key for key in self._hosts.hosted() if key in jobs and key in heads]
         has_stalled_job = any(heads[key].is_stalled(jobs[key], now) for key in hosted)
+        # Asked before the try, so that a cut from everybody that heals meanwhile does not count.
+        is_suspect = has_stalled_job and self._fitness.lacks_keepers and self._do_keepers_work()
         if self._keeper or has_stalled_job or self._table.in_touch:  # or it counts as down anyway
-            self._fitness.try_links(has_stalled_job, self._job_files.stuck_at)
+            self._fitness.try_links(has_stalled_job, self._job_files.stuck_at, bool(self._hosts.problems))
+        self._is_in_the_way = self._fitness.lacks_keepers and (self._is_in_the_way or is_suspect)
+
+    def _do_keepers_work(self) -> bool:
+        if self._is_in_crowd:  # which reads the healths only on demand
+            with suppress(Unavailable):
+                self._table.refresh()
+        able = {machine for machine, health in self._table.up().items() if health.can_host} - {self._index}
+        return len(able.intersection(self._cluster.keepers)) >= self._cluster.majority
 
     def _wake_helpers(self) -> None:
         began_s = time.thread_time()

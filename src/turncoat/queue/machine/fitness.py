@@ -38,7 +38,7 @@ class Fitness:
         self._keeper = cluster.machines[index].keeper
         self._peers = Peers(cluster, index)
         self._writing: Stopwatch | None = None
-        self._is_hung = False
+        self._is_hung = self._lacks_files = False
         self._disk_error = self._temporary_problem = ""
         self._disk_failures = self._keeper_failures = self._node_failures = 0
         self._tried_at = self._stuck_at = self._healed_at = -math.inf
@@ -54,11 +54,17 @@ class Fitness:
         return ""
 
     @property
+    def lacks_keepers(self) -> bool:
+        return self._keeper_failures >= TRIES
+
+    @property
     def host_problem(self) -> str:
         if problem := self.disk_problem:
             return problem
-        if self._keeper_failures >= TRIES:
+        if self.lacks_keepers:
             return f"machine {self._index} reaches too few keepers"
+        if self._lacks_files and self._node_failures >= TRIES:
+            return f"machine {self._index} reaches too few keepers' nodes to get a job's files"
         return ""
 
     @property
@@ -97,18 +103,21 @@ class Fitness:
         """Call it every `TICK_S`, on a thread that never touches the disk."""
         self._is_hung = (writing := self._writing) is not None and writing.read() > HUNG_S
 
-    def try_links(self, has_stalled_job: bool, stuck_at: float = -math.inf) -> None:
-        """`stuck_at` is as in `JobFiles`."""
+    def try_links(
+        self, has_stalled_job: bool, stuck_at: float = -math.inf, lacks_files: bool = False
+    ) -> None:
+        """`stuck_at` is as in `JobFiles`. Once it `lacks_files` of a job, a host needs keepers' nodes too."""
         majority, now, self._stuck_at = self._cluster.majority, time.monotonic(), stuck_at
         if self._keeper or has_stalled_job or self._keeper_failures or now - self._tried_at >= SELDOM_S:
             self._tried_at = now
             self._keeper_failures = 0 if self._count_keepers() >= majority else self._keeper_failures + 1
-        if self._keeper:
+        if self._keeper or lacks_files or self._lacks_files:
             with ThreadPoolExecutor(len(self._cluster.keepers)) as pool:
-                reached = 1 + sum(pool.map(self._answers, self._peers.keepers()))
+                reached = self._keeper + sum(pool.map(self._answers, self._peers.keepers()))
             if reached >= majority and self._node_failures >= TRIES:
                 self._healed_at = time.monotonic()
             self._node_failures = 0 if reached >= majority else self._node_failures + 1
+            self._lacks_files = (lacks_files or self._lacks_files) and reached < majority
 
     def _count_keepers(self) -> int:
         keepers = self._cluster.keepers
