@@ -145,3 +145,17 @@ With it, `many` ran again on the same seed and cores, and was stopped after five
 
 `window` and `transformer` have not run. `plugins` ran only as a trial of the driver, with two faults and beside other tests. All its steps verified.
 Removing a dead machine cost it 34 s, since every host restarts.
+
+## Second readings of 914a20f7 to aada4f44
+
+| Test | Verdict |
+| --- | --- |
+| test_every_role, its roles | Stricter: its first form could strike neither etcd nor a repeater, and so never ended. The 220 steps only make room for those. But a job's plug-in process had become optional, since the scheduler's machine need not have one. It is struck again, wherever it runs |
+| test_every_role, the list of processes | As strict: the one list names every machine's, and each known role is still required |
+| test_every_role, a paused fork server | Had no bound but the suite's 120 s. It must now be woken within 10 s, not counting times in which the whole computer stands still. The commit after that is not timed, since a busy disk could delay it |
+| `slow_steps` | As strict: its four tests keep the 20 s that all had. They plant steps of up to 15 s, and their assertions are unchanged |
+| test_recovery, a machine that returns empty | As strict: the six old cases have their old steps and limit. In the added ones each failed replay is allowed its own 4 s. That is lax for a failed fetch, which counts too and takes 0.2 s |
+| test_alike, a computed name | Stricter: the expected failure passes in four forms, and the form that still fails is another |
+| test_alike, verifying under another value | **Weaker, and not restored.** The expected failure wanted the run to verify, which needs the value in the run, and that [may be a secret](bugs/verify-needs-the-runs-variables.md). Its successor wants no value stored, and a refusal by name |
+| test_borrowed_room | Was weaker: a replay of 61 steps would do, and 69 had been wanted. It wants 69 again, less any steps in which those workers were late. Restarting the run and removing an early replay's result are sound, since otherwise no long replay need happen |
+| test_task, "counting" | As strict: it is still refused, and the message must now name the state. Two other cases still reach the check that repeats |
