@@ -50,3 +50,19 @@ A returning node took 2 to 10 s just to load its code. The return after a hung d
 
 The rule for showing stalls did not change. Steps now take 0.5 s again, so three usual ones are under 5 s.
 An earlier trial with three of the faults, on a draft without the third fix and with up to 20% of the cores stolen, took 43 s after the power loss and 38 s to its first step.
+
+## The parts that had never run
+
+| Part | Every step, the simulation's bits and six rules | Live |
+| --- | --- | --- |
+| `transformer` | Hold | **Broken once**: a return 11.2 s after a hung disk. Steps resumed 19.8 s after all had lost power |
+| `window`, first run | Not judged, since it ended after 7 of its 8 faults | **Broken**: the first commit came 45 s after two disks were emptied and a third damaged, where 30 are allowed |
+| `window`, again to trace that run | Hold | **Broken 4 times**: returns of 10.7 to 20 s. The same three disks cost 5.7 s |
+
+The second run does not clear the first, of which two things are **not explained**. Its hosts' logs went with the disks.
+
+- For most of those 45 s the status awaited the momentum of one machine's three workers. Two came back, and 5 s later were awaited again, so their replay seems to have begun anew.
+- Machine 0's node ended a second before the seventh fault, with nothing in its log or the kernel's. The driver waits for that node, and gave up. The job went on without it.
+  A signal from another test on that computer is possible. No kill by a stale pid was found in the parts of the source that were read.
+
+A machine with a hung disk cannot be back within the checker's 10 s, since [its probation](../docs/slow-machines.md#what-happens) alone takes that long. Neither limit was changed.

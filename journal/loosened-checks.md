@@ -143,7 +143,7 @@ In [the simulator](../tests/simulation/test_crowded_cores.py) it leaves no elect
 With it, `many` ran again on the same seed and cores, and was stopped after five faults for lack of time. Commits resumed 134 s after the power loss, where 30 are allowed, and seven earlier gaps took 10 to 30 s. **So it is not enough.**
 [crowded-cores](crowded-cores.md) has the causes that it missed, the fix, and the check's figures since.
 
-`window` and `transformer` have not run. `plugins` ran only as a trial of the driver, with two faults and beside other tests. All its steps verified.
+`window` and `transformer` [ran later](crowded-cores.md#the-parts-that-had-never-run). `plugins` ran only as a trial of the driver, with two faults and beside other tests. All its steps verified.
 Removing a dead machine cost it 34 s, since every host restarts.
 
 ## Second readings of 914a20f7 to aada4f44
