@@ -14,9 +14,9 @@ from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, ma
 from tests.service.made_runs import make_run
 from turncoat import Run
 from turncoat.bundle.changes import Changes
-from turncoat.bundle.identity import differences, experiment_of
+from turncoat.bundle.identity import differences
 from turncoat.bundle.mended import mended_in
-from turncoat.bundle.variables import values_in
+from turncoat.bundle.variables import counted, values_in
 from turncoat.replay.branching import Fork
 from turncoat.report.runs import read_run
 from turncoat.simulate.command import simulate
@@ -76,6 +76,24 @@ def test_so_does_one_whose_name_only_a_step_puts_together(tmp_path, monkeypatch)
     finished(tmp_path, IN_A_STEP.format("os.getenv('own_k'.upper(), 1)"))
     monkeypatch.setenv("OWN_K", "2")
     assert changed(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "counts"),
+    [("'own_k'.upper()", True), ("'OWN_{}'.format(chr(75))", True), ("'SGE_' + chr(75)", False)],
+)
+def test_it_counts_if_it_is_set_and_made_of_the_codes_texts(tmp_path, monkeypatch, name, counts):
+    monkeypatch.setenv("OWN_K", "1"), monkeypatch.setenv("SGE_K", "1")
+    (file := tmp_path / "d.py").write_text(f"'''The own k.'''\ndef later(): return os.getenv({name})")
+    assert counted({}, {str(file): file}) == ["OWN_K"] * counts
+
+
+@pytest.mark.parametrize(
+    ("name", "text"), [("k.yaml", "$SGE_TASK_ID"), ("k.json", "$SGE_TASK_ID"), ("k", "")]
+)
+def test_a_logged_task_counts_if_a_file_names_it_too(tmp_path, name, text):
+    files = make(tmp_path, {"d.py": "print(os.getenv('SGE_TASK_ID'))", name: text})
+    assert counted({"SGE_TASK_ID": True}, {str(it): it for it in files}) == ["SGE_TASK_ID"] * bool(text)
 
 
 def changed(folder):
@@ -273,10 +291,26 @@ def test_a_default_may_be_written_out(tmp_path, part, table, key, default, other
             assert found == ((stored == runs[2]) != (given == runs[2]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored branches have a hash of the text")
 def test_so_may_one_of_a_branchs_origin(tmp_path):
-    runs = [make_run(tmp_path / "unset", model={}), make_run(tmp_path / "written", model={"dropout": 0})]
-    assert len({experiment_of(read_run(run).manifest, run / "bundle") for run in runs}) == 1
+    def branch(origin, name):
+        spec = small_spec(tmp_path, **TINY, **plain)
+        simulate(spec, tmp_path, tmp_path / name, cores=1, fork=Fork(origin, 1))
+        return tmp_path / name
+
+    plain = {"data": {"name": "arrays", "path": "data.npz"}, "defense": {"name": "dnc", "fraction": 0.0}}
+    spelt = {"name": "arrays", "path": "./data.npz", "normalize": True}
+    origins = [
+        plain,
+        {"data": spelt, "defense": {"name": "dnc", "fraction": 0, "iterations": 1}},
+        plain | {"defense": {"name": "dnc", "fraction": 0.0, "iterations": 2}},
+    ]
+    runs = [
+        branch(simulated(tmp_path, f"origin {at}", 1, **TINY, **tables)[0], f"branch {at}")
+        for at, tables in enumerate(origins)
+    ]
+    one, same, another = places(runs)
+    assert one == same != another
+    assert len(set(places([branch(run, f"of {run.name}") for run in runs[:2]]))) == 1
 
 
 @pytest.mark.parametrize(("shift", "bears"), [(0, False), (0.5, False), (-128.0, True)])

@@ -76,8 +76,9 @@ def test_a_tagger_keeps_its_shape_in_a_branch_with_another_file(tmp_path):
 
 def test_an_origin_that_reads_nothing_is_like_one_of_which_no_dates_are_known(tmp_path, monkeypatch):
     (tmp_path / "own.py").write_text("def defend(rows): return rows.mean(0)")
-    ran(tmp_path, "origin", defense={"file": "own.py"})
+    (tmp_path / "mine.py").write_text("def metric(outputs, labels): return outputs.std()")
+    ran(tmp_path, "origin", defense={"file": "own.py"}, metric=[{"file": "mine.py"}])
     told = read_manifest(bundle := tmp_path / "origin/bundle")[0], bundle
-    today, part_of = identity.details_of(*told), identity.part_of
+    today, part_of = (identity.details_of(*told), identity.columns_of(*told)), identity.part_of
     monkeypatch.setattr(identity, "part_of", lambda *given: part_of(*given)._replace(dates=frozenset()))
-    assert identity.details_of(*told) == today
+    assert (identity.details_of(*told), identity.columns_of(*told)) == today

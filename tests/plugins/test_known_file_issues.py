@@ -6,6 +6,7 @@ import resource
 import shutil
 import subprocess
 import sys
+from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +20,8 @@ from tests.plugins.test_shadow_folder import spec_with
 from tests.test_known_issues import holds, known
 from turncoat.bundle.bundle import build_bundle, check_spec
 from turncoat.process.clean_process import run_apart
+from turncoat.results.evaluator import Evaluator
+from turncoat.training.stored import INITIAL_MODEL, map_array
 
 POISON = """
 from turncoat.lab.attacks.poison import LabelFlip
@@ -180,6 +183,22 @@ def defend(rows):
     before = copy.stat()
     copy.write_text("2"), os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
     assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
+
+
+@known("a file is hashed only by the calls that open it")
+def test_no_result_rests_on_a_copy_that_rots_while_it_is_open(tmp_path):
+    make(tmp_path, {"k": "1"})
+    source = "KEPT = os.open('k', os.O_RDONLY)\ndef metric(outputs, labels): return int(os.pread(KEPT, 1, 0))"
+    spec = small_spec(tmp_path, metric=[{"file": write(tmp_path, "m", source)}], files=["k"])
+    run_apart(build_bundle, spec, tmp_path, bundle := tmp_path / "run/bundle", "run", bytes(32))
+    with closing(Evaluator(bundle, is_first=True)) as evaluator:
+        model = map_array(bundle, INITIAL_MODEL)
+        assert evaluator.evaluate(model).metrics == {"m": 1}
+        [copy] = tmp_path.glob("run/scratch/**/k")
+        before = copy.stat()
+        copy.write_text("2"), os.utime(copy, ns=(before.st_atime_ns, before.st_mtime_ns))  # rot sets no date
+        with suppress(OSError):  # which tells of the rot
+            holds(evaluator.evaluate(model).metrics == {"m": 1})
 
 
 @known("Landlock has no rule for modes or dates")

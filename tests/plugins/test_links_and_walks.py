@@ -11,10 +11,12 @@ import turncoat
 from tests.lab.small_runs import small_spec, verdict
 from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, finished, make, outcome
 from tests.service.test_authors_task import check, loading, packed
+from turncoat.bundle.held import contents_held
 from turncoat.process.clean_process import run_apart
 from turncoat.queue.machine.bundle_builder import seen_in_checks
 from turncoat.queue.submission import pack
 from turncoat.spec import PluginError, SpecError
+from turncoat.spec.frozen.index import digest_of
 
 MEAN = IN_A_STEP.format(1)
 
@@ -27,6 +29,53 @@ def test_sqlite_opens_a_database_beside_the_code(tmp_path, files):
     finished(tmp_path, IN_A_STEP.format(k) if files else AT_THE_TOP.format(k), files=files)
     (tmp_path / "table").unlink()
     assert verdict(tmp_path / "run")[0]
+
+
+CONNECT = "__import__('sqlite3').connect({}, isolation_level=None)"
+
+
+@pytest.mark.parametrize(
+    ("made", "name"),
+    [
+        ("create table more as select zeroblob(70000000)", "'TABLE'.lower()"),
+        ("create table more as select zeroblob(70000000)", "'FILE:TABLE?mode=rw'.lower(), uri=True"),
+        ("create table more(k)", "'TABLE'.lower()"),
+        ("pragma journal_mode=wal; create table more(k)", "'TABLE'.lower()"),
+        ("", "HERE / 'TABLE'.lower()"),
+    ],
+    ids=["large", "by an address", "small", "open elsewhere", "empty"],
+)
+def test_so_it_does_to_read_and_write_in_one_call(tmp_path, made, name):
+    script = "create table if not exists more(k); insert into more values(1)"
+    source = f"{CONNECT.format(name)}.executescript({script!r})\n{MEAN}"
+    with closing(sqlite3.connect(tmp_path / "table")) as table:
+        table.executescript(made)
+        before = (tmp_path / "table").read_bytes()
+        finished(tmp_path, source)
+        assert contents_held(tmp_path / "run/bundle")[str(tmp_path / "table")] == digest_of(
+            tmp_path / "table"
+        )
+        assert (tmp_path / "table").read_bytes() == before
+
+
+def test_a_resume_notices_what_lies_in_a_databases_log(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "table")) as table:
+        table.executescript("pragma journal_mode=wal; create table sizes as select 2 as k")
+    source = AT_THE_TOP.format(CONNECT.format("'table'") + ".execute('select k from sizes').fetchone()[0]")
+    finished(tmp_path, source)
+    with closing(sqlite3.connect(tmp_path / "table")) as table:
+        table.executescript("select k from sizes")
+        finished(tmp_path, source)
+        table.executescript("update sizes set k = 3")
+        assert "table-wal: is read by a plug-in" in str(outcome(tmp_path, source))
+
+
+def test_a_large_database_that_only_native_code_opens_is_asked_for_by_name(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "table")) as table:
+        table.execute("create table more as select zeroblob(70000000)")
+    source = CONNECT.format("''") + f".execute('ATTACH \"TABLE\" AS other'.lower())\n{MEAN}"
+    assert 'Add "table" to' in outcome(tmp_path, source)
+    finished(tmp_path, source, files=["table"])
 
 
 def test_links_lead_where_they_led(tmp_path):

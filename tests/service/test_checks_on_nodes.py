@@ -54,8 +54,9 @@ def test_a_defense_that_differs_on_the_node_is_refused(tmp_path, monkeypatch, au
         "os.getenv('own_k'.upper(), 3)",
         "(lambda env: env.get('own_k'.upper(), 3))(os.environ)",
         "__import__('click').Argument(['k'], envvar='OWN_K').resolve_envvar_value(None) or 3",
+        "bool(lambda name: os.getenv('OWN_' + name))",
     ],
-    ids=["computed", "by a parameter", "by a library"],
+    ids=["computed", "by a parameter", "by a library", "in a step"],
 )
 def test_so_is_one_whose_variable_only_a_check_sees(tmp_path, monkeypatch, k):
     monkeypatch.setenv("OWN_K", "1")

@@ -21,6 +21,7 @@ from turncoat.bundle.identity import (
     details_of,
     differences,
     experiment_of,
+    meaning_of,
     mended_since_0_6,
     shown,
 )
@@ -380,6 +381,7 @@ def _write_manifest(
         most_stripes=stripes_for(spec.workers),
         edition=EDITION,
         trunk=experiment_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
+        trunk_meaning=meaning_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
         trunk_details=details_of(read_manifest(start.bundle)[0], start.bundle) if start else "",
         trunk_mended=mended_since_0_6(read_manifest(start.bundle)[0], start.bundle) if start else [],
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],

@@ -5,6 +5,7 @@ A file that is gone has not changed: the run has its own copy. A folder that has
 
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import chain, pairwise
 from pathlib import Path
@@ -20,6 +21,7 @@ from turncoat.spec.frozen.index import FOLDER, HUBS, Frozen, digest_of, read_ind
 from turncoat.spec.own_settings import files_of, settings_of
 
 VARIABLE = "the environment variable "  # before its name, in a file's stead
+LOG = "-wal"  # after the name of an SQLite database: commits that have not reached it yet
 IN_ONE_PROCESS = ("model", "loss", "worker")  # so a check puts all that they read down to the first
 
 
@@ -51,6 +53,8 @@ class Changes:
                 for where, now in self._whereabouts(place, holder):
                     if digest_of(as_loaded(now)) not in (held[place], None):
                         yield where, now
+                    if f"{place}{LOG}" not in held and _has_bytes(now + LOG):
+                        yield where, now + LOG
         if then:
             named = [it for it in self._spec.files if (self._base / Path(it).expanduser()).exists()]
             today = survey(self._base, self._plugins.values(), named)
@@ -150,6 +154,12 @@ class Changes:
             old.parent
         )
         return [str(beside)] if is_its_own else [str(beside), by_spec]
+
+
+def _has_bytes(file: str) -> bool:
+    with suppress(OSError):
+        return Path(file).stat().st_size > 0
+    return False
 
 
 def _newly_named(then: Frozen, today: Frozen) -> Iterator[tuple[str, str]]:

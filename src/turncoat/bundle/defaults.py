@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
-from msgspec.structs import fields
+from msgspec.structs import fields, replace
 
 from turncoat.defenses import RULES
 from turncoat.lab.attacks import ATTACKS
@@ -27,6 +27,26 @@ def written_defaults(spec: Spec) -> set[str]:
                 usual = {it.encode_name for it in fields(kind) if getattr(built, it.name) == it.default}
                 found |= {f"{where}.{key}" for key in settings if key.lower() in usual}
     return {key for key in found if key.lower() != COUNTS_IF_WRITTEN}
+
+
+def plainly_spelt(spec: Spec) -> Spec:
+    """Without its written defaults, and with 2.0 where a built-in takes 2 for that."""
+    usual, floats = written_defaults(spec), set()
+    for where, kind, settings in _built_ins(spec):
+        with suppress(SpecError):
+            if kind and settings:
+                built = build(kind, settings, where)
+                taken = {it.encode_name for it in fields(kind) if type(getattr(built, it.name)) is float}
+                floats |= {f"{where}.{key}" for key in settings if key.lower() in taken}
+
+    def plain(where: str, table: Any) -> Any:
+        kept = {key: value for key, value in table.settings.items() if f"{where}.{key}" not in usual}
+        return replace(
+            table, settings={k: float(v) if f"{where}.{k}" in floats else v for k, v in kept.items()}
+        )
+
+    tables = {name: plain(name, getattr(spec, name)) for name in ("model", "data", "defense")}
+    return replace(spec, attack=[plain(f"attack.{at}", it) for at, it in enumerate(spec.attack)], **tables)
 
 
 def _built_ins(spec: Spec) -> Iterator[tuple[str, Any, Mapping[str, Any]]]:

@@ -17,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from turncoat.bundle.code import Code
-from turncoat.bundle.defaults import written_defaults
+from turncoat.bundle.defaults import plainly_spelt, written_defaults
 from turncoat.bundle.held import contents_held, held_by_table, plugin_places
 from turncoat.bundle.listings import Surroundings, stored_in
 from turncoat.bundle.mended import mended_in
@@ -151,13 +151,12 @@ def by_name(digests: Mapping[str, str]) -> list[str]:
 def columns_of(manifest: Manifest, bundle: Path) -> list[Column]:
     """The manifest's, each with a `code` that covers its plug-in's `Part`."""
     parts = parts_of(manifest.spec, bundle) if any(each.code for each in manifest.columns) else {}
-    nothing = _digest([])
 
     def code(column: Column) -> str:
         tables = (
             f"metric.{at}" for at, each in enumerate(manifest.spec.metric) if each.name == column.metric
         )
-        more = [it for table in tables for each in parts.get(table, ()) for it in sorted(each - {nothing})]
+        more = [it for table in tables for each in parts.get(table, ()) for it in sorted(each - NOTHING)]
         return _digest([column.code, more])[: len(column.code)] if more else column.code
 
     return [replace(each, code=code(each)) for each in manifest.columns]
@@ -217,11 +216,19 @@ def experiment_of(manifest: Manifest, bundle: Path) -> str:
     return _digest([tables, contents, *sorted(contents_held(bundle).values())])[: 2 * SHOWN_HASH_BYTES]
 
 
+def meaning_of(manifest: Manifest, bundle: Path) -> str:
+    """The `experiment_of` a run that spells the same spec, and those of its origins, in the plainest way."""
+    spec, trunk = plainly_spelt(manifest.spec), manifest.trunk_meaning or manifest.trunk
+    if isinstance(path := spec.data.settings.get("path"), str) and (manifest.examples or not spec.data.file):
+        settings = {**spec.data.settings, "path": Path(path).name}  # the examples tell which file it is
+        spec = replace(spec, data=replace(spec.data, settings=settings))
+    return experiment_of(replace(manifest, spec=spec, trunk=trunk), bundle)
+
+
 def details_of(manifest: Manifest, bundle: Path) -> str:
     """What `experiment_of` leaves out. A data plug-in's scales may follow the seed."""
     parts = {it: part for it, part in parts_of(manifest.spec, bundle).items() if not it.startswith("metric")}
-    nothing = {_digest([]), _digest([[], []])}  # of which a run of 0.6.0 has no word
-    found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - nothing)}
+    found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - NOTHING)}
     scales = "" if manifest.spec.data.file else stored_scales(manifest, bundle)
     return _digest([found, scales, manifest.trunk_details])[: 2 * SHOWN_HASH_BYTES]
 
@@ -233,6 +240,9 @@ def mended_since_0_6(manifest: Manifest, bundle: Path) -> list[str]:
 
 def _digest(value: object) -> str:
     return hash_of(msgspec.json.encode(value, order="sorted")).hex()
+
+
+NOTHING = {_digest([]), _digest([[], []])}  # in a `Part`. A run of 0.6.0 has no word of it
 
 
 def shown(digest: bytes) -> str:

@@ -9,6 +9,7 @@ from pathlib import Path
 # Which task of a scheduler's array this is. Some only log it, and others choose their settings by it.
 OF_A_TASK = re.compile(r"^(SLURM|PBS|SGE|LSB|OAR|FLUX|AWS_BATCH)_|^JOB_COMPLETION_INDEX$")
 LIKE_A_NAME = re.compile(r"[A-Z][A-Z0-9_]*")
+WORD, PREFIX = re.compile(r"[A-Z0-9]+"), re.compile(r"([A-Z]\w*_)([{%]|$)")
 EXPANDED = re.compile(r"\$\{?(\w+)")
 SOURCES, ASKING = ("environ", "getenv"), re.compile(r"\.(get|setdefault|pop)$")
 SHOWING = frozenset({"print", "debug", "info", "warning", "error", "write", "basicConfig", "FileHandler"})
@@ -25,6 +26,16 @@ def named_in(modules: Iterable[str | Path]) -> set[str]:
     if flow.is_computed:
         found.update(filter(LIKE_A_NAME.fullmatch, flow.texts.values()))
     return found - flow.only_logged()
+
+
+def composed_in(modules: Iterable[str | Path], names: Iterable[str]) -> set[str]:
+    """Those that the modules may put together: from their words, or after a prefix such as "EXP_"."""
+    flow = _Flow(modules)
+    texts = {text.upper() for text in flow.texts.values() if flow.is_computed and len(text.split()) == 1}
+    words = {word for text in texts for word in WORD.findall(text)}
+    prefixes = tuple(found[1] for text in texts if (found := PREFIX.match(text)))
+    fitting = (it for it in names if it.upper().startswith(prefixes) or words >= {*it.upper().split("_")})
+    return {name for name in fitting if not OF_A_TASK.match(name)}
 
 
 def only_logged_in(modules: Iterable[str | Path]) -> set[str]:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from turncoat.bundle.named_variables import named_in, only_logged_in
+from turncoat.bundle.named_variables import composed_in, named_in, only_logged_in
 from turncoat.spec.frozen.environment import USUAL_PLACES
 from turncoat.spec.frozen.index import Frozen, digest_of
 from turncoat.system.plugin_process import first_surroundings
@@ -57,11 +57,15 @@ def slow_hash(variable: str, value: str) -> str:
 def counted(read: Mapping[str, bool], files: Mapping[str, Path]) -> list[str]:
     """`read` has the names that a check saw a plug-in read, and whether by its own code.
 
-    Libraries read many unasked, so theirs count only if one of the plug-in's `files` has the name.
+    Libraries read many unasked, so theirs count only if one of the plug-in's `files` has the name. No check
+    makes all calls, so one that is set counts too if the code may put its name together.
     """
     words = words_in(files)
     asked = {name for name, is_own in read.items() if is_own or name in words}
-    asked -= only_logged_in(file for each, file in files.items() if each.endswith(".py"))
+    modules = [file for each, file in files.items() if each.endswith(".py")]
+    asked |= composed_in(modules, first_surroundings()[0])
+    if logged := asked & only_logged_in(modules):  # unless a config chooses by it too
+        asked -= logged.difference(*(_words(file) for file in files.values() if file not in modules))
     return sorted(it for it in asked if not (OF_A_COMPUTER.search(it) or OF_A_PROCESS.search(it)))
 
 

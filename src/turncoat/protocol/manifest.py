@@ -38,6 +38,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     most_stripes: int = FEW_STRIPES
     edition: int = 0  # how many flaws its release had mended
     trunk: str = ""  # which experiment a branch's origin is
+    trunk_meaning: str = ""  # that with its spec spelt in the plainest way, after release 0.6.0
     trunk_details: str = ""  # what that leaves out, after release 0.6.0
     trunk_mended: list[str] = []  # the flaws of 0.6.0 that its origins lack, and that could have changed them
     trunk_seeds: list[int] = []  # the `seeds` of that origin

@@ -35,16 +35,16 @@ def take_snapshot(specs: Sequence[Spec], base: Path, seen: Frozen | None) -> Fro
     frozen = survey(base, plugins, named, carried_paths(specs))
     if seen:
         frozen.seen, frozen.absent, frozen.written = dict(seen.seen), seen.absent, seen.written
-        frozen.listed, frozen.sought = seen.listed, seen.sought
+        frozen.listed, frozen.sought, frozen.asked = seen.listed, seen.sought, seen.asked
         frozen.others, frozen.is_checked = seen.others | frozen.others, seen.is_checked
         frozen.folders = seen.folders | frozen.folders
     for spec in {msgspec.json.encode([each.defense, each.attack]): each for each in specs}.values():
         hold_mentioned(frozen, spec)
-    frozen.variables = {name: _hash_of(name) for name in _variables_needed(specs, frozen, seen)}
+    frozen.variables = {name: _hash_of(name) for name in _variables_needed(specs, frozen)}
     return frozen
 
 
-def _variables_needed(specs: Sequence[Spec], frozen: Frozen, seen: Frozen | None) -> Iterator[str]:
+def _variables_needed(specs: Sequence[Spec], frozen: Frozen) -> Iterator[str]:
     """Those that are set here, and that the nodes must have alike."""
 
     def places(is_wanted: Callable[[str], bool]) -> set[str]:
@@ -57,7 +57,7 @@ def _variables_needed(specs: Sequence[Spec], frozen: Frozen, seen: Frozen | None
     of_steps, of_data = places(lambda where: where != "data"), named(lambda where: where == "data")
     names = {name for name in named(TRIED.__contains__) if not OF_A_PROCESS.search(name)}
     names |= named(lambda where: where not in TRIED)
-    names.update(*(seen.asked.get(place, ()) for place in of_steps if seen))
+    names.update(*(frozen.asked.get(place, ()) for place in of_steps))
     held = set[str]().union(*frozen.named.values(), *map(frozen.used_by, of_steps))
     of_these = replace(frozen, files=dict.fromkeys(held, ""))
     for name in names.intersection(os.environ):

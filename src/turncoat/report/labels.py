@@ -56,6 +56,7 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
     attacks, defenses, others = zip(*(_split(run, flaws) for run in runs), strict=True)
     _share_defaults(runs, list(zip(attacks, defenses, others, strict=True)))
     _share_paths(runs, others)
+    _share_origins(runs, others)
     if _scope_is_an_axis(defenses):
         for run, defense, other in zip(runs, defenses, others, strict=True):
             other["defense.scope"] = defense.pop("scope", None) or _unwritten_scope(run)
@@ -186,6 +187,14 @@ def _share_paths(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:
     for run, other in zip(runs, others, strict=True):
         if run.planned and other.get("data.path") in renamed:
             other["data.path"] = renamed[other["data.path"]]
+
+
+def _share_origins(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:
+    """Name each origin by its meaning. A branch of 0.6.0 has none, but a later one may tell it."""
+    meanings = dict(sorted((it.manifest.trunk, it.manifest.trunk_meaning) for it in runs))
+    for other in others:
+        if meaning := meanings.get(other.get("origin.experiment", "")):
+            other["origin.experiment"] = meaning
 
 
 def _tell_data_apart(runs: Sequence[StoredRun], others: Sequence[Settings]) -> None:

@@ -32,6 +32,7 @@ from turncoat.system.files import lock_folder, salvage_lines
 from turncoat.system.room import usable_cores
 
 MAX_KILLS = 4  # at one step
+HALF_WRITTEN = "If `load` keeps a cache, it may have left half a file. Delete that before you try again"
 
 
 def simulate(
@@ -74,6 +75,8 @@ def _simulate_apart(
         except Crashed as error:
             is_killed, rot = isinstance(error, Killed), _rot_in(out / BUNDLE)
             kills[steps := len(salvage_lines(out / STEPS_FILE, StepLine))] += 1
+            if is_killed and spec.data.file and not (out / BUNDLE).exists():
+                raise Killed(f"{str(error).rstrip('.')}. {HALF_WRITTEN}") from error
             if is_killed and not rot and process.is_gone and kills[steps] < MAX_KILLS:
                 continue
             if not any(out.glob("machines/0/store/*/*")):

@@ -18,6 +18,7 @@ from contextlib import suppress
 from pathlib import Path
 from traceback import walk_stack
 from typing import Any
+from urllib.parse import unquote, urlsplit
 
 import msgspec
 
@@ -51,6 +52,8 @@ OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.cur
 # They also seek their settings, caches and optional parts in vain, which is no reason to end a job.
 PROBED = re.compile(r"/\.|\.so(\.|$)|^/opt/|/(lib(32|64)?|s?bin|share|etc)(/|$)")
 MAX_UNNAMED_DATABASE_BYTES = 64 << 20  # a check copies it, whether or not it is read
+MAX_DATABASE_BYTES = 2 << 30  # a larger one is copied when Python opens it, unless no run could hold it
+DATABASE_PARTS = ("", "-wal", "-shm", "-journal")
 PACKAGE = f"{Path(__file__).parents[2]}/"
 OUR_FRAME = re.compile(rf'  File "{re.escape(PACKAGE)}.*\n(    .*\n)*')
 WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
@@ -90,6 +93,7 @@ class FrozenCopy:
         self.file_calls: FileCalls | None = None
         self._is_replay, self._shadow = False, ""
         self._dates: dict[str, int] = {}  # of what was put there, as this disk has rounded them
+        self._databases: set[str] = set()  # of which a check has copies, and no links
         self._stand_ins: list[str] = []  # those whose opening would be neither refused nor seen
         self._absent = set(frozen.absent)
         self._links = set() if store else {*offered, *frozen.files}.difference(self.loaded)
@@ -162,7 +166,9 @@ class FrozenCopy:
             shutil.copyfile(place, copy)
         elif place in self._links:
             is_small = place in self.frozen.files or self.frozen.others[place] <= MAX_UNNAMED_DATABASE_BYTES
-            (shutil.copyfile if is_small and _is_database(place) else os.symlink)(place, copy)
+            if is_small and _is_database(place):
+                self._databases.add(place)
+            (shutil.copyfile if place in self._databases else os.symlink)(place, copy)
         else:
             os.ftruncate(file := os.open(copy, os.O_WRONLY | os.O_CREAT), self.frozen.others[place])
             os.close(file)
@@ -288,6 +294,8 @@ class FrozenCopy:
         if event == "os.mkdir" and (made := os.path.abspath(os.fsdecode(arguments[0]))) in self._absent:
             self._absent.discard(made)
             self._written.add(made)
+        if event == "sqlite3.connect" and isinstance(arguments[0], str | bytes | os.PathLike):
+            self._open_database(os.fsdecode(arguments[0]))
         if event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
             return
         name = os.fsdecode(arguments[0] or ".")
@@ -310,6 +318,15 @@ class FrozenCopy:
                 self.refuse(path)
         else:
             self._note(source_name(path))
+
+    def _open_database(self, name: str) -> None:
+        """SQLite opens no link, so a check's gives way to a copy."""
+        path = os.path.abspath(unquote(urlsplit(name).path) if name.startswith("file:") else name)
+        for part in (path + each for each in DATABASE_PARTS if path.startswith(f"{self.root}/")):
+            fits = self.frozen.others.get(place := part.removeprefix(self.root), 0) <= MAX_DATABASE_BYTES
+            if fits and place in self._links and self._is_link(place):
+                self._note(place, always=True)
+                self._unlink_from_original(part, place)
 
     def _is_readable(self, path: str) -> bool:
         if os.path.dirname(path) == self._hubs_home and not _found(path):
@@ -436,6 +453,8 @@ class FrozenCopy:
                 self._amended.add(place)
             elif use == READ and place in self._amended:
                 self._read_amended(place)
+            elif use == READ and place in self._databases:  # which the call may have written since
+                self._note(place, always=True)
             elif use == READ_LINKED or (use == READ and self.is_as_put(place)):
                 if use == READ and place not in self._checked:
                     self._check(place)
@@ -477,7 +496,13 @@ class FrozenCopy:
         return told.replace(self.root, "")
 
     def _explain(self, told: str) -> str:
-        """For a file that was written after the run was made, or that may lie in a cache."""
+        """For a file that was written after the run was made, may lie in a cache, or is a large database."""
+        if "unable to open database" in told:
+            large = (it for it in self._links if self.frozen.others.get(it, 0) > MAX_UNNAMED_DATABASE_BYTES)
+            if place := min(
+                (it for it in large if self._is_link(it) and _is_database(UNSEEN + it)), default=""
+            ):
+                return self._advice(place)
         lost = re.search(rf"No such file or directory: '{re.escape(self.root)}(.*)'", told)
         if lost and _found(lost[1]):
             return self._advice(lost[1], WRITTEN)
