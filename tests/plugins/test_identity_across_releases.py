@@ -1,17 +1,22 @@
 """A flaw sets an earlier release's runs apart only where it could matter, and stays with a branch's parts."""
 
 import shutil
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.lab.small_runs import small_spec
 from tests.plugins.test_files_by_seed import places
-from turncoat.bundle import identity
+from tests.plugins.test_frozen_folder import IN_A_STEP, make
+from turncoat.bundle import changes, identity
 from turncoat.protocol.manifest import read_manifest
-from turncoat.replay.branching import Fork
+from turncoat.replay.branching import Fork, with_origin
 from turncoat.simulate.command import simulate
+from turncoat.spec import SpecError
 from turncoat.spec.flaws import EDITION, EDITION_0_6, as_of
+from turncoat.spec.frozen.index import read_index
 
 MODEL = (
     "from torch import nn\ndef build(shape, classes):\n    return nn.Sequential({}, nn.Linear(128, classes))"
@@ -82,3 +87,36 @@ def test_an_origin_that_reads_nothing_is_like_one_of_which_no_dates_are_known(tm
     today, part_of = (identity.details_of(*told), identity.columns_of(*told)), identity.part_of
     monkeypatch.setattr(identity, "part_of", lambda *given: part_of(*given)._replace(dates=frozenset()))
     assert (identity.details_of(*told), identity.columns_of(*told)) == today
+
+
+@pytest.mark.parametrize(
+    ("scale", "is_apart", "is_refused"),
+    [
+        ("os.listdir('rates')[0]", True, True),
+        ("sorted(os.listdir('rates'))[0]", True, False),
+        ("os.path.realpath('latest').endswith('1')", True, True),
+        ("os.path.getmtime('rates/1') > 0", True, True),
+        ("len(os.path.realpath(__file__)) > 0", False, False),
+    ],
+)
+def test_a_run_of_0_6_had_another_view_of_its_files(tmp_path, monkeypatch, scale, is_apart, is_refused):
+    def as_of_0_6(store):
+        frozen = read_index(store)
+        return replace(frozen, is_ordered=False, targets={}, dates={}) if "old" in store.parts else frozen
+
+    make(tmp_path, {"rates/1": "", "own.py": f"import os\n{IN_A_STEP.format(scale)}"})
+    (tmp_path / "latest").symlink_to("rates/1")
+    tables = {"defense": {"file": "own.py"}, "files": ["rates", "latest"]}
+    ran(tmp_path, "old", **tables)
+    shutil.copytree(tmp_path / "old", tmp_path / "new")
+    for module in (identity, changes):
+        monkeypatch.setattr(module, "read_index", as_of_0_6)
+    assert len(set(places([tmp_path / "old", tmp_path / "new"]))) == 1 + is_apart
+
+    def branch(name, **other):
+        spec = small_spec(tmp_path, workers=4, **tables | other)
+        with_origin(spec, tmp_path, Fork(tmp_path / name, 1), tmp_path / "out")
+
+    branch("new"), branch("old", defense={"name": "median"})
+    with pytest.raises(SpecError, match="Repeat that run") if is_refused else nullcontext():
+        branch("old")

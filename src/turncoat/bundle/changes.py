@@ -44,6 +44,20 @@ class Changes:
     def by_part(self) -> dict[str, str]:
         return {where.partition(".")[0]: file for where, file in reversed([*self._all()])}
 
+    def with_another_view(self) -> set[str]:
+        """The parts that 0.6.0 may have given other listings, dates or links than they would get now."""
+        if not (then := self._then) or then.is_ordered:
+            return set()
+        links = [
+            it
+            for it in {*then.others, *then.files, *then.links}
+            if (self._base / then.shown(it)).is_symlink()
+        ]
+        found = (
+            it for it, its in self._around.items() if its.asks_beyond_contents(links, trusts_sorting=True)
+        )
+        return {where.partition(".")[0] for where in found}
+
     def _all(self) -> Iterator[tuple[str, str]]:
         """Each with the table of a plug-in on which it may bear."""
         then = self._then

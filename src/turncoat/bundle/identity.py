@@ -56,6 +56,9 @@ class Part(NamedTuple):
     dates: frozenset[str] = frozenset()  # the order of its files by age
     order: frozenset[str] = frozenset()  # of its keywords, and of the keys inside its settings
     variables: frozenset[str] = frozenset()  # of the environment
+    view: frozenset[str] = (
+        frozenset()
+    )  # whether its listings, dates and links were frozen, if it asks for any
 
 
 def _orders(stored: Spec, bundle: Path, given: Spec | None = None) -> dict[str, dict[str, str]]:
@@ -111,12 +114,14 @@ def part_of(frozen: Frozen, stored: Callable[[str], bytes], place: str, settings
     around = Surroundings(frozen, stored, place, settings)
     ranks = [{it: str(rank) for rank, it in enumerate(each)} for each in (around.by_date, around.by_change)]
     variables = around.variables
+    has_view = around.asks_beyond_contents(frozen.targets if frozen.is_ordered else None)
     return Part(
         read_files=_one(by_name({each: frozen.files.get(each, "") for each in around.used - {place}})),
         listed_files=_one([sorted(found) for each in around.listed if (found := around.entries(each))]),
         found_files=_one(by_name(around.answers)) if frozen.is_ordered else frozenset(),
         dates=_one([*map(by_name, ranks)]) if frozen.dates else frozenset(),
         variables=_one(sorted(it for it in variables.items() if it[1])) if variables else frozenset(),
+        view=_one(frozen.is_ordered) if has_view else frozenset(),
     )
 
 
@@ -156,7 +161,12 @@ def columns_of(manifest: Manifest, bundle: Path) -> list[Column]:
         tables = (
             f"metric.{at}" for at, each in enumerate(manifest.spec.metric) if each.name == column.metric
         )
-        more = [it for table in tables for each in parts.get(table, ()) for it in sorted(each - NOTHING)]
+        more = [
+            it
+            for table in tables
+            for each in _known(parts.get(table, Part()))
+            for it in sorted(each - NOTHING)
+        ]
         return _digest([column.code, more])[: len(column.code)] if more else column.code
 
     return [replace(each, code=code(each)) for each in manifest.columns]
@@ -228,7 +238,7 @@ def meaning_of(manifest: Manifest, bundle: Path) -> str:
 def details_of(manifest: Manifest, bundle: Path) -> str:
     """What `experiment_of` leaves out. A data plug-in's scales may follow the seed."""
     parts = {it: part for it, part in parts_of(manifest.spec, bundle).items() if not it.startswith("metric")}
-    found = {it: known for it, part in parts.items() if (known := frozenset().union(*part) - NOTHING)}
+    found = {it: known for it, part in parts.items() if (known := frozenset().union(*_known(part)) - NOTHING)}
     scales = "" if manifest.spec.data.file else stored_scales(manifest, bundle)
     return _digest([found, scales, manifest.trunk_details])[: 2 * SHOWN_HASH_BYTES]
 
@@ -236,6 +246,11 @@ def details_of(manifest: Manifest, bundle: Path) -> str:
 def mended_since_0_6(manifest: Manifest, bundle: Path) -> list[str]:
     """What sets it and its origins apart from their likes of that release, for its branches."""
     return sorted({*manifest.trunk_mended, *mended_in(manifest, bundle, AFTER_0_6)})
+
+
+def _known(part: Part) -> Part:
+    """For a hash, which cannot leave open whether a run of 0.6.0 had a link to resolve."""
+    return part if part.view == _one(True) else part._replace(view=frozenset())
 
 
 def _digest(value: object) -> str:

@@ -7,7 +7,7 @@ modules also has specs and logs, so there only files of the kinds that the plug-
 
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from functools import cached_property
@@ -22,6 +22,8 @@ from turncoat.spec.frozen.index import FOLDER, Frozen
 LISTS = frozenset({"glob", "iglob", "rglob", "listdir", "scandir", "iterdir", "walk", "fwalk"})
 DATES = frozenset({"getmtime", "st_mtime", "st_mtime_ns"})
 CHANGE_DATES = frozenset({"getctime", "st_ctime", "st_ctime_ns"})
+RESOLVES = frozenset({"resolve", "realpath", "readlink", "is_symlink", "islink"})
+SORTS = frozenset({"sorted", "sort"})
 PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w|\w[\w.-]*\*")
 SUFFIX = re.compile(r"\.[A-Za-z]\w*")
 OF_EDITORS = re.compile(r"\..*\.sw[a-p]|.*~|#.*#|(\.#|\._|\.~lock\.|~\$|\.nfs).*|\.DS_Store|Thumbs\.db")
@@ -125,6 +127,13 @@ class Surroundings:
         """Likewise, if it asks for times of change."""
         asks = not CHANGE_DATES.isdisjoint(self._reach.names)
         return self._ordered_by(self._frozen.change_dates) if asks else []
+
+    def asks_beyond_contents(self, links: Iterable[str] | None, trusts_sorting: bool = False) -> bool:
+        """For a listing, a date or one of the `links`, which 0.6.0 gave otherwise. None means any."""
+        names = self._reach.names
+        lists = names & LISTS and not (trusts_sorting and names & SORTS)
+        resolves = names & RESOLVES and (links is None or any(map(self.names, links)))
+        return bool(lists or resolves or names & (DATES | CHANGE_DATES))
 
     def _ordered_by(self, dates: dict[str, int]) -> list[str]:
         listed = (f"{each.folder}/{name}" for each in self.listed for name in self.entries(each))

@@ -39,7 +39,8 @@ class Inheritance:
     def __init__(self, spec: Spec, base: Path, theirs: Spec, bundle: Path) -> None:
         self._spec, self._theirs, self._bundle = spec.or_encoding(theirs.exchange.encoding), theirs, bundle
         others = {*_other_parts(theirs, bundle, spec, base)}
-        self._changed = Changes(theirs, bundle, spec, base).by_part()
+        self._changes = Changes(theirs, bundle, spec, base)
+        self._changed = self._changes.by_part()
         self.kept = set(PARTS).difference(others, self._changed)
 
     def check(self, run: Path) -> None:
@@ -58,6 +59,9 @@ class Inheritance:
             raise SpecError(
                 "model", f"a branch must keep that of {run}: {code} with {theirs.model.settings}."
             )
+        if part := min(self.kept & self._changes.with_another_view(), default=""):
+            said = f"uses listings, dates or links, which were others in {run}, a run of release 0.6.0."
+            raise SpecError(f"{part}.file", f"{said} Repeat that run, and branch from the new one.")
 
     def branch(self, step: int, record_hash: str) -> Spec:
         """The spec, placed after that step of its origin."""
