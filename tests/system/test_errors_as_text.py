@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.test_known_issues import holds, known
 from turncoat.system.failures import errno_of
 
 
@@ -44,16 +45,20 @@ for save in (
 """
 
 
-def test_libraries_that_save_a_file_tell_of_a_full_disk(tmp_path):
-    mount = [
-        "unshare",
-        "-Urm",
-        "sh",
-        "-c",
-        'mount -t tmpfs -o size=64k none "$0" && cd "$0" && "$@"',
-        tmp_path,
-    ]
+def on_a_small_disk(folder, source):
+    script = 'mount -t tmpfs -o size=64k none "$0" && cd "$0" && ulimit -c 0 && "$@"'
+    mount = ["unshare", "-Urm", "sh", "-c", script, folder]
     if subprocess.call([*mount, "true"]):
         pytest.skip("it needs a file system of its own")
-    said = subprocess.check_output([*mount, sys.executable, "-c", SAVES])
-    assert list(map(int, said.split())) == [errno.ENOSPC] * 7
+    return subprocess.run([*mount, sys.executable, "-c", source], stdout=subprocess.PIPE, check=False)
+
+
+def test_libraries_that_save_a_file_tell_of_a_full_disk(tmp_path):
+    assert list(map(int, on_a_small_disk(tmp_path, SAVES).stdout.split())) == [errno.ENOSPC] * 7
+
+
+@known("PyTorch aborts the process, which passes for the plug-in's crash")
+def test_so_does_torchscript(tmp_path):
+    done = on_a_small_disk(tmp_path, "import torch; torch.jit.script(torch.nn.Linear(300, 300)).save('f')")
+    assert done.returncode
+    holds(done.returncode == 1)  # of an exception
