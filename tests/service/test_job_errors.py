@@ -207,7 +207,19 @@ def test_deleting_a_job_that_ended_as_it_got_new_keys_deletes_both_runs(cluster,
     monkeypatch.setattr(job_actions, "Ledger", lambda _cluster, run, _index: ledgers[run])
     files = JobFiles(cluster, 0, tmp_path / "node")
     job = replace(QUEUED, bundle=blob_of(files.blobs, MANIFEST))
-    actions = JobActions(cluster, 0, Mock(**{"name_blobs.return_value": False}), files)
+    actions = JobActions(cluster, 0, Mock(jobs={job.id: job}), files)
+    actions._table.name_blobs.return_value = False
     actions.rekey(job)
+    assert not ledgers[job.run].delete.called
     actions.delete(job)
     assert [ledger.delete.called for ledger in ledgers.values()] == [True, True]
+
+
+def test_new_keys_end_the_old_run_even_if_a_repeat_of_their_write_answers(cluster, tmp_path, monkeypatch):
+    ledgers = defaultdict(Mock)
+    monkeypatch.setattr(job_actions, "Ledger", lambda _cluster, run, _index: ledgers[run])
+    files = JobFiles(cluster, 0, tmp_path / "node")
+    table = table_of([job := replace(QUEUED, bundle=blob_of(files.blobs, MANIFEST))])
+    table.name_blobs = lambda job, _, **fields: bool(table.jobs.update({job.id: replace(job, **fields)}))
+    JobActions(cluster, 0, table, files).rekey(job)
+    assert [run for run, ledger in ledgers.items() if ledger.delete.called] == [job.run]

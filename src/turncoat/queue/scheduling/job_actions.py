@@ -128,9 +128,8 @@ class JobActions:
         with self._ledger(replace(job, run=run)) as ledger:
             ledger.create(bytes.fromhex(name), old.spec.storage)
         share = partial(self._job_files.share, [name])
-        if self._table.name_blobs(
-            job, share, run=run, bundle=name, keyed_under=name_of_secret(self._cluster)
-        ):
+        self._table.name_blobs(job, share, run=run, bundle=name, keyed_under=name_of_secret(self._cluster))
+        if self._table.jobs.get(job.id, job).run != job.run:
             with self._ledger(job) as ledger:
                 ledger.delete()
 
