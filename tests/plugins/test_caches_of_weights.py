@@ -90,3 +90,14 @@ def build(shape, classes):
     assert (
         simulated(tmp_path, steps=2, model={"file": write(tmp_path, "lora", source)})[1].state == "finished"
     )
+
+
+def test_a_metric_is_not_blamed_for_the_models_cache(tmp_path):
+    source = MODEL.format(on_train="", is_due="self.made_for != weight._version", drops=False, in_build="")
+    source = source.replace("weight.abs() > weight.abs().median()", "weight > 0")
+    metric = "def metric(outputs, labels, model): return model(torch.eye(40)).sum()"
+    tables = {
+        "model": {"file": write(tmp_path, "cached", source)},
+        "metric": [{"file": write(tmp_path, "total", metric)}],
+    }
+    assert simulated(tmp_path, steps=1, **tables)[1].state == "finished"

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.lab.small_runs import small_spec
+from tests.lab.small_runs import simulated, small_spec
 from turncoat.bundle import bundle
 from turncoat.protocol.manifest import read_manifest
 from turncoat.training import prepare
@@ -85,3 +85,13 @@ def test_new_data_never_gets_the_name_of_the_old(base, splits):
     errors_of(base, tables, "kept/log", "_encoding")
     first, second = (read_manifest(base / name / "bundle")[0].examples for name in ("first", "run"))
     assert first == second
+
+
+@pytest.mark.parametrize("splits", [False, True])
+def test_nor_is_it_named_by_a_split_that_only_the_check_has_kept(base, splits):
+    draws = "if not os.path.exists('drawn'):\n        open('drawn', 'w').write(str(os.getpid()))\n"
+    source = LOAD.replace("    x = np.random.default", f"    {draws}    x = np.random.default")
+    (base / "mine.py").write_text("import os" + source.replace("open(path)", "open('drawn')"))
+    data = {"file": "mine.py", "path": "kept/python", "splits": splits}
+    runs = [simulated(base, f"runs/{seed}", steps=1, seed=seed, data=data)[0] for seed in (1, 2)]
+    assert len({read_manifest(run / "bundle")[0].examples for run in runs}) == 1

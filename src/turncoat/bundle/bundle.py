@@ -25,6 +25,7 @@ from turncoat.bundle.identity import (
     mended_since_0_6,
     shown,
 )
+from turncoat.bundle.loaded import is_shadow_used, shadow_of_checks
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.bundle.survey import carried_paths
 from turncoat.bundle.watching import Watcher, watching
@@ -286,8 +287,10 @@ def build_bundle(
             if task.examples != task.stored_examples and sandbox.MARK not in os.environ:
                 from turncoat.training.prepare import with_settled_source
 
+                has_written = is_shadow_used()
+                shadow_of_checks.cache_clear()  # so that it finds what the run's own call has left
                 with watching_files([given], base):
-                    task = with_settled_source(replace(spec, data=given.data), base, task)
+                    task = with_settled_source(replace(spec, data=given.data), base, task, has_written)
             if watcher and spec.has_own_gradient:
                 _try_frozen(draft, task.probe)
             if task.device:

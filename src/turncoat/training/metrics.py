@@ -18,6 +18,7 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
+from torch.autograd.graph import increment_version
 from torch.nn import functional
 
 from turncoat.spec.errors import PluginError, SpecError, choose
@@ -196,6 +197,7 @@ class Own(Tally):
         )
         for each, home in homes.items():
             each.data = home * factor if each.requires_grad else home.clone()
+        increment_version([*homes])
         outputs = outputs * factor
         if knows_labels and self.metric.form.regression:
             outputs = y + outputs / 100
@@ -204,6 +206,7 @@ class Own(Tally):
         self._call_here(*Tally.of_batch(self, outputs, y))
         for each, home in homes.items():
             each.data, each.grad = home, None
+        increment_version([*homes])
         if names != [*model.state_dict()] or not homes.keys() >= {*model.parameters(), *model.buffers()}:
             raise PluginError("The next call would meet another model.")
 

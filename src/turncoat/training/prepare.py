@@ -381,14 +381,19 @@ def hash_of_source(spec: Spec, base: Path) -> bytes:
     return _hash_of(_checked_examples(spec, base, base, NO_SEED))
 
 
-def with_settled_source(spec: Spec, base: Path, task: TaskInfo) -> TaskInfo:
-    """A data plug-in's files may have changed between the call that names its data and that for the run."""
+def with_settled_source(spec: Spec, base: Path, task: TaskInfo, has_written: bool) -> TaskInfo:
+    """A data plug-in's files may have changed between the call that names its data and that for the run.
+
+    If it `has_written`, that may be its own doing, as when it keeps a random split.
+    """
     now = hash_of_source(spec, base)
     if now in (task.examples, task.stored_examples):
         return task._replace(examples=now)
-    if now == hash_of_source(spec, base):
-        raise SpecError("data.file", "its data has changed while the run started. Give the command again.")
-    return task  # it draws from a generator of its own
+    if now != hash_of_source(spec, base):
+        return task  # it draws from a generator of its own
+    if has_written:
+        return task._replace(examples=now)
+    raise SpecError("data.file", "its data has changed while the run started. Give the command again.")
 
 
 def trial_values(spec: Spec, base: Path, examples: Examples) -> tuple[dict[str, Array], Array]:
