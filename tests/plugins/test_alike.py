@@ -89,6 +89,20 @@ def test_it_counts_if_it_is_set_and_made_of_the_codes_texts(tmp_path, monkeypatc
 
 
 @pytest.mark.parametrize(
+    ("lines", "counts"),
+    [
+        ("for it in ('A', 'B'): os.environ.setdefault(it, 'info'.upper())", False),
+        ("def knob(it): return os.getenv('EXP_' + it)", False),
+        ("def knob(it):\n    name = it.upper()\n    return os.getenv(name)", True),
+    ],
+)
+def test_a_word_of_the_code_counts_only_if_a_lookup_may_make_that_name(tmp_path, monkeypatch, lines, counts):
+    monkeypatch.setenv("SEED", "1")
+    (file := tmp_path / "d.py").write_text(f"CONFIG = dict.fromkeys(['seed'])\n{lines}")
+    assert counted({}, {str(file): file}) == ["SEED"] * counts
+
+
+@pytest.mark.parametrize(
     ("name", "text"), [("k.yaml", "$SGE_TASK_ID"), ("k.json", "$SGE_TASK_ID"), ("k", "")]
 )
 def test_a_logged_task_counts_if_a_file_names_it_too(tmp_path, name, text):
@@ -184,6 +198,8 @@ def test_a_task_that_a_check_sees_read_counts_and_not_what_python_reads_unasked(
         ("for it in ('SLURM_JOB_ID', 'SGE_TASK_ID'): print(it, os.environ.get(it))", []),
         ("ALL = ['SGE_TASK_ID']\nprint({it: os.environ[it] for it in ALL})", []),
         ("for it in ('SGE_TASK_ID',): print(it), keep(os.environ.get(it))", ["SGE_TASK_ID"]),
+        ("open(os.getenv('LOG', 'log'), 'a'), open(os.getenv('KEEP', 'a'))", ["KEEP"]),
+        ("LOG = os.getenv('LOG')\nopen(LOG, 'a'), keep(LOG)", ["LOG"]),
         ("print(os.environ.setdefault('PATH', os.getenv('SGE_TASK_ID')))", ["SGE_TASK_ID"]),
     ],
 )

@@ -2,14 +2,14 @@
 
 import ast
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 # Which task of a scheduler's array this is. Some only log it, and others choose their settings by it.
 OF_A_TASK = re.compile(r"^(SLURM|PBS|SGE|LSB|OAR|FLUX|AWS_BATCH)_|^JOB_COMPLETION_INDEX$")
 LIKE_A_NAME = re.compile(r"[A-Z][A-Z0-9_]*")
-WORD, PREFIX = re.compile(r"[A-Z0-9]+"), re.compile(r"([A-Z]\w*_)([{%]|$)")
+WORD, PREFIX = re.compile(r"[A-Za-z0-9]+"), re.compile(r"([A-Za-z]\w*_)([{%]|$)")
 EXPANDED = re.compile(r"\$\{?(\w+)")
 SOURCES, ASKING = ("environ", "getenv"), re.compile(r"\.(get|setdefault|pop)$")
 SHOWING = frozenset({"print", "debug", "info", "warning", "error", "write", "basicConfig", "FileHandler"})
@@ -23,18 +23,23 @@ def named_in(modules: Iterable[str | Path]) -> set[str]:
     """If one of them computes a name or passes the environment on, each of their texts may be that."""
     flow = _Flow(modules)
     found = {str(key.value) for key in flow.keys if isinstance(key, ast.Constant)}
+    logged = flow.only_logged(found)
     if flow.is_computed:
         found.update(filter(LIKE_A_NAME.fullmatch, flow.texts.values()))
-    return found - flow.only_logged()
+    return found - logged
 
 
 def composed_in(modules: Iterable[str | Path], names: Iterable[str]) -> set[str]:
     """Those that the modules may put together: from their words, or after a prefix such as "EXP_"."""
     flow = _Flow(modules)
-    texts = {text.upper() for text in flow.texts.values() if flow.is_computed and len(text.split()) == 1}
-    words = {word for text in texts for word in WORD.findall(text)}
-    prefixes = tuple(found[1] for text in texts if (found := PREFIX.match(text)))
-    fitting = (it for it in names if it.upper().startswith(prefixes) or words >= {*it.upper().split("_")})
+    making = [each for key in flow.keys for each in flow.making(key)]
+    is_joined = any(isinstance(each, ast.BinOp | ast.JoinedStr | ast.Call) for each in making)
+    raises = any(isinstance(each, ast.Attribute) and each.attr == "upper" for each in making)
+    found = (text for text in flow.texts.values() if flow.is_computed and len(text.split()) == 1)
+    texts = {text.upper() if raises else text for text in found}
+    words = {word for text in texts for word in WORD.findall(text) if is_joined}
+    prefixes = tuple(start[1] for text in texts if (start := PREFIX.match(text)))
+    fitting = (it for it in names if it.startswith(prefixes) or words >= {*it.split("_")})
     return {name for name in fitting if not OF_A_TASK.match(name)}
 
 
@@ -74,11 +79,19 @@ class _Flow:
                 return key if self._asks(of) else None
         return None
 
-    def only_logged(self) -> set[str]:
-        """The scheduler's variables that the code names, and nowhere for another purpose."""
+    def making(self, key: ast.AST) -> Iterator[ast.AST]:
+        """The parts of a lookup's key, and of what is assigned to the names in it."""
+        yield from (parts := [*ast.walk(key)])
+        names = {each.id for each in parts if isinstance(each, ast.Name)}
+        for node, above in self._above.items():
+            if isinstance(above, ast.Assign) and node in above.targets and _dotted(node) in names:
+                yield from ast.walk(above.value)
+
+    def only_logged(self, also: Collection[str] = ()) -> set[str]:
+        """The scheduler's variables and `also` those, if the code names them for no other purpose."""
         shown: dict[str, bool] = {}
         for node, text in self.texts.items():
-            for name in filter(OF_A_TASK.match, [text, *EXPANDED.findall(text)]):
+            for name in (it for it in (text, *EXPANDED.findall(text)) if it in also or OF_A_TASK.match(it)):
                 shown[name] = shown.get(name, True) and self.is_only_shown(node)
         return {name for name in shown if shown[name]}
 
