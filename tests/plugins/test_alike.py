@@ -199,6 +199,7 @@ def test_a_task_that_a_check_sees_read_counts_and_not_what_python_reads_unasked(
         ("ALL = ['SGE_TASK_ID']\nprint({it: os.environ[it] for it in ALL})", []),
         ("for it in ('SGE_TASK_ID',): print(it), keep(os.environ.get(it))", ["SGE_TASK_ID"]),
         ("open(os.getenv('LOG', 'log'), 'a'), open(os.getenv('KEEP', 'a'))", ["KEEP"]),
+        ("log.error(os.getenv('NOTE'))\nscore = error(rows, int(os.getenv('P')))", ["P"]),
         ("LOG = os.getenv('LOG')\nopen(LOG, 'a'), keep(LOG)", ["LOG"]),
         ("print(os.environ.setdefault('PATH', os.getenv('SGE_TASK_ID')))", ["SGE_TASK_ID"]),
     ],

@@ -12,7 +12,7 @@ LIKE_A_NAME = re.compile(r"[A-Z][A-Z0-9_]*")
 WORD, PREFIX = re.compile(r"[A-Za-z0-9]+"), re.compile(r"([A-Za-z]\w*_)([{%]|$)")
 EXPANDED = re.compile(r"\$\{?(\w+)")
 SOURCES, ASKING = ("environ", "getenv"), re.compile(r"\.(get|setdefault|pop)$")
-SHOWING = frozenset({"print", "debug", "info", "warning", "error", "write", "basicConfig", "FileHandler"})
+SHOWING = frozenset({"debug", "info", "warning", "error", "write", "basicConfig"})
 SAVING = frozenset({"save", "savez", "savetxt", "savefig", "to_csv", "write_text", "mkdir", "makedirs"})
 PASSING_ON = frozenset({"int", "str", "format", "join", "zfill", "Path", "expandvars"})
 PARTS = ast.FormattedValue | ast.JoinedStr | ast.BinOp | ast.keyword | ast.Attribute
@@ -103,8 +103,10 @@ class _Flow:
             case ast.Call(function, arguments):
                 name = _dotted(function).rpartition(".")[2]
                 modes = {each.value for each in arguments if isinstance(each, ast.Constant)}
-                if name in SHOWING | SAVING or (name == "open" and modes & {"w", "a", "wb", "ab"}):
+                if name in ("print", "FileHandler") or (name == "open" and modes & {"w", "a", "wb", "ab"}):
                     return True
+                if name in SHOWING | SAVING:  # unless its result is used, as that of `error(rows, p)`
+                    return isinstance(self._above[above], ast.Expr)
                 return name in PASSING_ON and self.is_only_shown(above, passed)
             case (
                 ast.Assign([ast.Name(name)]) | ast.For(ast.Name(name)) | ast.comprehension(ast.Name(name))
