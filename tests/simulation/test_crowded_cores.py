@@ -70,3 +70,22 @@ def test_half_of_the_hosts_earn_no_grace_and_nor_does_one_pause_of_all():
         world.clock.run_for(0.1)
         assert not any(graces_s(world))
     assert [node.agent.is_crowded for node in world.nodes.values()] == [True, True, False, False]
+
+
+def test_one_that_hardly_runs_beside_the_others_still_loses_its_work():
+    world, _, commits = settled(3, 0)
+    victim = (world.ledger.lead.leader + 1) % 3
+    courses = [world.faults.stutter(machine, (0.15, 0.2), (0.4, 0.45)) for machine in range(3)]
+    for course in courses:
+        next(course)
+    world.clock.run_for(15.0)
+    assert all(graces_s(world))
+    next(courses[victim], None)
+    world.clock.run_for(1.0)
+    next(throttled := world.faults.stutter(victim, (1.9, 2.0), (0.04, 0.06)))
+    world.clock.run_for(25.0)
+    assert [(each.machine, each.taken) for each in world.ledger.lead.status.slow] == [(victim, "workers")]
+    steps = len(commits)
+    world.clock.run_for(10.0)
+    assert len(commits) > steps + 4
+    throttled.close()

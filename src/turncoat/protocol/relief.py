@@ -6,7 +6,7 @@ a probation, which doubles each time that it turns out slow again.
 
 Late inputs count only on a machine whose own gauges show the cause, so no worker can make one look slow.
 Nor does a report count for a time in which its machine did the work of a recovery.
-On crowded cores every gauge times the wait for a core, so only a hung disk is a sign.
+On crowded cores every gauge times the wait for a core, so only a hung disk or hardly running is a sign.
 """
 
 import math
@@ -27,6 +27,7 @@ from turncoat.protocol.timing import Timing
 LEAST_MACHINES = 3  # of two, either could be the cause
 # A sign counts from these multiples of the others' figure, and shares of a step's time.
 STILL_FACTOR = 1.7
+CROWDED_STILL_FACTOR = 8.0  # likewise on crowded cores, where sound hosts differ widely
 ROBBED_SHARE, STILL_REPORTS = 0.08, 5  # with so much less of its time, slow probes are the processor's doing
 INPUT_FACTOR, INPUT_SHARE, BUSY_FACTOR = 1.75, 0.1, 2.5
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05
@@ -141,6 +142,7 @@ class Relief:
         self._losses.on_vitals(machine, vitals.segments, now)
         if self.grace_s and vitals.sync_s <= self._hung_sync_s:
             self._trials.dismiss(machine)
+            sign = _starved(vitals, self._usual, CROWDED_STILL_FACTOR) if self._usual else None
         elif usual := self._usual:
             others = Echoes(usual.echo_s, usual.long_echo_s)
             is_lossy = bool(self._losses.judge(machine, chart.is_named_for_link))
@@ -192,9 +194,9 @@ class Relief:
 
     def _sign(self, machine: int, vitals: Vitals, usual: Usual, step_s: float) -> Sign | None:
         chart = self._charts[machine]
-        if (1 - vitals.still) * STILL_FACTOR < 1 - usual.still:
+        if starved := _starved(vitals, usual, STILL_FACTOR):
             self._trials.dismiss(machine)  # its probes time its pauses
-            return Sign("processor", f"it runs {1 - vitals.still:.0%} of the time")
+            return starved
         is_named = chart.is_named_for_link
         if narrow := self._trials.judge(machine, chart.reported_at, is_named):
             if (still := statistics.median_high(chart.stills)) > usual.still + ROBBED_SHARE and not is_named:
@@ -257,6 +259,11 @@ class Relief:
                 chart.slow, chart.well_s = None, 0.0
         elif chart.well_s > timing.most_probation_s:
             chart.times = 0
+
+
+def _starved(vitals: Vitals, usual: Usual, factor: float) -> Sign | None:
+    is_starved = (1 - vitals.still) * factor < 1 - usual.still
+    return Sign("processor", f"it runs {1 - vitals.still:.0%} of the time") if is_starved else None
 
 
 def _beside(what: str, own_s: float, usual_s: float) -> str:
