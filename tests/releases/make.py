@@ -73,6 +73,20 @@ from torch import nn
 def build(shape, classes):
     return nn.Sequential(nn.Linear(shape[0], 8), nn.BatchNorm1d(8), nn.ReLU(), nn.Linear(8, classes))
 """
+TALLYING = """
+import os
+from collections import Counter
+
+import numpy as np
+
+NEWEST = max(os.scandir("dated"), key=lambda entry: entry.stat().st_mtime).path
+FACTOR = float(open(NEWEST).read()) * float(open("linked").read()) * float(os.environ.get("TALLY_SCALE", 1))
+
+def defend(rows, step, state):
+    state.setdefault("seen", Counter())[step % 2, "steps"] += 1
+    state["last"] = (np.float32(step), {step})
+    return FACTOR / state["seen"].most_common(1)[0][1] * np.median(rows, axis=0)
+"""
 FILES = {
     "late_liar.py": LATE_LIAR,
     "heavy_ball.py": HEAVY_BALL,
@@ -81,6 +95,9 @@ FILES = {
     "factors/0": "0.5",
     "factors/1": "0.75",
     "normed.py": NORMED,
+    "tallying.py": TALLYING,
+    "dated/new": "0.5",
+    "dated/old": "0.25",
 }
 OWN_STEP = {"file": WORKER_PLUGIN.name, "slots": 1, "share": 0.25}
 FEDAVG = {"local_steps": 2, "participation": 0.5}
@@ -152,6 +169,7 @@ CASES = [  # a defense, an attack, and what else differs
     ("centered_clip", "sign_flip", {"model": {"file": "normed.py"}}),
     ("mean", "backdoor", {"worker": FEDAVG, "metric": [{"name": "accuracy_by_class"}]}),
     ("centered_clip", "alie", {"worker": OWN_STEP | {"clip": 1, "noise": 0.01}}),
+    ({"file": "tallying.py"}, "ipm", {}),  # from 0.7.0 on; dates, a link, a variable and a state with types
 ]
 BRANCHES = [0, CASES.index(("foolsgold", "label_flip", {}))]  # with a schedule, and with a memory
 BRANCH_AT = 4
@@ -184,9 +202,11 @@ def write_inputs():
     )
     for example in (PLUGIN, CRAFTING_PLUGIN, WORKER_PLUGIN):
         shutil.copy(example, ".")
-    Path("factors").mkdir()
     for name, text in FILES.items():
+        Path(name).parent.mkdir(exist_ok=True)
         Path(name).write_text(text)
+    os.utime("dated/old", (10**9, 10**9))
+    Path("linked").symlink_to("factors/1")
     Path("stopped.toml").write_text(tomli_w.dumps(STOPPED | {"fault": NAPS}))
 
 

@@ -24,10 +24,11 @@ from tests.support import eventually
 from turncoat import Client, Run, Runs
 from turncoat.bundle.bundle import open_bundle
 from turncoat.ledger.local.moving import MOVING_NAME
-from turncoat.process.clean_process import CannotReproduce
+from turncoat.process.clean_process import CannotReproduce, run_apart
 from turncoat.protocol.manifest import read_manifest
 from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError, spec_to_dict
+from turncoat.training.probes import ROOT, unlike_parts
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 SINCE_0_4 = [archive for archive in ARCHIVES if archive.name >= "0.4.0"]
@@ -92,6 +93,17 @@ def has_foreign_root(folder):
     return manifest.spec.defense.name == "fltrust" and is_other_maker
 
 
+def other_libraries(folder):
+    """From 0.7.0 on, a run with plug-ins goes on only where the libraries give its first bits."""
+    probes = {part: bits for part, bits in read_manifest(folder / "bundle")[0].probes.items() if part != ROOT}
+    return probes and run_apart(unlike_parts, probes, folder / "bundle", 0)
+
+
+def need_libraries_of(folder):
+    if parts := other_libraries(folder):
+        pytest.skip(f"this machine lacks the stored run's bits for {parts}")
+
+
 def on_its_maker(folder, code):
     head = f"import turncoat; from tests.releases.make import *; folder = Path({str(folder)!r})"
     with tempfile.TemporaryDirectory() as own:
@@ -123,6 +135,9 @@ def test_a_stored_simulation_goes_on_with_the_bits_of_its_release(release, part)
         folder = release.folder / "simulated" / index
         if has_foreign_root(folder):
             on_its_maker(folder, f"assert extend({index}, folder, folder.parents[1]) == {model!r}")
+        elif other_libraries(folder):
+            with pytest.raises(SpecError, match="probe of"):
+                extend(int(index), folder, release.folder)
         else:
             assert extend(int(index), folder, release.folder) == model, CASES[int(index)]
 
@@ -138,6 +153,7 @@ def test_stored_runs_give_their_models_and_a_report(release):
 
 @pytest.mark.cluster
 def test_a_stopped_run_resumes_to_the_model_that_the_release_would_reach(release, ports):
+    need_libraries_of(release.folder / "stopped")
     run = release.stored("stopped")
     before = run.lines("steps")
     assert run.status()["state"] == "stopped"
@@ -159,6 +175,7 @@ def test_a_run_that_an_earlier_release_finished_is_extended(release, ports):
 
 @pytest.mark.cluster
 def test_a_stored_queue_keeps_its_tokens_keys_and_results_and_finishes_its_jobs(release, ports):
+    need_libraries_of(release.folder / "stopped")
     said, queue = release.said["queue"], release.stored("queue")
     finished, cancelled, under_way, waiting, *later = said["jobs"]
     queue.turncoat("up", "--cluster", queue.out)
@@ -213,6 +230,7 @@ def test_paused_and_waiting_jobs_run_as_they_were_submitted(release):
 @pytest.mark.parametrize("release", SINCE_0_6, indirect=True, ids=lambda archive: archive.name)
 def test_a_stored_cluster_knows_who_joined_and_left_and_finishes_their_job(release):
     said, queue = release.said["joined"], release.stored("joined")
+    need_libraries_of(next(queue.out.glob("machines/0/node/live/*")))
     (queue.out / MOVING_NAME).touch()
     queue.turncoat("up", "--cluster", queue.out)
     try:
