@@ -87,6 +87,7 @@ def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, s
     [
         "step % 50 == 0",
         "step % 20 == 0",
+        "step == 20",
         pytest.param("step == 13", marks=pytest.mark.xfail(strict=True, reason="no trial has that step")),
     ],
 )
