@@ -101,3 +101,22 @@ def test_a_metric_is_not_blamed_for_the_models_cache(tmp_path):
         "metric": [{"file": write(tmp_path, "total", metric)}],
     }
     assert simulated(tmp_path, steps=1, **tables)[1].state == "finished"
+
+
+@pytest.mark.parametrize(
+    "size", ["3, 3", pytest.param("3", marks=pytest.mark.xfail(strict=True, reason="no trial moves it"))]
+)
+def test_a_stale_cache_of_what_starts_at_zero_is_refused(tmp_path, size):
+    source = f"""
+class Shifted(nn.Linear):
+    def forward(self, x):
+        self.shift = None if self.training else self.shift
+        return super().forward(x) * (1 + (self.gain.sum() if self.shift is None else self.shift))
+
+def build(shape, classes):
+    model = Shifted(shape[0], classes)
+    model.gain, model.shift = nn.Parameter(torch.zeros({size})), 0.0
+    return model
+"""
+    with pytest.raises(SpecError, match="earlier weights"):
+        simulated(tmp_path, steps=1, model={"file": write(tmp_path, "gated", source)})

@@ -91,7 +91,8 @@ def what_outlasts_weights(network: Network, batch: Sequence[Tensor], other: Sequ
     def moved(call: Callable[[], object]) -> object:
         with seeded(derive(0, "move")):
             for parameter, old in zip(network.parameters, first, strict=True):
-                parameter.data = old + torch.randn_like(old) * (old.abs().mean() + 0.01) / 4
+                least = 0.01 * (old.dim() > 1)  # a matrix of zeros moves too, as in LoRA
+                parameter.data = old + torch.randn_like(old) * (old.abs().mean() + least) / 4
         network.note_new_weights()
         return call()
 
