@@ -35,3 +35,21 @@ The same against 0eed2147, which also has the snapshot of files and the tighter 
 | A model plug-in | 17.73, 17.76, 17.27 | 16.07, 15.20, 16.73 | 91, 78, 83 | 85, 102, 89 |
 
 The medians lose 5%, 5% and 9%. In the first row bare PyTorch was 4% slower too, so that loss may be noise. The plug-in's run takes 2.19 GB for 1.82.
+
+### The release, 0.7.0
+
+`python bench/steps.py default four --steps 120 --seed 7`, in turns on 738583c9 and 6a016854, on that kind of machine. All honest inputs were admitted, and the first 12 steps of each run verified.
+
+| Case | Steps a second in 0.6.0 | In 0.7.0 | p99 in 0.6.0, ms | In 0.7.0 |
+| --- | --- | --- | --- | --- |
+| One host | 4.05, 5.50, 5.82 | 5.27, 5.78, 5.94 | 343, 228, 207 | 240, 213, 214 |
+| `--machines 4` | 4.44, 5.42, 5.36 | 4.49, 4.84, 5.23 | 271, 211, 206 | 259, 230, 214 |
+
+The cores waited 216 s for their host in the first turn of 0.6.0, and 22 s in that of 0.7.0. In the other two turns one host loses nothing, and four lose 11% and 2%. Plug-ins were not timed again.
+
+| Format or protocol | Change |
+| --- | --- |
+| Stored runs and queues | Format 1, with new optional fields and files, such as probes, `reading.json`, and the dates, links and variables of frozen files. Each fix that changes bits is a flaw |
+| Frames between machines | A checksum from before packing. `AtWork` and `Arrived` have one more field, and a leader's pings tell how long it stood still. All nodes must upgrade together |
+| Submissions | They carry the author's trials and variables, so clients and nodes of the two releases refuse each other |
+| Hosts and scorers | Exit codes 94 and 95 are new |
