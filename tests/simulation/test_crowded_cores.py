@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.node import Node
 from tests.simulation.test_silences import settled
 from turncoat.protocol.timing import Timing
 
@@ -72,20 +73,65 @@ def test_half_of_the_hosts_earn_no_grace_and_nor_does_one_pause_of_all():
     assert [node.agent.is_crowded for node in world.nodes.values()] == [True, True, False, False]
 
 
-def test_one_that_hardly_runs_beside_the_others_still_loses_its_work():
-    world, _, commits = settled(3, 0)
-    victim = (world.ledger.lead.leader + 1) % 3
+def throttled(seed, running_s=(0.04, 0.06)):
+    """Three crowded machines, of which one now runs only for a moment in each 2 s."""
+    world, _, commits = settled(3, seed)
     courses = [world.faults.stutter(machine, (0.15, 0.2), (0.4, 0.45)) for machine in range(3)]
     for course in courses:
         next(course)
     world.clock.run_for(15.0)
     assert all(graces_s(world))
+    victim = (world.ledger.lead.leader + 1) % 3
     next(courses[victim], None)
     world.clock.run_for(1.0)
-    next(throttled := world.faults.stutter(victim, (1.9, 2.0), (0.04, 0.06)))
+    courses[victim] = world.faults.stutter(victim, (1.9, 2.0), running_s)
+    next(courses[victim])
+    return world, victim, commits, courses
+
+
+def named(world):
+    return [(each.machine, each.taken) for each in world.ledger.lead.status.slow]
+
+
+def test_one_that_hardly_runs_beside_the_others_still_loses_its_work():
+    world, victim, commits, _ = throttled(0)
     world.clock.run_for(25.0)
-    assert [(each.machine, each.taken) for each in world.ledger.lead.status.slow] == [(victim, "workers")]
+    assert named(world) == [(victim, "workers")]
     steps = len(commits)
     world.clock.run_for(10.0)
     assert len(commits) > steps + 4
-    throttled.close()
+
+
+def slow_replays(monkeypatch, took_s):
+    """As real ones, they read from the keepers meanwhile."""
+    recover, gauges, until = Node.recover_parents, Node.gauges, {}
+
+    def recover_slowly(node, *arguments):
+        until[node] = node.now() + took_s
+        node.process.later(took_s, recover, node, *arguments)
+
+    def read(node):
+        replays = node.now() < until.get(node, 0.0)
+        return gauges(node)._replace(recovers=replays, reads_history=replays)
+
+    monkeypatch.setattr(Node, "recover_parents", recover_slowly)
+    monkeypatch.setattr(Node, "gauges", read)
+
+
+@pytest.mark.parametrize("seed", [2, 3, 6])
+def test_it_does_not_get_its_work_back_while_its_workers_are_replayed(seed, monkeypatch):
+    slow_replays(monkeypatch, 7.0)
+    world, victim, commits, _ = throttled(seed, running_s=(0.001, 0.003))
+    world.clock.run_for(20.0)
+    steps = len(commits)
+    world.clock.run_for(10.0)
+    assert named(world) == [(victim, "workers")] and len(commits) > steps + 4
+
+
+def test_a_stall_that_lasts_still_gives_all_work_back(monkeypatch):
+    slow_replays(monkeypatch, 100.0)
+    world, victim, commits, _ = throttled(2, running_s=(0.001, 0.003))
+    world.clock.run_for(25.0)
+    assert named(world) == [(victim, "workers")]
+    world.clock.run_for(commits[-1] + 31.0 - world.clock.now)
+    assert named(world) == []

@@ -57,6 +57,7 @@ from turncoat.protocol.timing import Timing
 SLOW_STEPS = 5  # a step that takes this many times the last one counts as stalled or stuck
 STUCK_FACTOR = 3  # times what a seal is known to take
 MAX_STUCK_S = 600.0
+RELIEF_GRACES = 8  # on crowded cores, naming a slow machine and moving its workers take so many more
 
 
 class Leader:
@@ -190,7 +191,8 @@ class Leader:
             reason, found = f"step {self._head + 1}: {self._why()}", stalls.convictions(case)
             is_blocked = sealed is not None and (self._acks is not None or sealed.is_refused())
             self._status = Status(state, reason, lacking, convictions=found, cannot_commit=is_blocked)
-        if now - self._progress_at > max(self._timing.probation_s, SLOW_STEPS * self._step_s):
+        relief_s = self._timing.probation_s + RELIEF_GRACES * self._contacts.grace_s
+        if now - self._progress_at > max(relief_s, SLOW_STEPS * self._step_s):
             self._relief.forgive()
         self._ports.beat(self.epoch, replace(self._status, slow=() if self._ending else self._relief.slow))
 
