@@ -1,0 +1,16 @@
+# crowding-hides-flapping-link
+
+**Open.** 0.6.0 has it too.
+
+- **Found by** a model tester.
+- **Showed:** three hosts each stood still for 0.18 s in each 0.6 s, and one machine's link was down for 2 s in each 3. No machine was named in 55 s, and gaps between steps reached 25 s.
+- **Cause:** `LinkOutages` excuses an outage if twice the pauses of both ends exceed its length. On crowded cores they always do. The simulator shows the same: it named that link in none of 12 runs.
+- **Tried,** in the simulator only, for outages on crowded cores in which the other machine's kernel was silent too:
+
+  | Change | Runs of 12 that named the link in 30 s |
+  | --- | --- |
+  | The pauses count once, not twice | 1 |
+  | They do not count | 11 |
+
+- **Why neither was kept:** the second rests on the time since TCP's last acknowledgement. The simulator knows whether a link is cut, but by the code a real kernel also seems silent when both hosts stand still and send nothing. Healthy machines on saturated cores could then lose their workers, which is [the trouble that the grace ended](../crowded-cores.md). And a link that resends many packets is spared that check, so a real one might still be missed. Neither doubt was measured.
+- **Test:** [its script](../../tests/finds/crowding-hides-flapping-link) is an expected failure.
