@@ -8,4 +8,4 @@
 - **Test:** tests/service/test_door.py.
 
 The script that first showed it now gives no verdict: it connects until the node has 1,024 files open, and runs out of its own
-first. `test_idle_handshakes_never_use_up_a_nodes_files_and_none_stays_open` does the same with 2,000 connections. [Its successor](../../tests/finds/idle-connections-never-closed) stops at 3,000.
+first. `test_idle_handshakes_never_use_up_a_nodes_files_and_none_stays_open` does the same with 2,000 connections. Its successor stops at 3,000.
