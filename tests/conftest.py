@@ -8,10 +8,7 @@ import numpy as np
 import pytest
 
 from tests.command import Experiment
-from tests.support import PATIENCE_S
 from turncoat.kernels.parallel import set_threads
-from turncoat.ledger import gateway
-from turncoat.ledger.etcd import Etcd
 from turncoat.system.gpus import hiding_gpus
 
 os.environ.update(hiding_gpus(os.environ))  # tests fork after a gradient, as Turncoat's own processes do
@@ -49,20 +46,6 @@ def own_state_folder(tmp_path_factory):
 def one_kernel_thread():
     """An earlier test may have raised the number, also by `turncoat.aggregate` or a replay."""
     set_threads(1)
-
-
-@pytest.fixture
-def patient_etcd(monkeypatch):
-    """This process waits for a slow etcd, and sends nothing twice. For tests that strike no member.
-
-    Otherwise a write that takes 0.1 s is repeated. It may then report failure, or arrive after a later one.
-    """
-
-    def call(self, path, request, kind, timeout_s, repeatable, real=Etcd._call):
-        return real(self, path, request, kind, PATIENCE_S, repeatable)
-
-    monkeypatch.setattr(gateway, "HEDGE_S", PATIENCE_S)
-    monkeypatch.setattr(Etcd, "_call", call)
 
 
 @pytest.fixture

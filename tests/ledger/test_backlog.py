@@ -79,7 +79,6 @@ def test_a_keeper_that_was_down_when_the_last_steps_were_scored_frees_them_as_it
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("rig", [1], indirect=True)
-@pytest.mark.usefixtures("patient_etcd")
 def test_what_is_scored_only_grows_and_goes_with_its_run(rig):
     with closing(Ledger(rig.cluster, "run")) as ledger:
         ledger.create(GENESIS, NO_BUDGET, is_scored=True)

@@ -25,7 +25,7 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import StorageSpec
 
-pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
+pytestmark = pytest.mark.cluster
 
 
 @pytest.fixture(scope="module")
@@ -185,7 +185,7 @@ def test_a_range_can_ask_for_what_changed(shared):
     txn([], [etcd.put("t/b", b"2")])
     assert [entry.key for entry in client.range("t/")] == ["t/a", "t/b"]
     assert [entry.value for entry in client.range("t/", first.revision + 1)] == [b"2"]
-    assert not txn([etcd.revision_is("t/a", 0)], [etcd.delete("t/a")]).succeeded
+    assert not txn([etcd.revision_is("t/a", 0)], [etcd.delete("t/a")]).has_won
 
 
 def test_whoever_lacks_the_keys_gets_no_answer(shared):

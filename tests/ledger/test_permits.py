@@ -21,7 +21,7 @@ from turncoat.process.supervised import Supervised
 from turncoat.protocol.lead import Status
 from turncoat.system.processes.programs import module_command
 
-pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
+pytestmark = pytest.mark.cluster
 
 OWN, OTHER = RunKeys("1"), RunKeys("10")
 

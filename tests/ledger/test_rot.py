@@ -182,7 +182,6 @@ def test_the_only_keeper_refuses_a_rotten_value_and_serves_the_others(rig):
 
 
 @pytest.mark.cluster
-@pytest.mark.usefixtures("patient_etcd")
 def test_a_condition_on_a_value_holds_with_a_checksum_or_without(rig):
     client, values = Etcd(rig.cluster), [pack(each) for each in (0, 1, 255, 256, b"\0", b"\xff", [1, 0], "")]
     for value in values:
@@ -194,7 +193,6 @@ def test_a_condition_on_a_value_holds_with_a_checksum_or_without(rig):
 
 
 @pytest.mark.cluster
-@pytest.mark.usefixtures("patient_etcd")
 def test_a_stopped_database_reads_as_etcd_serves_it_and_no_changed_byte_passes_for_another_value(rig):
     client, draw = Etcd(rig.cluster), random.Random(0)
     writes = [etcd.put(f"k{n}", draw.randbytes(draw.choice([0, 9, 300, 9000]))) for n in range(700)]

@@ -128,7 +128,6 @@ def test_what_a_power_loss_left_of_a_log_is_cut_to_its_sound_lines(job_files, tm
 
 
 @pytest.mark.cluster
-@pytest.mark.usefixtures("patient_etcd")
 def test_a_stale_change_is_refused_and_old_jobs_are_deleted(tmp_path):
     with lasting_cluster(tmp_path, "--machines", 1) as running:
         cluster = load_cluster(running.out / "cluster.toml")
@@ -151,7 +150,6 @@ def test_a_stale_change_is_refused_and_old_jobs_are_deleted(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.usefixtures("patient_etcd")
 def test_a_node_that_left_healths_out_knows_who_is_up_at_its_first_look(tmp_path, monkeypatch):
     monkeypatch.setattr("turncoat.queue.table.BLIND_S", math.inf)
     with contextlib.closing(Rig(tmp_path, keepers=1)) as rig:

@@ -20,7 +20,7 @@ def running(tmp_path_factory):
 
 
 @pytest.fixture
-def store(running, patient_etcd):
+def store(running):
     return Etcd(load_cluster(running.out / "cluster.toml"))
 
 

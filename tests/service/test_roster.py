@@ -21,7 +21,7 @@ from turncoat.queue.table import QueueTable
 from turncoat.server import joining
 from turncoat.system.files import FolderBusy, lock_folder
 
-pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
+pytestmark = pytest.mark.cluster
 
 PORTS = range(2000, 3000, 100)  # nothing listens on them
 KEEPER = 0

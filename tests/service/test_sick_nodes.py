@@ -153,7 +153,6 @@ def test_a_job_whose_last_scoring_raises_at_length_fails_and_can_be_fetched(alon
     assert (alone.admin.fetch(job, alone.spec.with_name("failed")) / "summary.json").exists()
 
 
-@pytest.mark.usefixtures("patient_etcd")
 def test_a_job_runs_although_an_earlier_try_opened_its_run_with_a_bundle_that_is_gone(alone):
     [first] = alone.admin.submit(alone.spec)
     accuracy, table = ended(alone, first).accuracy, table_of(alone)

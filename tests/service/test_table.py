@@ -12,7 +12,7 @@ from tests.ledger.rig import Rig, Writer
 from tests.service.test_job_files import ended_job
 from turncoat.ledger import etcd
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.etcd import Etcd
+from turncoat.ledger.etcd import Effect, Etcd
 from turncoat.ledger.keyspace import Head, RunKeys, incarnation_key, pack
 from turncoat.protocol.lead import Status
 from turncoat.queue import kept, table
@@ -21,7 +21,7 @@ from turncoat.queue.errors import NoToken, WrongState
 from turncoat.queue.job import FORMAT, Health
 from turncoat.queue.table import QueueTable
 
-pytestmark = [pytest.mark.cluster, pytest.mark.usefixtures("patient_etcd")]
+pytestmark = pytest.mark.cluster
 
 
 class Watched(Etcd):
@@ -164,12 +164,30 @@ def test_no_step_commits_once_a_cancel_is_confirmed_though_there_is_no_scheduler
     assert lead.status.cancelled and copy.last_steps["1"] == 2
 
 
-def test_a_write_whose_repeat_answers_first_reports_failure_and_shows_in_the_copy(store, monkeypatch):
+def sending_twice(monkeypatch, store, between=lambda: None):
+    def call(*asked, once=store._call):
+        once(*asked), between()
+        return once(*asked)
+
+    monkeypatch.setattr(store, "_call", call)
+
+
+def test_a_write_has_won_or_lost_or_says_that_it_cannot_tell(cluster, store, monkeypatch):
+    def write(key, value):
+        return store.write([etcd.version_is(key, 0)], [etcd.put(key, value)])
+
+    monkeypatch.setattr("turncoat.ledger.gateway.HEDGE_S", 60)  # so that only this test repeats
+    assert [write("effect/a", b"1"), write("effect/a", b"1")] == [Effect.WON, Effect.LOST]
+    other = Etcd(cluster)
+    sending_twice(monkeypatch, store, lambda: other.put("effect/c", b"another's"))
+    assert [write("effect/b", b"1"), write("effect/c", b"1")] == [Effect.WON, Effect.UNKNOWN]
+    assert write("effect/a", b"2") is Effect.UNKNOWN
+
+
+def test_a_write_whose_repeat_answers_first_knows_that_it_has_won(store, monkeypatch):
     (copy := QueueTable(store)).submit("ann", "first", waiting(1))
-    monkeypatch.setattr(
-        store, "txn", lambda *asked, txn=store.txn, **how: txn(*asked, **how) and txn(*asked, **how)
-    )
-    assert not copy.end(copy.jobs["1"], "cancelled", "by ann")
+    sending_twice(monkeypatch, store)
+    assert copy.end(copy.jobs["1"], "cancelled", "by ann")
     assert copy.jobs["1"].outcome == "cancelled"
     assert copy.submit("ann", "second", waiting(1)).first == 2 and len(copy.jobs) == 2
     assert write_grant(copy, "ann", grant("ann"))

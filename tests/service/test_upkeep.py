@@ -43,7 +43,7 @@ def rig(tmp_path_factory):
 
 
 @pytest.fixture
-def node(rig, tmp_path, monkeypatch, patient_etcd):
+def node(rig, tmp_path, monkeypatch):
     """`other` is another node's copy of the queue."""
     for name, value in {
         "IDLE_S": 0,

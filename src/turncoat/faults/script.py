@@ -323,7 +323,7 @@ class Faults:
                 unchanged = [etcd.version_is(key, last[key].version if key in last else 0) for key in free]
                 writes = [etcd.put(key, claim) for key in free]
                 result = client.txn(unchanged, writes, reads, repeatable=True, timeout_s=timeout_s)
-                if result.succeeded or any(it.value == claim for each in result.found for it in each.entries):
+                if result.has_won or any(it.value == claim for each in result.found for it in each.entries):
                     return [keys[key] for key in free]
             return []
         return None

@@ -87,7 +87,7 @@ class Ledger:
         writes = [etcd.put(keys.head, pack(Head(0, genesis_hash))), etcd.put(keys.setup, pack(setup))]
         writes += [etcd.put(keys.scored, pack(0))] if is_scored else []
         result = self._txn([etcd.version_is(keys.head, 0)], writes, [etcd.get(keys.setup)])
-        if not result.succeeded:
+        if not result.has_won:
             if not result.found[0].entries:
                 raise NoSuchRun(f"run {self._run} has been deleted")
             if unpack(result.found[0].entries[0], Setup) != setup:
@@ -151,7 +151,7 @@ class Ledger:
             unchanged = etcd.revision_is(key, entry.mod_revision if entry else 0)
             when, setup = [etcd.exists(keys.setup), unchanged], [etcd.get(keys.setup)]
             result = self._etcd.txn(when, keys.note(key, step), setup, repeatable=True)
-            if result.succeeded or not result.found[0].entries:
+            if result.has_won or not result.found[0].entries:
                 return
 
     def take_over(self, seen: Lead, machine: int) -> bool:
@@ -184,7 +184,7 @@ class Ledger:
         if len(found := status.convictions) > CONVICTIONS_A_BEAT:
             first = next(self._beats) * CONVICTIONS_A_BEAT % len(found)
             status = replace(status, convictions=(found + found)[first : first + CONVICTIONS_A_BEAT])
-        return self._txn(self._leading(epoch), [etcd.put(self._keys.beat, _pack_status(status))]).succeeded
+        return self._txn(self._leading(epoch), [etcd.put(self._keys.beat, _pack_status(status))]).has_won
 
     def commit(
         self, epoch: int, step: int, previous: bytes, record_hash: bytes, acks: dict[int, int]
@@ -208,7 +208,7 @@ class Ledger:
         if leads_s != self._stored_leads_s:
             writes.append(etcd.put(keys.clock, pack(leads_s)))
         result = self._txn(expected, writes, [etcd.get(keys.head)])
-        if result.succeeded:
+        if result.has_won:
             self._stored_leads_s = leads_s
             return True
         head = unpack_head(result.found[0].entries[0]) if result.found[0].entries else None
@@ -223,7 +223,7 @@ class Ledger:
             return self.beat(epoch, status)
         keys, value = self._keys, _pack_status(status)
         result = self._txn(self._leading(epoch), keys.ending(value), [etcd.get(keys.end)])
-        return result.succeeded or any(entry.value == value for entry in result.found[0].entries)
+        return result.has_won or any(entry.value == value for entry in result.found[0].entries)
 
     def put_aggregate(
         self, keeper: int, step: int, aggregate: Any, shape: tuple[int, int] | None = None

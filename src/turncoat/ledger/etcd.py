@@ -5,7 +5,8 @@ still have gone through, so read before you conclude anything from it.
 Values are stored with a checksum. A member that answers with a wrong one is passed over for the next.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from enum import Enum, auto
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -46,11 +47,21 @@ class Found(Struct, frozen=True):
     count: int = 0  # of the keys in the range, whatever their revision
 
 
+class Effect(Enum):
+    WON = auto()
+    LOST = auto()
+    UNKNOWN = auto()  # a repeat was refused, which its own first run may have caused
+
+
 class TransactionResult(NamedTuple):
-    succeeded: bool
+    effect: Effect
     revision: int
     found: list[Found]  # for each read of the branch that ran
     cluster: str = ""  # etcd's id of it
+
+    @property
+    def has_won(self) -> bool:
+        return self.effect is Effect.WON
 
 
 class Member(Struct, frozen=True):
@@ -193,13 +204,25 @@ class Etcd:
         """Run `then` if all conditions hold, else `otherwise`.
 
         A `repeatable` transaction rides out a failing member, but may run more than once, and the
-        answer may be that of a repeat which found the first run's writes.
+        answer may be that of a repeat which found the first run's writes. Its effect is then unknown.
         """
         compare = [each for condition in when for each in _comparisons(condition)]
         request = {"compare": compare, "success": then, "failure": otherwise}
-        reply = self._call("kv/txn", request, _TxnReply, timeout_s, repeatable)
+        sent: list[None] = []
+        reply = self._call("kv/txn", request, _TxnReply, timeout_s, repeatable, lambda: sent.append(None))
         found = [each.response_range for each in reply.responses if each.response_range is not None]
-        return TransactionResult(reply.succeeded, reply.header.revision, found, reply.header.cluster_id)
+        refused = Effect.UNKNOWN if repeatable and len(sent) != 1 else Effect.LOST  # a relay tells of none
+        effect = Effect.WON if reply.succeeded else refused
+        return TransactionResult(effect, reply.header.revision, found, reply.header.cluster_id)
+
+    def write(self, when: Sequence[Condition], then: Sequence[Operation]) -> Effect:
+        """A repeatable `txn` of puts and deletes. A refused repeat has won if all is as it would leave it."""
+        puts = [each["request_put"] for each in then if "value" in each.get("request_put", ())]
+        values = {put["key"]: without_checksum(put["key"], put["value"]) for put in puts}
+        gone = [{"request_range": each["request_delete_range"]} for each in then if "request_put" not in each]
+        result = self.txn(when, then, [*(get(key.decode()) for key in values), *gone], repeatable=True)
+        stored = {entry.key_bytes: entry.value for found in result.found for entry in found.entries}
+        return Effect.WON if result.effect is Effect.UNKNOWN and stored == values else result.effect
 
     def read(self, *reads: Operation, timeout_s: float = TIMEOUT_S) -> TransactionResult:
         """Several reads at one revision."""
@@ -278,7 +301,15 @@ class Etcd:
     def close(self) -> None:
         self._gateway.close()
 
-    def _call(self, path: str, request: object, kind: type[T], timeout_s: float, repeatable: bool) -> T:
+    def _call(
+        self,
+        path: str,
+        request: object,
+        kind: type[T],
+        timeout_s: float,
+        repeatable: bool,
+        on_sending: Callable[[], object] = lambda: None,
+    ) -> T:
         if isinstance(self._gateway, Relayed):
             return read_reply(kind, self._gateway.call(path, request, timeout_s, repeatable))
         replies: list[T] = []
@@ -286,5 +317,6 @@ class Etcd:
         def decode(body: bytes) -> None:
             replies.append(read_reply(kind, body))
 
-        self._gateway.call(f"/v3/{path}", msgspec.json.encode(request), timeout_s, repeatable, decode)
+        body = msgspec.json.encode(request)
+        self._gateway.call(f"/v3/{path}", body, timeout_s, repeatable, decode, on_sending)
         return replies[0]

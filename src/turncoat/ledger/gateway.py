@@ -70,6 +70,7 @@ class _Request:
     deadline: float
     repeatable: bool
     check: Callable[[bytes], object]
+    on_sending: Callable[[], object]
     is_spent: bool = False  # it is not repeatable, and a member may have it
     is_over: bool = False  # its call has ended
 
@@ -170,13 +171,14 @@ class Gateway:
         timeout_s: float,
         repeatable: bool,
         check: Callable[[bytes], object] = len,
+        on_sending: Callable[[], object] = lambda: None,
     ) -> bytes:
         """Return the first answer. A call that is not `repeatable` reaches at most one member's log.
 
         An answer for which `check` raises a `DecodeError` counts as a failure of its member.
         """
         began = next_try = time.monotonic()
-        request = _Request(path, body, began + timeout_s, repeatable, check)
+        request = _Request(path, body, began + timeout_s, repeatable, check, on_sending)
         order = deque(
             sorted(
                 self._keepers,
@@ -282,6 +284,7 @@ class Gateway:
         with contextlib.ExitStack() as unless_answered:
             unless_answered.callback(connection.close)
             connection.sock.settimeout(request.patience_s)
+            request.on_sending()
             connection.request("POST" if request.body else "GET", request.path, request.body)
             request.is_spent = not request.repeatable
             yield _Wait(connection.sock.fileno(), select.POLLIN, is_for_answer=True)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from turncoat.ledger import etcd
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
-from turncoat.ledger.etcd import Condition, Etcd, Operation
+from turncoat.ledger.etcd import Condition, Effect, Etcd, Operation
 from turncoat.ledger.keyspace import KEEPERS, Head, RunKeys, pack, unpack, unpack_head
 
 
@@ -34,11 +34,11 @@ def come_back(cluster: Cluster, client: Etcd, keeper: int) -> None:
         unchanged = [etcd.revision_is(entry.key, entry.mod_revision) for entry in marks]
         for run in sorted({run for entry in marks for run in unpack(entry, list[str])}):
             when, writes = noting_resume(client, run)
-            if not client.txn([*unchanged, *when], writes, repeatable=True).succeeded:
+            if client.write([*unchanged, *when], writes) is not Effect.WON:
                 raise Unavailable("another keeper has come back meanwhile")
     if own := entries.get(stop_key(keeper)):
         when = [etcd.revision_is(own.key, own.mod_revision)]
-        if not client.txn(when, [etcd.put(own.key, pack(None))], repeatable=True).succeeded:
+        if client.write(when, [etcd.put(own.key, pack(None))]) is not Effect.WON:
             raise Unavailable("the mark of its last stop came late")
 
 

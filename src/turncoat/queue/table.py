@@ -31,7 +31,7 @@ from msgspec.structs import replace
 from turncoat.ledger import etcd, stops
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import ClusterError, Unavailable
-from turncoat.ledger.etcd import Condition, Entry, Etcd, Operation
+from turncoat.ledger.etcd import Condition, Effect, Entry, Etcd, Operation
 from turncoat.ledger.keyspace import Head, RunKeys, check_place, pack, replaced_key, unpack, unpack_head
 from turncoat.protocol.lead import Status
 from turncoat.protocol.step_time import StepTime
@@ -377,7 +377,7 @@ class QueueTable:
         return decode(entry, Calendar) if entry else None, unchanged
 
     def write_calendar(self, calendar: Calendar, unchanged: Condition) -> bool:
-        return self._etcd.txn([unchanged], [etcd.put(CALENDAR, encode(calendar))]).succeeded
+        return self._etcd.txn([unchanged], [etcd.put(CALENDAR, encode(calendar))]).has_won
 
     def write_grant(self, seen: Kept, name: str, grant: Grant | None, by: Grant | None) -> bool:
         """Make or revoke a token, unless any has been since `seen`. True if it is as asked afterwards."""
@@ -434,15 +434,15 @@ class QueueTable:
         return [etcd.put(keys.scored, pack(new.scored))]
 
     def _write(self, when: list[Condition], writes: list[Operation], by: Grant | None) -> bool:
-        """A repeat that finds its own first write reports failure, and every caller then looks again."""
+        """Whether it is known to have won. If not, every caller looks at the copy again."""
         if by is not None:
             kept, name = self.kept, by.researcher.name
             if kept.grants.get(name) != by:
                 raise NoToken("the token has ended since this request began")
             when = [*when, kept.unchanged(grant_key(name))]
-        succeeded = self._etcd.txn(when, writes, repeatable=True).succeeded
+        effect = self._etcd.write(when, writes)
         self.refresh()
-        return succeeded
+        return effect is Effect.WON
 
     def _take_now(self, entries: list[Entry]) -> None:
         now = time.monotonic()

@@ -136,10 +136,7 @@ class EtcdMembership:
         key, mine = replaced_key(self._keeper), self._cluster.machines[self._keeper].replaced
         entry = (client or self._etcd).get(key, timeout_s)
         version, highest = entry.version if entry else 0, check_place(self._keeper, mine, entry)
-        if (
-            highest < mine
-            and not self._etcd.txn([version_is(key, version)], [put(key, pack(mine))]).succeeded
-        ):
+        if highest < mine and not self._etcd.txn([version_is(key, version)], [put(key, pack(mine))]).has_won:
             raise Unavailable("another machine claims this keeper's place")
 
     def on_halt(self) -> None:
