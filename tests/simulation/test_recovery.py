@@ -275,9 +275,10 @@ def test_new_workers_get_time_for_fresh_memory_until_four_inputs_have_been_in_us
 
 
 @pytest.mark.parametrize(("scale", "gradient_s", "calm_from"), [(2.5, 2.0, 0), (7.5, 6.0, 0), (1.0, 3.0, 2)])
-@pytest.mark.usefixtures("slow_steps")
-def test_slow_steps_are_no_stall(scale, gradient_s, calm_from):
+def test_slow_steps_are_no_stall(request, scale, gradient_s, calm_from):
     """Only a small model's first steps can be too slow to tell."""
+    if gradient_s > 3:
+        request.getfixturevalue("slow_steps")
     setting, events = Setting(Spec(workers=4, steps=6), 4, [1] * 3, [0, 1, 2]), []
     scenario = Scenario(0, setting, Timing(scale), {}, [], 0.1, gradient_s, 0.001, 0.003)
     simulate(scenario, lambda time, actor, details: events.append((time, *details)))

@@ -17,8 +17,9 @@ TAKES_S = 15
 
 
 @pytest.mark.parametrize("moving", [True, False])
-@pytest.mark.usefixtures("slow_steps")
-def test_it_is_sealed_again_only_if_they_stop_moving(monkeypatch, moving):
+def test_it_is_sealed_again_only_if_they_stop_moving(request, monkeypatch, moving):
+    if moving:
+        request.getfixturevalue("slow_steps")
     store, tickets, slowed = LedgerCalls.store, set(), set()
 
     def slowly(self, propose, keeper, version, *rest):
