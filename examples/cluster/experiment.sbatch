@@ -1,10 +1,10 @@
 #!/bin/bash
-# Runs one spec on a cluster that lasts as long as a Slurm allocation:
+# Runs a spec or a sweep on a cluster that lasts as long as a Slurm allocation:
 #
 #     sbatch experiment.sbatch SPEC DIR
 #
-# DIR must be on a file system that every node sees. The result lands in DIR/result. If the time runs
-# out, the same command on the same nodes (--nodelist) resumes the job. It exits 1 unless the job finishes.
+# DIR must be on a file system that every node sees. Each run lands in DIR/result/ID, beside a report of all.
+# If the time runs out, the same command on the same nodes (--nodelist) resumes. It exits 1 unless all runs finish.
 #SBATCH --job-name=turncoat
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=1
@@ -33,6 +33,6 @@ srun --kill-on-bad-exit=0 --cpus-per-task="$SLURM_CPUS_ON_NODE" bash -c \
 trap 'scancel --signal=TERM "$SLURM_JOB_ID"; timeout 60 tail --pid=$! -f /dev/null' EXIT
 
 job=$(turncoat submit "$spec" --cluster "$cluster" --key only | tail -n 1)
-turncoat follow "$job" --cluster "$cluster" && ending=0 || ending=$?
-turncoat fetch "$job" --cluster "$cluster" --out "$folder/result"
+turncoat follow "$job" --all --cluster "$cluster" && ending=0 || ending=$?
+turncoat fetch "$job" --all --cluster "$cluster" --out "$folder/result"
 exit "$ending"
