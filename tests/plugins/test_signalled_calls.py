@@ -28,6 +28,14 @@ for _ in range(3000):
     ask_natively()
 signal.setitimer(0, 0)
 """
+LOCKING = """
+signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(0, 0.001, 0.001)
+file, whole = os.open(f"{top}/copies/own/lock", os.O_CREAT | os.O_RDWR), ctypes.create_string_buffer(32)
+for _ in range(3000):
+    assert not libc.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB) and not libc.flock(file, fcntl.LOCK_UN)
+    assert not libc.fcntl(file, fcntl.F_SETLK, whole)
+signal.setitimer(0, 0)
+"""
 PAUSED = """
 if fork := os.fork():
     sys.exit(os.wait()[1] and 1)
@@ -61,8 +69,9 @@ def command(folder, source):
 
 
 @on_a_late_linux
-def test_signals_change_no_native_call(tmp_path):
-    subprocess.run(command(tmp_path, SIGNALLED), check=True)
+@pytest.mark.parametrize("source", [SIGNALLED, LOCKING], ids=["files", "locks that do not wait"])
+def test_signals_change_no_native_call(tmp_path, source):
+    subprocess.run(command(tmp_path, source), check=True)
 
 
 @pytest.mark.xfail(strict=False, reason="only Python's handlers repeat an interrupted call, and it is a race")

@@ -13,9 +13,11 @@ static bool may_block(const greg_t *registers) {
         return !fstat(registers[REG_RDI], &found) && !S_ISREG(found.st_mode);
     case SYS_openat:
         return !fstatat(registers[REG_RDI], (char *)registers[REG_RSI], &found, 0) && S_ISFIFO(found.st_mode);
+    case SYS_flock: return !(registers[REG_RSI] & (LOCK_NB | LOCK_UN));
+    case SYS_fcntl: return (int)registers[REG_RSI] == F_SETLKW || (int)registers[REG_RSI] == F_OFD_SETLKW;
     case SYS_accept: case SYS_accept4: case SYS_connect: case SYS_splice:
     case SYS_recvfrom: case SYS_recvmsg: case SYS_recvmmsg: case SYS_sendto: case SYS_sendmsg: case SYS_sendmmsg:
-    case SYS_wait4: case SYS_waitid: case SYS_futex: case SYS_flock: case SYS_fcntl:
+    case SYS_wait4: case SYS_waitid: case SYS_futex:
     case SYS_mq_timedsend: case SYS_mq_timedreceive: return true;
     }
     return false;
