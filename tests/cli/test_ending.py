@@ -73,14 +73,14 @@ def defend(rows):
 """
 CRASHING_HOST = """
 import ctypes, os
-from turncoat.host.aggregation.teamwork import Teamwork
+from turncoat.host.aggregation.runner import Runner
 
-def combine(self, begin, version, seal, *rest, sound=Teamwork.combine):
+def combine(self, begin, version, seal, *rest, sound=Runner.combine):
     if seal.step == 3:
         MISCHIEF
     sound(self, begin, version, seal, *rest)
 
-Teamwork.combine = combine
+Runner.combine = combine
 """
 DOWN_FOR_GOOD = KILLED_AT_THE_END.replace("19", "20").replace('"send"', '"apply"') + "seconds = 1000"
 PAUSED_FOR_GOOD = KILLED_AT_THE_END.replace("kill", "pause") + "seconds = 1000"

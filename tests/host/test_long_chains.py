@@ -12,7 +12,6 @@ from turncoat.defenses.rules.centered_clip import MAX_ITERATIONS, CenteredClip
 from turncoat.exchange.group import Group
 from turncoat.exchange.mailbox import Mailbox
 from turncoat.exchange.sums import Sums
-from turncoat.host.audits.owner_work import hand_out_sums
 from turncoat.kernels.combine import SliceAdder
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt, Member, Ticket
@@ -35,11 +34,12 @@ def test_owners_get_the_aggregate_from_few_blocks_and_a_request_that_fits(iterat
     begin = SimpleNamespace(members=[Member(0, 1, 0, layout.stripes)], is_on_one_computer=True)
     group = Group(None, mailbox, layout, 0, begin, ticket)
     start = arena.share(np.zeros((layout.slices, layout.width), np.float32))
-    pieces = Sums(arena, start, Notebook(Pages(layout, arena.slots), start, False)).gather(group, inputs)
+    exchange = Sums(arena, start, Notebook(Pages(layout, arena.slots), start, False))
+    pieces = exchange.gather(group, inputs)
 
     rule = CenteredClip(iterations=iterations, radius=1.0)
     aggregate = rule.apply(pieces, start, 0, "whole", Context(1)).aggregate
-    work, holds = hand_out_sums(pieces, start, aggregate)
+    work, holds = exchange.hand_out(group, pieces, inputs, start, aggregate)([])[0]
 
     assert len(encode(work)) < MAX_ORDER_BYTES // 2
     assert sum(block.nbytes for block in holds) < 20 * start.nbytes

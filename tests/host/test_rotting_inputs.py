@@ -5,15 +5,15 @@ import pytest
 ROT = """
 import os, sys
 if "host_main" in " ".join(sys.orig_argv):
-    from turncoat.host.aggregation.combining import Combining
+    from turncoat.host.aggregation import step
 
-    def rot(self, group, exchange, version, inputs, *more, sound=Combining.METHOD):
-        if version.standing.step == 5:
-            slot = self._arena.slot(inputs[0])
-            self._layout.pieces(self._arena.slots)[slot, 5, 0] ^= 1
-        sound(self, group, exchange, version, inputs, *more)
+    def rot(rules, work, *more, sound=step.METHOD):
+        if work.version.standing.step == 5:
+            arena = work.exchange.arena
+            rules.layout.pieces(arena.slots)[arena.slot(work.inputs[0]), 5, 0] ^= 1
+        sound(rules, work, *more)
 
-    Combining.METHOD = rot
+    step.METHOD = rot
 """
 SLOW_NOTES = """
     import time
@@ -25,7 +25,7 @@ SLOW_NOTES = """
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("also", ["", SLOW_NOTES], ids=["", "while the last step is being judged"])
-@pytest.mark.parametrize("method", ["work", "_combine"], ids=["before the lab crafts", "after that"])
+@pytest.mark.parametrize("method", ["take_step", "_aggregate"], ids=["before the lab crafts", "after that"])
 def test_an_input_that_changes_after_its_intake_is_never_committed(experiment, method, also):
     experiment.machines = None
     experiment.plant(ROT.replace("METHOD", method) + also)

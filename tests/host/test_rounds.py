@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from tests.host.team import Team
 from turncoat.bundle.bundle import build_bundle
-from turncoat.host.aggregation.combining import Combining, Course, Sealed
+from turncoat.exchange.choice import Exchanges
+from turncoat.host.aggregation.step import Rules, Sealed, Work, take_step
 from turncoat.lab.adversary import make_lab
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version
@@ -56,9 +57,8 @@ class Moment:
         def work(group):
             arena, counts, seal = Arena(layout), [], Future()
             os.close(arena.read_only_descriptor)
-            combining = Combining(
-                self.manifest, self.bundle, arena, make_lab(self.manifest.spec, self.bundle), 0
-            )
+            rules = Rules(self.manifest, self.bundle, make_lab(self.manifest.spec, self.bundle))
+            exchanges = Exchanges(rules.spec, layout, rules.defense, rules.lab, arena, 0)
             inputs = {w: arena.take_input(w) for w in self.inputs if ranks[w] == group.rank}
             for worker, data in inputs.items():
                 data[:] = self.inputs[worker]
@@ -72,8 +72,8 @@ class Moment:
                 Version(self.standing, arena.share(self.state)),
                 {w: (ranks[w], 0) for w in self.held},
             )
-            course = Course(lambda *_: None, seal, combining.twins_in(self.entries), copies, {})
-            combining.work(group, combining.exchange_for(None, version, group), version, inputs, course)
+            exchange, twins = exchanges.exchange_for(None, version, group), rules.twins_in(self.entries)
+            take_step(rules, Work(group, exchange, version, inputs, twins, seal, lambda *_: None, copies))
             return counts
 
         rounds, frames = map(max, zip(*team.run(work), strict=True))

@@ -1,4 +1,4 @@
-"""One life of a machine's host: the real `Agent` and `Teamwork` behind fake `Ports`.
+"""One life of a machine's host: the real `Agent` and `Runner` behind fake `Ports`.
 
 It assumes of the state machines all that `turncoat.host` does, and fails where that would crash.
 """
@@ -11,13 +11,13 @@ import msgspec
 
 from tests.simulation.arithmetic import honest_input, layout_of
 from tests.simulation.clock import Process
-from tests.simulation.combining import Combining, Mesh, Threads
 from tests.simulation.lab import Lab
 from tests.simulation.ledger_calls import LedgerCalls
 from tests.simulation.network import BULK, CONTROL, Lane
+from tests.simulation.stepping import Mesh, Stepping, Threads
 from tests.simulation.workers import Request, Workers
 from turncoat.exchange.mailbox import Part
-from turncoat.host.aggregation.teamwork import Teamwork
+from turncoat.host.aggregation.runner import Runner
 from turncoat.host.services import Services
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
@@ -55,7 +55,7 @@ class Node:
         self._borrowed = set()
         self._lent, self._borrowers = {}, {}  # by ticket and worker
         self._handouts, self._handed_out = {}, {}  # by ticket, and those of the seal that is being checked
-        self.teamwork = self._new_teamwork()
+        self.runner = self._new_runner()
 
         self.agent = Agent(scenario.setting, scenario.timing, self, machine, random.getrandbits(56))
         self.process.later(random.uniform(0.05, 0.4), self.agent.on_workers_started)
@@ -65,18 +65,19 @@ class Node:
             self.agent.is_fetching_parents = True
             self.process.later(random.uniform(0.05, 0.6), self._on_parents_fetched)
 
-    def _new_teamwork(self):
+    def _new_runner(self):
         world, lab = self._world, Lab(self._world.scenario)
         self._threads = threads = Threads(self)
         manifest = SimpleNamespace(spec=world.spec, layout=layout_of(world.spec))
         hooks = SimpleNamespace(after_hooks=lambda call: call())
-        return Teamwork(
+        return Runner(
             Services(manifest, lab, None, self.inputs, hooks, threads.inbox),
             self.machine,
             Mesh(self.links),
             self._host_workers,
             SimpleNamespace(handouts=self._handouts, abandon=self._abandon_checks),
-            Combining(world, lab, threads),
+            stepping := Stepping(world, lab, threads),
+            stepping.take_step,
             threads,
             phases=SimpleNamespace(end=lambda step, phase: None),
             at=lambda step, phase: None,
@@ -144,7 +145,7 @@ class Node:
     def on_bulk(self, machine, frame):
         header, payload = frame
         if isinstance(header, Part):
-            self.teamwork.mailbox.put(machine, header, payload)
+            self.runner.mailbox.put(machine, header, payload)
             self._threads.wake()
         else:
             self._lent[header] = payload
@@ -177,7 +178,7 @@ class Node:
 
     def ask_inputs(self, version, parents, patience_s):
         self._host_workers.ask_inputs(version, parents, patience_s)
-        self.teamwork.on_asked(self.agent.host.begin, version)
+        self.runner.on_asked(self.agent.host.begin, version)
 
     def recover_parents(self, standing, workers):
         def sent_step(worker):
@@ -222,7 +223,7 @@ class Node:
     # The work of one ticket
 
     def abandon(self):
-        self.teamwork.abandon()
+        self.runner.abandon()
 
     def _abandon_checks(self):
         self._handouts.clear()
@@ -239,16 +240,16 @@ class Node:
         return lambda *args: call(*args) if dismissals == self._dismissals else None
 
     def preview(self, begin, version, preview):
-        self.teamwork.preview(begin, version, preview, self.agent.host.on_previewed)
-        guess = self.teamwork._guess
+        self.runner.preview(begin, version, preview, self.agent.host.on_previewed)
+        guess = self.runner._guess
         self._decided(preview.ticket, guess.job, "combines" if guess.sealed else "crafts")
 
     def combine(self, begin, version, seal):
         self._world.recomputable.require(
             contents_of(seal.entries) == seal.contents, "a host has other entries"
         )
-        self.teamwork.combine(begin, version, seal, partial(self._on_host_seal, seal.ticket))
-        self._decided(seal.ticket, self.teamwork._unnoted[-1], "combines")
+        self.runner.combine(begin, version, seal, partial(self._on_host_seal, seal.ticket))
+        self._decided(seal.ticket, self.runner._unnoted[-1], "combines")
 
     def _decided(self, ticket, job, course):
         decision = course, job.group._ticket.number

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.simulation.combining import Combining
 from tests.simulation.lab import Traits
 from tests.simulation.scenario import Scenario
+from tests.simulation.stepping import Stepping
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
 from turncoat.host.aggregation.guess import Guess
@@ -66,7 +66,7 @@ def test_a_step_that_is_sealed_again_keeps_the_pieces_that_have_travelled(monkey
         return "stripes"
 
     steps, liars = [], {3: Liar(("huge",), 2, 1.0)}
-    monkeypatch.setattr(Combining, "exchange_for", exchange_for)
+    monkeypatch.setattr(Stepping, "exchange_for", exchange_for)
     setting = Setting(Spec(workers=16, steps=3), 16, [1] * 4, [0, 1, 2])
     simulate(
         Scenario(0, setting, Timing(), liars, [], Timing.tick_s, 0.04, 0.001, 0.003, Traits(stripes_from=0))

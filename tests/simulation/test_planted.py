@@ -18,9 +18,9 @@ from tests.simulation.test_seeds import ALL_SEEDS
 from tests.simulation.workers import Liar
 from tests.simulation.world import simulate
 from turncoat.exchange.balance import Miscomputed
-from turncoat.host.aggregation import guess, teamwork
+from turncoat.host.aggregation import guess, runner
 from turncoat.host.aggregation.guess import Guess
-from turncoat.host.aggregation.teamwork import Teamwork
+from turncoat.host.aggregation.runner import Runner
 from turncoat.protocol import input_deadline, leader
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Case
@@ -318,7 +318,7 @@ def a_guess_outlives_a_conviction(patch):
 
 @against("Recomputable", 6_000_068)
 def a_late_draft_is_forgotten(patch):
-    after(patch, Teamwork, "_start", lambda self, guess, *_: setattr(guess, "undrafted", ()))
+    after(patch, Runner, "_start", lambda self, guess, *_: setattr(guess, "undrafted", ()))
 
 
 @against("Live", 6_000_051)
@@ -328,11 +328,11 @@ def a_guess_is_made_without_a_quorum(patch):
 
 @against("Live", 6_000_001)
 def a_host_guesses_only_if_it_has_workers_to_ask(patch):
-    def on_asked(self, begin, version, original=Teamwork.on_asked):
+    def on_asked(self, begin, version, original=Runner.on_asked):
         if any(begin.placement[worker] == self._machine for worker in self._present(begin, version)):
             original(self, begin, version)
 
-    patch(Teamwork, "on_asked", on_asked)
+    patch(Runner, "on_asked", on_asked)
 
 
 @against("Live", 6_000_053)
@@ -344,12 +344,12 @@ def a_host_keeps_a_guess_only_if_it_has_crafted_by_the_preview(patch):
 
 @against("Live", 6_000_004)
 def a_guess_shares_its_frames_with_the_next_ticket(patch):
-    patch(teamwork, "_key", lambda ticket, is_ahead=False: ticket._replace(number=ticket.number + is_ahead))
+    patch(runner, "_key", lambda ticket, is_ahead=False: ticket._replace(number=ticket.number + is_ahead))
 
 
 @against("Live", GUESSING)
 def a_seals_work_ends_with_its_candidate(patch):
-    after(patch, Teamwork, "on_asked", lambda self, *_: self._guess and [j.abandon() for j in self._unnoted])
+    after(patch, Runner, "on_asked", lambda self, *_: self._guess and [j.abandon() for j in self._unnoted])
 
 
 @against("Ordered", MOVING_SEEDS[0])

@@ -159,7 +159,7 @@ class Workers:
         norm = HUGE_NORM if "huge" in self._habits(worker, step) else 1.0
         self._node.agent.host.on_input(worker, signed, norm)
         if signed:
-            self._node.teamwork.on_input(worker)
+            self._node.runner.on_input(worker)
 
 
 def _result(claim, truth, habits):

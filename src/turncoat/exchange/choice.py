@@ -4,9 +4,21 @@ The bytes of stripes fall as machines are added, and those of sums grow with the
 rounds of messages. journal/exchanges.md has the measurements behind the constants.
 """
 
-from turncoat.defenses import Defense
+from typing import Any
+
+from turncoat.defenses import Defense, plugin_files_of
+from turncoat.exchange.foresight import NEAR
+from turncoat.exchange.group import Group
+from turncoat.exchange.in_place import InPlace
+from turncoat.exchange.interface import Exchange
+from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
+from turncoat.exchange.sums import Sums
+from turncoat.kernels.notebook import Notebook, Pages
+from turncoat.protocol.messages import Attempt
+from turncoat.protocol.ports import Version
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.layout import Layout
+from turncoat.spec.layout import Floats, Layout
+from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Lab
 
 ROUND_BYTES_PER_PEER = 60_000  # that would take as long as a round of small messages
@@ -14,6 +26,79 @@ MOMENT_BYTES, FINE_MOMENT_BYTES = 1.1, 2.0  # of a packed value: of many inputs 
 SUM_BYTES, FINE_SUM_BYTES = 1.0, 3.0  # likewise
 POINT_BYTES, FINE_POINT_BYTES = 1.0, 4.0
 SPARED_ROUNDS, SPARED_FOR_THE_LAB = 5, 5  # by sums of one iteration. Each further one takes two of them back
+
+
+class Exchanges:
+    """Those of one host. All but `prepare` is for the loop's thread."""
+
+    def __init__(
+        self, spec: Spec, layout: Layout, defense: Defense, lab: Lab, arena: Arena, most_slices: int
+    ) -> None:
+        """`most_slices` is what this host may have to hold when another is lost, or 0 for a lone one."""
+        self._spec, self._layout, self._defense, self._lab, self._arena = spec, layout, defense, lab, arena
+        self._may_sum = may_use_sums(spec, defense, lab)
+        self._has_plugin = bool(spec.optimizer.file or plugin_files_of(spec.defense))
+        self._latest: tuple[tuple[Attempt, bytes], Exchange[Any]] | None = None
+        self._pages = Pages(layout, arena.slots)
+        self._notebooks: dict[tuple[int, bytes], Notebook] = {}  # by step and basis. A step may be made again
+        self._side = NEAR
+        self._reserved = 0 if self._may_sum else reserved_bytes(layout, most_slices)
+
+    def prepare(self) -> None:
+        """Get the memory that the first attempt without a machine would else wait for. Blocks."""
+        if self._reserved:
+            self._arena.reserve(self._reserved, MATRICES)
+
+    def notebook_for(self, version: Version) -> Notebook | None:
+        """For the inputs on top of a version, if sums can serve."""
+        defense, standing = self._defense, version.standing
+        key = standing.step, standing.basis
+        if self._may_sum and key not in self._notebooks:
+            self._notebooks = {at: each for at, each in self._notebooks.items() if at[0] < standing.step}
+            point = self._start_of(version) if defense.rule.uses_start and defense.scope == "whole" else None
+            self._notebooks[key] = Notebook(self._pages, point, bool(self._lab.held(standing.step + 1)))
+        return self._notebooks.get(key)
+
+    def forget(self, step: int) -> None:
+        """This step is committed."""
+        self._notebooks = {key: each for key, each in self._notebooks.items() if key[0] >= step}
+
+    def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange[Any]:
+        """What the preview and the seals on top of a version share."""
+        key = attempt, version.standing.basis
+        if self._latest is None or self._latest[0] != key:
+            if self._latest and isinstance(self._latest[1], Sums):
+                self._side = self._latest[1].side
+            self._latest = None  # so that its blocks can serve again
+            self._latest = key, self._new_exchange(version, group)
+        return self._latest[1]
+
+    def may_guess(self, version: Version, group: Group) -> bool:
+        """A plug-in would notice a call that comes to nothing, and so would the stripes' matrix."""
+        return not self._has_plugin and (group.size == 1 or self._takes_sums(version, group))
+
+    @property
+    def may_be_in_vain(self) -> bool:
+        """Whether whole steps may be made on a guess, with their previews."""
+        return self._may_sum and self._lab.may_craft_in_vain and not (self._has_plugin or self._lab.plugins())
+
+    def _new_exchange(self, version: Version, group: Group) -> Exchange[Any]:
+        if self._takes_sums(version, group) and (notebook := self.notebook_for(version)):
+            return Sums(self._arena, self._start_of(version), notebook, self._side)
+        if group.size == 1:
+            return InPlace(self._layout, self._arena)
+        return Stripes(self._layout, self._arena, group.held[group.rank], self._reserved)
+
+    def _takes_sums(self, version: Version, group: Group) -> bool:
+        """From what all members know alike. Within one computer, sums spare the copies of all pieces."""
+        if not self._may_sum or self._spec.exchange.path == "sums" or group.is_on_one_computer:
+            return self._may_sum
+        held = len(self._lab.held(version.standing.step + 1))
+        return not are_stripes_quicker(self._layout, self._defense, group.size, held)
+
+    def _start_of(self, version: Version) -> Floats:
+        start: Floats = version.state[0].reshape(self._layout.slices, -1)
+        return start
 
 
 def may_use_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:

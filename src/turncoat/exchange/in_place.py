@@ -5,20 +5,19 @@ from collections.abc import Mapping
 from turncoat.defenses import LocalPieces
 from turncoat.exchange.checked import CheckedLocal
 from turncoat.exchange.group import Group
-from turncoat.spec.layout import Bytes, Layout
-from turncoat.worker.arena import Arena
+from turncoat.exchange.interface import PiecesExchange
+from turncoat.spec.layout import Bytes
 
 
-class InPlace:
-    """An `Exchange`."""
-
-    def __init__(self, layout: Layout, arena: Arena) -> None:
-        self._layout, self._arena = layout, arena
+class InPlace(PiecesExchange):
+    @property
+    def matrix(self) -> Bytes:
+        return self.arena.slots
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:
         """The caller keeps the inputs for as long as the pieces are read."""
         workers = sorted(inputs)
-        slots = [self._arena.slot(inputs[worker]) for worker in workers]
-        pieces = CheckedLocal.of_inputs(self._layout, self._arena.slots, slots, workers)
+        slots = [self.arena.slot(inputs[worker]) for worker in workers]
+        pieces = CheckedLocal.of_inputs(self.layout, self.arena.slots, slots, workers)
         pieces.link = group
         return pieces

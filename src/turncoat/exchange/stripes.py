@@ -18,6 +18,7 @@ from turncoat.defenses import LocalPieces
 from turncoat.defenses.pieces import Array
 from turncoat.exchange.checked import CheckedLocal
 from turncoat.exchange.group import Group
+from turncoat.exchange.interface import PiecesExchange
 from turncoat.kernels.parallel import parallel
 from turncoat.spec.layout import Bytes, Layout
 from turncoat.system.room import free_memory_bytes
@@ -38,11 +39,10 @@ def reserved_bytes(layout: Layout, slices: int) -> int:
     return size if MATRICES * size <= RESERVED_SHARE * free_memory_bytes() else 0
 
 
-class Stripes:
-    """An `Exchange`."""
-
+class Stripes(PiecesExchange):
     def __init__(self, layout: Layout, arena: Arena, slices: range, reserved: int = 0) -> None:
-        self._layout, self._arena, self._slices, self._reserved = layout, arena, slices, reserved
+        super().__init__(layout, arena)
+        self._slices, self._reserved = slices, reserved
         self._matrix: Array | None = None
         self._lock = threading.Lock()
         self._row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
@@ -54,12 +54,12 @@ class Stripes:
         """Taken by the first gather, since a host whose loop waited for memory would fall silent."""
         with self._lock:
             if self._matrix is None:
-                shape = self._layout.slices, len(self._slices), self._layout.width
-                self._matrix = self._arena.take(shape, self._layout.dtype, self._reserved)
+                shape = self.layout.slices, len(self._slices), self.layout.width
+                self._matrix = self.arena.take(shape, self.layout.dtype, self._reserved)
             return self._matrix
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:
-        layout, mine = self._layout, sorted(inputs)
+        layout, mine = self.layout, sorted(inputs)
         sources = self._sources({w: inputs[w] for w in mine if self._sent.get(w) is not inputs[w]})
         self._sent = dict(inputs)
         announced = group.all_gather(np.array([mine, [sources.get(w, KEPT) for w in mine]], np.int64))
@@ -100,7 +100,7 @@ class Stripes:
 
     def _sources(self, inputs: Mapping[int, Bytes]) -> dict[int, int]:
         """For each worker, the first with the same sample if its whole input is the same, or else itself."""
-        stride = self._layout.input_bytes // SAMPLED_BYTES | 1
+        stride = self.layout.input_bytes // SAMPLED_BYTES | 1
         first_with: dict[bytes, int] = {}
         sources = {
             worker: first_with.setdefault(data[::stride].tobytes(), worker) for worker, data in inputs.items()
@@ -112,7 +112,7 @@ class Stripes:
                 if not np.array_equal(inputs[worker].view(np.int64), inputs[sources[worker]].view(np.int64)):
                     sources[worker] = worker
 
-        parallel(compare, len(alike), len(alike) * self._layout.input_bytes)
+        parallel(compare, len(alike), len(alike) * self.layout.input_bytes)
         return sources
 
     def _assign_rows(self, announced: Sequence[Ids]) -> list[Ids]:
@@ -126,7 +126,7 @@ class Stripes:
 
     def _frames(self, rows: Ids) -> Iterator[slice]:
         """Positions of consecutive rows, which lie together in the matrix and so travel as one frame."""
-        longest = max(1, FRAME_BYTES // self._layout.input_bytes)
+        longest = max(1, FRAME_BYTES // self.layout.input_bytes)
         first = 0
         for end in range(1, len(rows) + 1):
             if end == len(rows) or rows[end] != rows[end - 1] + 1 or end - first == longest:

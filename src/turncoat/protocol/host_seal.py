@@ -30,6 +30,7 @@ from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Prop
 from turncoat.protocol.placement import assign_owners, ownerless_runs
 from turncoat.protocol.ports import Built, Ports, Setting, Version
 from turncoat.protocol.record import Admitted, pack_owned
+from turncoat.protocol.stage import Stage
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.protocol.storing import Storing
 from turncoat.protocol.timing import Timing
@@ -67,12 +68,12 @@ class HostSeal:
         )
         self._begin, self._version, self.seal = begin, version, seal
         self._go_ahead, self._here = go_ahead, _workers_on(begin.placement, self._machine)
-        self.ticket = seal.ticket
+        self.ticket, self.stage = seal.ticket, Stage.SEALED
         self.step = version.standing.step + 1
         self.candidate: Version | None = None
         self.proposed: Version | None = None  # the candidate under the hash of its record
 
-        self._is_checked = False
+        self._is_checked = False  # whether anybody may be asked about it, at any stage
         self._slices: range | None = None  # once combined
         self._peers: set[int] = set()  # drawn here, and not heard yet
         self._answers: list[tuple[int, Signed | None]] = []
@@ -86,9 +87,7 @@ class HostSeal:
         self._deadline = math.inf
         self._remind_at = ports.now() + Timing.stall_s / 2
         self._built: Built | None = None
-        self._built_early: Built | None = None
         self._note: bytes | None = None
-        self._reported = False
         self._winding_up = ""  # what alone the report still waits for
 
         self._storing = storing
@@ -122,7 +121,7 @@ class HostSeal:
             for worker in sorted(self._unheard):
                 self._attendance.on_missed(worker, self.step)
             self._give_up_on_workers()
-        elif self._built and (self._peers or self._owners or self._winding_up):
+        elif self.stage == Stage.CANDIDATE and (self._peers or self._owners or self._winding_up):
             self._advance()
         self.store_what_is_due()
 
@@ -154,16 +153,16 @@ class HostSeal:
         self._set_deadline()
 
     def on_room(self) -> None:
-        built, self._built_early, self._awaits_room = self._built_early, None, False
-        if built:
-            self.on_built(built)
+        self._awaits_room = False
+        if self._built and self.stage == Stage.BUILT:
+            self.on_built(self._built)
 
     def on_built(self, built: Built) -> None:
+        self.stage, self._built = Stage.BUILT, built
         if self._awaits_room:
-            self._built_early = built
             return
         standing = self._version.standing.after(self.seal.entries, built.outcome, (), self.seal.contents)
-        self.candidate, self._built = Version(standing, built.state), built
+        self.stage, self.candidate = Stage.CANDIDATE, Version(standing, built.state)
         self._set_deadline()
         self._go_ahead()
         self.inputs = self._storing.due(self._version.standing, standing, self._here)
@@ -173,7 +172,7 @@ class HostSeal:
         self._advance()
 
     def on_owner(self, worker: int, index: int, signed: Signed | None) -> None:
-        if self._built is None:
+        if self.stage < Stage.CANDIDATE:
             self._early.append((worker, index, signed))
             return
         if (worker, index) not in self._owners:
@@ -217,7 +216,7 @@ class HostSeal:
         self.proposed = Version(
             standing, self.candidate.state, propose.record_hash, self._built.outcome.model
         )
-        self._propose, self.replay_from = propose, propose.replay_from
+        self.stage, self._propose, self.replay_from = Stage.PROPOSED, propose, propose.replay_from
         self._store_at = dict.fromkeys(self._setting.keepers, -math.inf)
         self.store_what_is_due()
         return self.proposed
@@ -261,14 +260,14 @@ class HostSeal:
 
     def _set_deadline(self) -> None:
         """Owners repeat what took this host `took_s`, which the last inputs have also waited behind."""
-        if self._built and self._is_checked and self._spec.exchange.late == "drop":
+        if self._built and self.candidate and self._is_checked and self._spec.exchange.late == "drop":
             wait_s = max(self.seal.patience_s, Timing.deadline_factor * self._built.took_s)
             self._deadline = self._ports.now() + wait_s
 
     def _ask_stand_ins(self) -> None:
-        while self._built and self._ownerless:
+        while self.candidate and self._ownerless:
             self._stood_in_for.add(slices := self._ownerless.pop())
-            self._ports.stand_in(self.ticket, slices, list(map(self._built.truth, slices)))
+            self._ports.stand_in(self.ticket, slices, list(map(self._truth, slices)))
 
     def _fail_on(self, index: int) -> None:
         reason = (
@@ -344,13 +343,14 @@ class HostSeal:
         if self._answers and not self._peers:
             self._tell(Heard(self.ticket, self._answers))
             self._answers = []
-        if self._reported or self._built is None or self._note is None or not self._is_checked:
+        if self.stage != Stage.CANDIDATE or self._note is None or not self._is_checked:
             return
         if self._peers or self._owners:
             if not self._awaits(chain(self._peers, (worker for worker, _ in self._owners))):
                 self._give_up_on_workers()
         elif not (self._disputes or self._stood_in_for or self._winds_up()):
-            self._reported, self._deadline, self._remind_at = True, math.inf, math.inf
+            assert self._built
+            self.stage, self._deadline, self._remind_at = Stage.REPORTED, math.inf, math.inf
             confirmed, stored = pack_owned(self._confirmed.values()), list(self.inputs)
             self._tell(
                 Report(

@@ -50,6 +50,7 @@ from turncoat.protocol.participation import least_top_up
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import admitted, quorum, stores_snapshot
 from turncoat.protocol.seal_relay import SealSender
+from turncoat.protocol.stage import Stage
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.step_time import StepTime
 from turncoat.protocol.timing import Timing
@@ -289,7 +290,7 @@ class Leader:
 
     def _on_report(self, leader_seal: LeaderSeal, case: Case, machine: int, report: Report) -> None:
         leader_seal.on_report(machine, report)
-        if leader_seal.is_reported:  # a false slice can be proven only with every host's note
+        if leader_seal.stage == Stage.REPORTED:  # a false slice can be proven only with every host's note
             for each in leader_seal.reports:
                 case.notes.append(each.note)
                 for signed, truth in each.false_slices:
@@ -384,7 +385,7 @@ class Leader:
 
     def _judge(self, case: Case, input_deadline: InputDeadline) -> None:
         leader_seal = self._leader_seal
-        if not (leader_seal and leader_seal.is_reported and case.settled) or leader_seal.awaits_snapshot:
+        if not (leader_seal and leader_seal.stage == Stage.REPORTED and case.settled):
             return
         if case.convictions and self._proposals:
             return
@@ -537,12 +538,12 @@ class Leader:
     def _hash_snapshot(self, leader_seal: LeaderSeal, case: Case) -> None:
         host_seal = self._host.host_seal_of(leader_seal.ticket)
         if host_seal and host_seal.candidate:
-            leader_seal.awaits_snapshot = True
+            leader_seal.stage = Stage.HASHING
             standing = case.standing_after(leader_seal.reports[0].outcome)
             self._ports.hash_snapshot(leader_seal.ticket, Version(standing, host_seal.candidate.state))
 
     def _propose(self, leader_seal: LeaderSeal, snapshot: bytes) -> None:
-        leader_seal.awaits_snapshot, self._proposed_at = False, self._ports.now()
+        self._proposed_at = self._ports.now()
         previous = self._proposals[-1].record_hash if self._proposals else self._head_hash
         assert previous
         for machine, propose in leader_seal.propose(previous, snapshot).items():

@@ -11,6 +11,7 @@ from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
 from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import COPY_PERIOD, Standing, encode_lab, encode_record
+from turncoat.protocol.stage import Stage
 from turncoat.protocol.statements import hash_of
 
 TURN_S = 0.5  # the least for which a host serves a keeper, since one that is down refuses at once
@@ -40,7 +41,7 @@ class Servers:
 
 class LeaderSeal:
     def __init__(self, setting: Setting, begin: Begin, ticket: Ticket, case: Case, choice: Servers) -> None:
-        self.ticket, self.case = ticket, case
+        self.ticket, self.case, self.stage = ticket, case, Stage.SEALED
         self._machines = [member.machine for member in begin.members]
         self._spec, self._alone, self._step = setting.spec, setting.alone, case.step
         self._has_all_workers = set(self._machines).issuperset(begin.placement)
@@ -52,7 +53,6 @@ class LeaderSeal:
         self.refusals: dict[int, str] = {}
         self._receiving: set[int] = set()  # those of them to which files are still moving
         self.at_work: dict[int, str] = {}  # by machine, what its last `AtWork` said
-        self.awaits_snapshot = False
         self.next_case: Case | None = None  # on top of its candidate
         self.is_overtaken = False  # by a preview or a seal of that, which a conviction here would make void
         self.record_hash: bytes | None = None  # once proposed
@@ -69,10 +69,6 @@ class LeaderSeal:
         return bool(self.case.convictions) and (self.is_overtaken or moves_line)
 
     @property
-    def is_reported(self) -> bool:
-        return len(self._reports) == len(self._machines)
-
-    @property
     def reports(self) -> list[Report]:
         return [self._reports[machine] for machine in self._machines]
 
@@ -84,6 +80,8 @@ class LeaderSeal:
                     f"arithmetic {NOT_REPEATABLE}: a plug-in, a machine or Turncoat itself is faulty"
                 )
         self._reports[machine] = report
+        if len(self._reports) == len(self._machines):
+            self.stage = Stage.REPORTED
 
     def propose(self, previous: bytes, snapshot: bytes) -> dict[int, Propose]:
         """Make the record, and return what to tell each member."""
@@ -100,7 +98,7 @@ class LeaderSeal:
         )
         record = replace(record, replay_from=self._replay_from())
         data, after = encode_record(record), case.standing_after(record.outcome)
-        self.record_hash, self.after = hash_of(data), after
+        self.stage, self.record_hash, self.after = Stage.PROPOSED, hash_of(data), after
         brief = Propose(
             self.ticket, b"", b"", [], self.record_hash, after.basis, after.convicted, record.replay_from
         )

@@ -1,1 +1,1 @@
-"""From a step's inputs to its aggregate. `teamwork.py` has the order of the work."""
+"""From a step's inputs to its aggregate. `step.py` has the order of the work."""

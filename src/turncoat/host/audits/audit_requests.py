@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from turncoat.exchange.handout import Handout
 from turncoat.exchange.mesh import Mesh
 from turncoat.exchange.threads import ThreadPool
-from turncoat.host.audits.owner_work import Handout
 from turncoat.host.audits.referees import Referees
 from turncoat.host.requests.workers import Live
 from turncoat.host.services import Services

@@ -1,4 +1,4 @@
-"""Starts a ticket's preview or combine, and brings their results back to the loop's thread.
+"""Starts each step on a thread, on a guess if it can, and brings its results back to the loop's thread.
 
 Time and threads come only through `Jobs`, so the simulator drives this too.
 """
@@ -7,14 +7,19 @@ from asyncio import TimerHandle
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 from functools import partial
+from typing import Any
 
+from turncoat.defenses.rounding import twins_of
+from turncoat.exchange.choice import Exchanges
 from turncoat.exchange.group import Group
+from turncoat.exchange.handout import Handout
+from turncoat.exchange.interface import Exchange
 from turncoat.exchange.mailbox import Abandoned, Mailbox
 from turncoat.exchange.mesh import Mesh
-from turncoat.host.aggregation.combining import Combining, Course, Exchange, Sealed
 from turncoat.host.aggregation.guess import Guess
+from turncoat.host.aggregation.lull import Lull
+from turncoat.host.aggregation.step import Sealed, Work
 from turncoat.host.audits.audit_requests import AuditRequests
-from turncoat.host.audits.owner_work import Handout
 from turncoat.host.health.phases import Phases
 from turncoat.host.jobs import Jobs, TicketJob
 from turncoat.host.requests.intake import Intake
@@ -28,7 +33,7 @@ from turncoat.spec.layout import Bytes
 from turncoat.worker.hooks import Phase, Seen
 
 
-class Teamwork:
+class Runner:
     def __init__(
         self,
         services: Services,
@@ -36,7 +41,8 @@ class Teamwork:
         mesh: Mesh,
         intake: Intake,
         audit_requests: AuditRequests,
-        combining: Combining,
+        exchanges: Exchanges,
+        take_step: Callable[[Work], None],
         jobs: Jobs,
         phases: Phases,
         at: Callable[[int, Phase], None],
@@ -44,14 +50,10 @@ class Teamwork:
     ) -> None:
         """`at` is told when a phase of a step begins."""
         self._services, self._machine, self._mesh = services, machine, mesh
-        self._intake, self._audit_requests, self._combining, self._jobs = (
-            intake,
-            audit_requests,
-            combining,
-            jobs,
-        )
+        self._intake, self._audit_requests, self._exchanges = intake, audit_requests, exchanges
+        self._take_step, self._jobs = take_step, jobs
         self._phases, self._at, self._may_work = phases, at, may_work
-        self.mailbox = Mailbox()
+        self.mailbox, self.lull = Mailbox(), Lull()
         self._draft_timer: TimerHandle | None = None
         self._unnoted: list[TicketJob] = []  # of the seals whose work has not ended
         self._seal: Seal | None = None  # the latest, until it is abandoned
@@ -83,7 +85,7 @@ class Teamwork:
         self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
         guess.missing = {worker for worker in guess.shown if begin.placement[worker] == self._machine}
         if guess.start and seal.step > begin.step + 1:  # an attempt's first commit ends a gap
-            self._combining.lull.expect()
+            self.lull.expect()
         self.on_input(-1)
 
     def on_input(self, worker: int) -> None:
@@ -122,7 +124,7 @@ class Teamwork:
         self._phases.end(step, "send")
         self._phases.end(step, "extension")
         self._at(step, "seal")
-        guess, work = self._guess, None
+        guess, exchange = self._guess, None
         is_right = guess is not None and guess.is_right(version.standing, seal)
         is_again = self._seal is None and self._sealed_in == begin.attempt
         self._guessed_wrong_in = begin.attempt if is_again or (guess and not is_right) else None
@@ -133,8 +135,7 @@ class Teamwork:
         else:
             self._drop(guess)
             job, sealed = self._new_job(begin, step, _key(seal.ticket)), Future()
-            exchange = self._combining.exchange_for(begin.attempt, version, job.group)
-            work = partial(self._combining.work, job.group, exchange, version)
+            exchange = self._exchanges.exchange_for(begin.attempt, version, job.group)
         self._seal, self._sealed_in = seal, begin.attempt
         self._unnoted.append(job)
         here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
@@ -165,9 +166,10 @@ class Teamwork:
         self._jobs.later(0, self._at, step, "audit")
         reports = report(on_combined, waits=False), report(on_built), report(on_noted)
         sealed.set_result(Sealed(seal.entries, sent, *reports))
-        if work:
-            course = Course(None, sealed, self._combining.twins_in(seal.entries), {}, {})
-            job.start(partial(work, {each.worker: each.data for each in sent}, course))
+        if exchange:
+            inputs = {each.worker: each.data for each in sent}
+            twins = twins_of((entry.digest for entry in seal.entries), self._services.manifest.layout.group)
+            self._run(job, Work(job.group, exchange, version, inputs, twins, sealed))
 
     def _present(self, begin: Begin, version: Version) -> set[int]:
         """The workers who are asked for an input on top of this version."""
@@ -189,17 +191,17 @@ class Teamwork:
     def _plan(self, guess: Guess, key: Ticket, needs_preview: bool) -> None:
         """It goes on to the combine only if the last guess was right, since a wrong one takes the cores."""
         job = self._new_job(guess.begin, guess.step, key)
-        may_guess = guess.has_quorum and self._combining.may_guess(guess.version, job.group)
+        may_guess = guess.has_quorum and self._exchanges.may_guess(guess.version, job.group)
         is_apart = not guess.copies or guess.copies.keys().isdisjoint(guess.shown)
         if may_guess and is_apart and self._guessed_wrong_in != guess.begin.attempt:
             guess.sealed = Future()
         if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
-            exchange = self._combining.exchange_for(guess.begin.attempt, guess.version, job.group)
+            exchange = self._exchanges.exchange_for(guess.begin.attempt, guess.version, job.group)
             guess.job, guess.start = job, partial(self._start, guess, job, exchange)
         else:
             job.abandon()
 
-    def _start(self, guess: Guess, job: TicketJob, exchange: Exchange) -> None:
+    def _start(self, guess: Guess, job: TicketJob, exchange: Exchange[Any]) -> None:
         services, intake, step, placement = self._services, self._intake, guess.step, guess.begin.placement
         self._phases.end(step, "send")
         held = set(services.lab.held(step))
@@ -228,10 +230,14 @@ class Teamwork:
 
         ranks = {member.machine: rank for rank, member in enumerate(guess.begin.members)}
         copies = {worker: (ranks[placement[worker]], index) for worker, index in (guess.copies or {}).items()}
-        course = Course(
-            None if guess.copies is None else on_crafted, guess.sealed, guess.twins, copies, drafts
-        )
-        job.start(partial(self._combining.work, job.group, exchange, guess.version, inputs, course))
+        work = Work(job.group, exchange, guess.version, inputs, guess.twins, guess.sealed)
+        if guess.copies is not None:
+            work.on_crafted, work.copies, work.drafts = on_crafted, copies, drafts
+        self._run(job, work)
+
+    def _run(self, job: TicketJob, work: Work) -> None:
+        job.group.on_joining, work.await_lull = self.lull.begin, self.lull.wait
+        job.start(partial(self._take_step, work))
 
     def _release(self, guess: Guess) -> None:
         if guess.crafted and guess.on_released:

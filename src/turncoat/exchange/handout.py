@@ -9,20 +9,14 @@ from typing import Any, NamedTuple
 
 from turncoat.defenses import Pieces
 from turncoat.defenses.pieces import Array
-from turncoat.exchange.sums import SpreadPieces
 from turncoat.spec.layout import Floats
 from turncoat.worker.arena import Arena
-from turncoat.worker.frames import PiecesWork, SumsWork, Work
+from turncoat.worker.frames import PiecesWork, Work
 
 
 class Handout(NamedTuple):
     work: Work
     holds: Any  # the blocks that it refers to
-
-
-def hand_out_sums(pieces: SpreadPieces, start: Floats, aggregate: Floats) -> Handout:
-    assert aggregate is pieces.result, "a rule on the sums exchange ends with a weighted sum"
-    return Handout(SumsWork(pieces.slices.start, list(pieces.additions)), (start, *pieces.holds))
 
 
 def hand_out_pieces(

@@ -1,7 +1,7 @@
-"""What lies under the real `Teamwork`, with its real jobs, groups and mailbox: threads, and their work.
+"""What lies under the real `Runner`, with its real jobs, groups and mailbox: threads, and their work.
 
 A thread is a generator. It yields the size of some work to do, or None while it waits for frames or a seal.
-`Combining.work` here takes the turns of the real one in the same order, on digests in place of vectors.
+`take_step` here takes the turns of the real one in the same order, on digests in place of vectors.
 """
 
 from concurrent.futures import Future
@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 
-from tests.simulation.arithmetic import advance, crafted_vectors, pool, sight, slice_of, twins_in
+from tests.simulation.arithmetic import advance, crafted_vectors, pool, sight, slice_of
 from tests.simulation.network import BULK
 from turncoat.exchange.mailbox import Abandoned, Part
 from turncoat.host.aggregation.lull import MOST_WAIT_S
@@ -77,9 +77,8 @@ class Threads:
         return future.result()
 
 
-class Combining:
-    twins_in = staticmethod(twins_in)
-    lull = SimpleNamespace(expect=lambda: None)
+class Stepping:
+    """It is also the `Exchanges`."""
 
     def __init__(self, world, lab, threads):
         self._world, self._scenario, self._lab, self._threads = world, world.scenario, lab, threads
@@ -91,20 +90,21 @@ class Combining:
         least = self._scenario.traits.stripes_from
         return least is None or len(self._lab.held(version.standing.step + 1)) < least
 
-    def work(self, group, exchange, version, inputs, course):
-        self._threads.run(self._work(group, exchange, version, inputs, course))
+    def take_step(self, work):
+        self._threads.run(self._take_step(work))
 
-    def _work(self, group, exchange, version, inputs, course):
-        if course.on_crafted:
+    def _take_step(self, work):
+        group, exchange, version, inputs = work.group, work.exchange, work.version, work.inputs
+        if work.on_crafted:
             yield 0.3
-            shown = dict((yield from _gather(group, "preview", [*(inputs | course.drafts).items()])))
+            shown = dict((yield from _gather(group, "preview", [*(inputs | work.drafts).items()])))
             others = [(worker, digest) for worker, digest in shown.items() if digest]
             crafted = crafted_vectors(self._world.spec, sight(self._scenario.setting, version, others))
-            course.on_crafted(crafted, Seen(tuple(sorted(shown)), ()))
-            here = {w: index for w, (rank, index) in course.copies.items() if rank == group.rank}
+            work.on_crafted(crafted, Seen(tuple(sorted(shown)), ()))
+            here = {w: index for w, (rank, index) in work.copies.items() if rank == group.rank}
             inputs = inputs | {worker: hash_of(crafted[index]) for worker, index in here.items()}
-        if course.seal:
-            yield from self._combine(group, exchange, version, inputs, course.twins, course.seal)
+        if work.seal:
+            yield from self._combine(group, exchange, version, inputs, work.twins, work.seal)
 
     def _combine(self, group, exchange, version, inputs, twins, seal):
         world, slices, began_at = self._world, group.held[group.rank], self._world.clock.now
