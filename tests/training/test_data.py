@@ -240,6 +240,14 @@ def test_splits_are_as_uneven_as_they_say():
     assert commonest_share(split="sorted") == 1
 
 
+@pytest.mark.parametrize(("workers", "alpha"), [(100, 0.01), (512, 0.01), (512, 1e-6)])
+def test_shards_that_are_topped_up_stay_skewed_and_share_all_classes(workers, alpha):
+    labels, shards = shards_of(60_000, workers, split="dirichlet", alpha=alpha)
+    mixes = np.array([np.bincount(labels[shard], minlength=10) / 8 for shard in shards if len(shard) == 8])
+    assert len(mixes) > workers / 3 and mixes.max(1).mean() > 0.8
+    assert 0.05 < mixes.mean(0).min() <= mixes.mean(0).max() < 0.16
+
+
 def with_remarks(remark):
     return "".join(f"{line},{remark if k else 'Remarks'}\n" for k, line in enumerate(TABLE.splitlines()))
 

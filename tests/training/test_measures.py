@@ -244,3 +244,30 @@ def test_the_examples_learn(tmp_path):
     summary = images.simulate(tmp_path / "b", 2).summary
     assert summary.metrics["mean_class_accuracy"] == pytest.approx(summary.accuracy)  # its classes are even
     assert summary.accuracy > 0.3 and 0 < summary.metrics["calibration_error"] < 1
+
+
+PAIRED = """
+import numpy as np
+
+def metric(outputs, labels):
+    y = np.load("d.npz")["test_y"].ravel()
+    return float(np.allclose(labels.numpy().ravel(), y[y != -100], atol=1e-4))
+"""
+
+
+@pytest.mark.parametrize("task", ["classes", "tags", "regression"])
+def test_a_metric_gets_the_rows_in_the_test_sets_own_order(tmp_path, task):
+    random = np.random.default_rng(0)
+    x = random.integers(9, size=(700, 12))
+    tags = np.where(random.random(x.shape) < 0.3, -100, x % 3)
+    y, keys = {
+        "classes": (x[:, 0] % 3, {}),
+        "tags": (tags, {"classes": 3}),
+        "regression": (x[:, :2] / 7, {"task": "regression"}),
+    }[task]
+    np.savez(tmp_path / "d.npz", train_x=x, train_y=y, test_x=x, test_y=y)
+    (tmp_path / "paired.py").write_text(PAIRED)
+    model = {"name": "transformer", "width": 8, "layers": 1, "heads": 1} if task == "tags" else {"hidden": []}
+    tables = {"data": {"name": "arrays", "path": "d.npz", **keys}, "metric": [{"file": "paired.py"}]}
+    experiment = turncoat.Experiment(tmp_path, workers=4, steps=1, model=model, **tables)
+    assert experiment.simulate(tmp_path / "run", cores=1).summary.metrics["paired"] == 1

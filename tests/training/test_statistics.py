@@ -232,15 +232,8 @@ def test_rare_features_keep_their_variance_beside_poisoned_batches():
 
 
 @pytest.mark.parametrize("value", [20, 1e15])
-@pytest.mark.parametrize(
-    "held",
-    [
-        5,
-        9,
-        pytest.param(10, marks=pytest.mark.xfail(strict=True, reason="no report is left to compare with")),
-    ],
-)
-def test_a_draw_that_is_mostly_poisoned_does_not_set_the_statistics(held, value):
+@pytest.mark.parametrize("held", [5, 9])
+def test_a_stored_runs_draw_that_is_mostly_poisoned_does_not_set_the_statistics(held, value):
     steps = torch.randn(30, 10, 8, 3, generator=torch.Generator().manual_seed(0))
     steps[::2, :held, :4] = value
     means, variances = followed(steps, 333)
@@ -342,7 +335,7 @@ def test_a_depth_that_no_resnet_has_is_refused(tmp_path):
         check_task(make_spec(tmp_path, model={"name": "resnet", "depth": 21}), tmp_path)
 
 
-def test_reports_are_doubted_only_while_an_attack_changes_examples(tmp_path):
+def test_a_stored_runs_reports_are_doubted_only_while_an_attack_changes_examples(tmp_path):
     attack = [
         {"name": "sign_flip", "count": 1},
         {"name": "backdoor", "count": 1, "from_step": 2, "to_step": 3},
@@ -352,9 +345,95 @@ def test_reports_are_doubted_only_while_an_attack_changes_examples(tmp_path):
     assert [layout_in(step, layout, spec).attackers for step in (1, 2, 3, 4)] == [0, 2, 2, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like poison in a channel of small values")
-def test_a_rare_feature_with_noise_keeps_its_variance_beside_poisoned_batches():
-    steps = torch.randn(60, 16, 8, 3, generator=torch.Generator().manual_seed(0))
-    steps[..., 0] *= 0.03
-    steps[:, 5, 0, 0] = 11
-    assert followed(steps, 4)[1][-1].min() > 0.5
+ON_INPUTS = """
+from torch import nn
+
+def build(shape, classes):
+    return nn.Sequential(nn.BatchNorm1d(shape[0]), nn.Linear(shape[0], classes))
+"""
+SCALER = """
+from turncoat.lab.attacks import Attack
+
+class attack(Attack):
+    def poison(self, x, y, classes):
+        return 100 * x + 7, y
+"""
+RENORM = """
+from torch import nn
+
+class Renorm(nn.BatchNorm1d):
+    def forward(self, x):
+        return super().forward(x) + self.running_mean.clone()
+
+def build(shape, classes):
+    return nn.Sequential(Renorm(shape[0]), nn.Linear(shape[0], classes))
+"""
+
+
+def on_rare_features(base):
+    """They have noise on them, so they look like poison."""
+    random = np.random.default_rng(0)
+    x = 0.002 * random.normal(size=(900, 12)) + (random.random((900, 12)) < 0.02)
+    np.savez(base / "rare.npz", x=x, y=np.arange(900) % 3)
+    (base / "first.py").write_text(ON_INPUTS), (base / "scaler.py").write_text(SCALER)
+    return {"model": {"file": "first.py"}, "data": {"name": "arrays", "path": "rare.npz"}, "workers": 8}
+
+
+def assert_statistics_of(folder, workers_in):
+    run, task, layer = turncoat.Run(folder), Task(folder / "bundle"), nn.BatchNorm1d(12)
+    for step in range(1, run.spec.steps + 1):
+        ends = []
+        for worker in workers_in(step):
+            (local := copy.deepcopy(layer))(torch.from_numpy(task.batch(step, worker)[0]))
+            ends.append(Statistics(local).values())
+        if ends:
+            Statistics(layer).load(np.mean(ends, 0))
+    for name, values in layer.named_buffers():
+        torch.testing.assert_close(run.state_dict()[f"0.{name}"], values, rtol=1e-4, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("attack", "expel"),
+    [
+        ({"file": "scaler.py"}, False),
+        ({"name": "backdoor", "value": 50, "from_step": 2, "to_step": 3}, False),
+        ({"name": "label_flip"}, True),
+    ],
+)
+def test_only_honest_passes_on_unpoisoned_examples_set_the_statistics(base, attack, expel):
+    tables = on_rare_features(base) | {"steps": 4, "audit": {"expel": expel}}
+    folder, _ = simulated(base, **tables, attack=[attack | {"ids": [0, 1]}])
+    strikes = range(attack.get("from_step", 1), attack.get("to_step", 4) + 1)
+    assert_statistics_of(folder, lambda step: range(2 * (step in strikes), 8))
+    assert verdict(folder)[0]
+
+
+def test_a_draw_that_is_all_poisoned_leaves_the_statistics_alone(base):
+    tables = on_rare_features(base) | {"workers": 16, "worker": {"participation": 0.25}, "steps": 3}
+    spec = small_spec(base, **tables)
+    poisoned = list(map(int, line(spec, 2)[:4]))
+    folder, _ = simulated(base, **tables, attack=[{"file": "scaler.py", "ids": poisoned}])
+    assert_statistics_of(folder, lambda step: set(map(int, line(spec, step)[:4])) - set(poisoned))
+
+
+def test_without_any_honest_worker_all_set_the_statistics(base):
+    tables = on_rare_features(base) | {"steps": 2}
+    folder, _ = simulated(base, **tables, attack=[{"file": "scaler.py", "share": 1}])
+    assert_statistics_of(folder, lambda _: range(8))
+
+
+@pytest.mark.cluster
+def test_hosts_leave_out_the_same_reports(base):
+    tables = on_rare_features(base) | {"steps": 3, "attack": [{"file": "scaler.py", "ids": [0, 1, 2, 3]}]}
+    spec = small_spec(base, **tables, exchange={"late": "wait"})
+    run = turncoat.Experiment(base, **spec_to_dict(spec)).run(base / "run", machines=2)
+    assert_statistics_of(base / "run", lambda _: range(4, 8))
+    assert run.verify([1, 2, 3])
+
+
+def test_who_attacks_reaches_no_gradient_through_the_statistics(base):
+    tables = on_rare_features(base) | {"steps": 1}
+    (base / "first.py").write_text(RENORM)
+    assert simulated(base, "clean", **tables)[1].state == "finished"
+    with pytest.raises(SpecError, match="reads running statistics as it trains"):
+        simulated(base, **tables, attack=[{"name": "sign_flip", "count": 1}])

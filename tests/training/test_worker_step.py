@@ -33,14 +33,18 @@ def loss_on(model, batch):
     return functional.cross_entropy(model(x), y)
 
 
-@pytest.mark.parametrize(("batch", "keys"), [(8, {}), (80, {"local_rate": 0.1})], ids=["native", "autograd"])
-def test_local_steps_are_federated_averaging(tmp_path, batch, keys):
+@pytest.mark.parametrize(
+    ("batch", "keys", "rate"),
+    [(8, {}, 0.4), (80, {"local_rate": 0.1}, 0.4), (8, {"local_rate": 0.1}, None)],
+    ids=["native", "autograd", "by the local rate alone"],
+)
+def test_local_steps_are_federated_averaging(tmp_path, batch, keys, rate):
     run, _ = simulated(
         tmp_path,
         **PLAIN,
         data={"name": "arrays", "path": "data.npz", "batch": batch},
         worker={"local_steps": 4, **keys},
-        optimizer={"rate": 0.4, "worker_momentum": 0},
+        optimizer={"worker_momentum": 0} | ({"rate": rate} if rate else {}),
     )
     task, model = Task(run / "bundle"), plain_model(run)
     assert len({task.batch(1, 0, turn)[0].tobytes() for turn in range(4)}) == 4

@@ -342,7 +342,7 @@ def _copy_plugins(folder: Path, given: Spec, base: Path) -> Spec:
 def _fill(
     folder: Path, spec: Spec, base: Path, start: BranchStart | None, before_0_4: bool
 ) -> tuple[Spec, "TaskInfo"]:
-    from turncoat.training.prepare import prepare_task  # loads PyTorch
+    from turncoat.training.prepare import prepare_task, refuse_read_statistics  # loads PyTorch
 
     roster = Roster(spec, folder)
     task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
@@ -350,6 +350,8 @@ def _fill(
     spec = spec.or_encoding(description.encoding)
     roster.check_backdoors(description.form, description.handling.ignored_class)
     roster.try_trigger(*task.some_tests)
+    if roster.attackers and "doubted_statistics" not in spec.flaws:
+        refuse_read_statistics(spec, folder)
     spec = with_storage_that_fits(spec, task.size)
     if before_0_4:
         check_exact_delays(spec, task.size)

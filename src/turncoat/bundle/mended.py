@@ -103,6 +103,10 @@ SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "zero_as_black": _has_other_black,
     "redealt_clients": _has_a_client_each,
     "median_statistics": lambda manifest, _: bool(manifest.statistics),
+    "doubted_statistics": lambda manifest, _: bool(manifest.statistics),
+    "one_class_top_up": lambda manifest, bundle: bool(
+        map_array(bundle, "shards")[:, 2].min() <= manifest.spec.data.batch
+    ),
     "loose_statistics": _writes_own_inputs,
     "loose_defense_state": partial(_needs_exact_state, "defense"),
     "unseeded_top_levels": partial(_may_draw, ["loss", "worker"], 1),

@@ -124,6 +124,12 @@ class Adversary(Lab):
         tables = self.roster.coalitions if self.roster.honest else []
         return any(worker in each.members and each.poisons for each in tables)
 
+    def sets_statistics(self, step: int, worker: int) -> bool:
+        """With no honest worker, the model would else be scored with its initial ones."""
+        if "doubted_statistics" in self._spec.flaws or not self.roster.honest:
+            return True
+        return not (worker in self.roster.plan(step).writers or self.poisons(worker))
+
     def held(self, step: int) -> Collection[int]:
         return self.roster.plan(step).held
 

@@ -83,6 +83,8 @@ class Inheritance:
         overruled = set()  # a setting that is changed must take effect
         if spec.optimizer.settings != theirs.optimizer.settings:
             overruled |= {"lost_optimizer_settings", "sorted_optimizer"}
+        if spec.worker.local_rate != theirs.worker.local_rate:
+            overruled.add("rate_of_its_own")
         if spec.data.settings.get("channels") != theirs.data.settings.get("channels"):
             overruled.add("guessed_channels")
         flaws = [

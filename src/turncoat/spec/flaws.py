@@ -166,6 +166,11 @@ def _may_have_statistics(spec: Spec) -> bool:
     return bool(model.file) or (model.name == "resnet" and model.settings.get("norm") != "group")
 
 
+def _has_only_local_rate(spec: Spec) -> bool:
+    table = spec.optimizer
+    return bool(spec.worker.local_rate) and table.name == "sgd" and not (table.file or table.rate)
+
+
 FLAWS = (
     Flaw(
         "rounded_portion",
@@ -463,6 +468,25 @@ FLAWS = (
         lambda spec: spec.has_own_gradient,
         "a cache that the model renews by its weights' `_version` stays that of the first weights",
     ),
+    Flaw(
+        "doubted_statistics",
+        "attack",
+        lambda spec: bool(spec.attack) and _may_have_statistics(spec),
+        "attackers have a say in any running statistics, and odd honest reports may be left out",
+    ),
+    Flaw(
+        "one_class_top_up",
+        "data",
+        lambda spec: spec.data.split == "dirichlet",
+        "shards that are topped up nearly all get one class",
+    ),
+    Flaw(
+        "rate_of_its_own",
+        "optimizer",
+        _has_only_local_rate,
+        "the default optimizer.rate does not follow worker.local_rate",
+    ),
+    Flaw("shuffled_for_metrics", "attack", lambda spec: any(table.file for table in spec.metric), ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -49,7 +49,7 @@ class Layout:
     group: int = 1  # workers, by id, whose sum is rounded as one. 0 in a run of arithmetic version 1
     slots: int = 0  # vectors that a worker's own step keeps
     norms: tuple[Norm, ...] = field(default=(), compare=False)  # none under the flaw `median_statistics`
-    attackers: int = field(default=0, compare=False)  # so many reports of those may come from poisoned data
+    attackers: int = field(default=0, compare=False)  # reports in doubt, under `doubted_statistics`
 
     @cached_property
     def width(self) -> int:
@@ -131,7 +131,7 @@ def layout_of(
     group = group_for(spec.workers, spec.flaws)
     named = {worker for table in spec.attack for worker in table.ids or ()}
     others = sum(table.count or int((table.share or 0) * spec.workers + 0.5) for table in spec.attack)
-    slots, attackers = spec.worker.slots, len(named) + others
+    slots, attackers = spec.worker.slots, (len(named) + others) * ("doubted_statistics" in spec.flaws)
     return Layout(spec.workers, size, encoding, most_stripes, statistics, group, slots, norms, attackers)
 
 

@@ -38,7 +38,7 @@ def cost_of(spec: Spec, base: Path, size: int, saved_bytes: int) -> Cost:
     dense_s = size * spec.data.batch * PARAMETER_SAMPLE_S
     if spec.model.file is None and spec.model.name == "mlp":
         return Cost(dense_s, (1 + BACKWARD_COPIES) * saved_bytes)
-    examples = load_examples(spec.data, base, base)
+    examples = load_examples(spec.data, base, base, spec.flaws)
     if size > MOST_TIMED:
         gradient_s = dense_s * int(examples.train_y[0].size)  # one label for each token
         if size > MOST_TRIED or spec.compute.device == "cuda":

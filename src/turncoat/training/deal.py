@@ -27,7 +27,8 @@ def deal(
     is_one_each = spec.data.split == "groups" and int(examples.groups.max()) + 1 == spec.workers
     if is_one_each and "redealt_clients" not in spec.flaws:
         sharers = everyone
-    return share(spec.data, examples.groups, spec.workers, sharers or everyone, generator(spec.seed, "split"))
+    random = generator(spec.seed, "split")
+    return share(spec.data, examples.groups, spec.workers, sharers or everyone, random, spec.flaws)
 
 
 def note_poisoned_rows(folder: Path, shards: list[Indexes]) -> None:

@@ -23,7 +23,7 @@ from turncoat.training.forked import in_fork
 from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, are_right
 from turncoat.training.network import Network, counted
 from turncoat.training.randomness import seeded
-from turncoat.training.stored import Description
+from turncoat.training.stored import IGNORED, Description
 
 Tamper = Callable[[Tensor, Tensor], tuple[Tensor, Tensor]]
 Scored = tuple[float, float, Figures]  # loss, accuracy and the metrics
@@ -51,7 +51,7 @@ class TestSet:
         others = [metric for metric in metrics if metric not in apart]
 
         def shared() -> tuple[float, float, list[Figures], list[bytes]]:
-            tallies, hashes = [metric.begin(network.module) for metric in others], list[bytes]()
+            tallies, hashes = [each.begin(network.module, self._order) for each in others], list[bytes]()
             hashing: list[Shown] = [lambda logits, _: hashes.append(_hash_of(logits))] if apart else []
             loss, accuracy = self.score(network, None, [*hashing, *(each.add for each in tallies)])
             return loss, accuracy, [each.figures() for each in tallies], hashes
@@ -61,6 +61,13 @@ class TestSet:
         figures = dict(zip(others, found, strict=True))
         figures |= {metric: self._in_own_pass(network, metric, hashes) for metric in apart}
         return loss, accuracy, {name: value for each in metrics for name, value in figures[each].items()}
+
+    def _order(self) -> Tensor:
+        """For the rows that `score` shows: one for each label that counts, or for each example's targets."""
+        rows = np.concatenate(self._batches)
+        y = self._shards.test_labels[rows].reshape(len(rows), -1)
+        examples = rows if y.dtype.kind == "f" else rows.repeat((y != IGNORED).sum(1))
+        return torch.from_numpy(examples.argsort(kind="stable"))
 
     def _in_own_pass(self, network: Network, metric: Metric, hashes: list[bytes]) -> Figures:
         """Its calls share a fork, and so its caches, while the outputs have the `hashes` of the true ones.

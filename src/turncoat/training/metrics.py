@@ -60,6 +60,7 @@ class Tally:
     def __init__(self, metric: "Metric", model: nn.Module | None) -> None:
         self.metric, self.model = metric, model
         self.kept: list[Any] = []  # something of each batch
+        self.order: Tensor | None = None  # which puts the batches' rows back as the test set has them
 
     def add(self, outputs: Tensor, y: Tensor) -> None:
         self.kept.append(self.of_batch(outputs, y))
@@ -73,7 +74,8 @@ class Tally:
         return outputs * deviation + mean, y * deviation + mean
 
     def joined(self) -> list[Tensor]:
-        return [torch.cat(parts) for parts in zip(*self.kept, strict=True)]
+        rows = slice(None) if self.order is None else self.order
+        return [torch.cat(parts)[rows] for parts in zip(*self.kept, strict=True)]
 
     def figures(self) -> Figures:
         raise NotImplementedError
@@ -274,8 +276,12 @@ class Metric:
     def needs_own_pass(self) -> bool:
         return self.is_apart and self.keys.by_batch
 
-    def begin(self, model: nn.Module | None) -> Tally:
-        return self._kind(self, model)
+    def begin(self, model: nn.Module | None, order: Callable[[], Tensor] | None = None) -> Tally:
+        """A plug-in may pair the rows with its own arrays, so it gets them in the test set's `order`."""
+        tally = self._kind(self, model)
+        if order and self.spec.file and not (self.keys.by_batch or "shuffled_for_metrics" in self.flaws):
+            tally.order = order()
+        return tally
 
 
 def make_metrics(

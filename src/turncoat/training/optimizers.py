@@ -104,6 +104,8 @@ class Sgd(Elementwise[SgdSettings]):
             spec, build(SgdSettings, spec.optimizer.settings, "optimizer"), SGD_RATE * (1 - self.momentum)
         )
         self.slots = 1 if self.momentum else 0
+        if spec.worker.local_rate and not (spec.optimizer.rate or "rate_of_its_own" in spec.flaws):
+            self.full_rate = spec.worker.local_steps * spec.worker.local_rate
         if self.settings.nesterov and not self.momentum:
             raise SpecError("optimizer.nesterov", "needs optimizer.momentum above 0.")
 

@@ -100,6 +100,7 @@ T = TypeVar("T")
 MAX_BATCH = 65_536
 MAX_REPEATS = 4096  # of a plug-in's gradient
 REPEATS_S = 1.0  # they only refuse a bad model early, so a slow one gets fewer
+FAR_STATISTICS = 1e6  # as a count of batches, beyond any warm-up
 BY_BATCHES = (
     "the test loss is a mean over batches, by their numbers of labels. The loss cannot be given the whole "
     "test set, which is too large for it, or it reads what a pass leaves in the model"
@@ -181,6 +182,8 @@ def prepare_task(
     with seeded(derive(spec.seed, "poison")):
         write_shards(folder, examples, shards, poison)
     note_poisoned_rows(folder, shards)
+    if spec.data.split == "dirichlet" and (few := sum(len(rows) <= spec.data.batch for rows in shards)):
+        remarks["data.split"] = f"{few:,} of {len(shards):,} shards hold at most one batch, with any top-up"
     write_reading(folder, examples.reading, before)
 
     description = Description(
@@ -216,6 +219,22 @@ def prepare_task(
     columns = _columns(spec, folder, examples)
     given = _hash_of(examples) if spec.data.file else b""
     return TaskInfo(stored.size, probe, remarks, source, given, _seen(examples, *some_tests), columns, device)
+
+
+def refuse_read_statistics(spec: Spec, folder: Path) -> None:
+    """For a run with attackers, who have no say in the running statistics. Training must not gain by that."""
+
+    def are_read() -> bool:
+        moved = (task := Task(folder)).initial_model.copy()
+        moved[-task.layout.statistics :] += FAR_STATISTICS
+        return len({task.gradient(each, 1, 0)[0].tobytes() for each in (task.initial_model, moved)}) > 1
+
+    if spec.has_own_gradient and read_description(folder).statistics and in_fork(are_read, bool):
+        raise SpecError(
+            "model.file" if spec.model.file else "loss.file",
+            "reads running statistics as it trains. Only honest workers set those, so the gradient would "
+            "know who attacks. Train with the batch's statistics, or leave the layer in eval() mode.",
+        )
 
 
 def move_to_device(folder: Path, task: TaskInfo) -> TaskInfo:

@@ -176,6 +176,10 @@ class Lab:
         """Whether it is an attack's data on which this worker's input may overflow, with any model."""
         return False
 
+    def sets_statistics(self, step: int, worker: int) -> bool:
+        """Whether its report on the running statistics counts. Only scores read those."""
+        return True
+
     def held(self, step: int) -> Collection[int]:
         """Workers who are asked for their input only after `craft`."""
         return ()

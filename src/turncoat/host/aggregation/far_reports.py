@@ -1,8 +1,8 @@
-"""Which reports on a layer's running statistics count, if some of them may come from poisoned data.
+"""Which reports on a layer's running statistics count in a run with the flaw `doubted_statistics`.
 
 A channel leaves out the reports that lie far from the others, and so stays about within the honest range.
 A rare feature also lies far out, but shows itself: its channel is constant in most batches.
-Nothing here depends on the reports' order. journal/running-statistics.md has the reasons for the figures.
+Nothing here depends on the reports' order.
 """
 
 import numpy as np

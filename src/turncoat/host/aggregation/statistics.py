@@ -1,8 +1,8 @@
 """Combines the running statistics of a step's inputs, whatever the defense.
 
 A layer moves by the mean of the changes of the workers who passed it, as it would in PyTorch. No figure
-tells an odd client from a poisoned one, so reports are doubted only as far as the spec has attackers: how
-many and when, never who. An input that was made without a pass reports nothing, and accounts for one.
+tells an odd client from a poisoned one, so the lab says whose reports come from clean examples.
+Runs of earlier releases keep their rules: `_median` up to 0.6.0, and `layout.attackers` in 0.7.0.
 """
 
 from collections.abc import Iterable, Sequence
@@ -24,7 +24,7 @@ MEAN_REACH = VARIANCE_REACH**0.5
 
 
 def next_statistics(layout: Layout, state: Floats, inputs: Iterable[Bytes], group: "Group | None") -> Memory:
-    """Their section of the next state. In a `group`, each host gives the admitted inputs that it has."""
+    """Their section of the next state. In a `group`, each host gives those of its inputs that count."""
     if not layout.statistics:
         return {}
     reports = np.array([*map(layout.report, inputs)], np.float32).reshape(-1, 1 + layout.statistics)

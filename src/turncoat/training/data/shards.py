@@ -148,6 +148,10 @@ class Shards:
     def test_count(self) -> int:
         return len(self._test[0])
 
+    @property
+    def test_labels(self) -> Array:
+        return seen_labels(self._test[1])
+
     def room(self, size: int) -> BatchArrays:
         return self._tables[0].room(size)
 

@@ -29,22 +29,33 @@ def check_groups(spec: Spec, clients: NDArray[Any] | None) -> None:
 
 
 def share(
-    spec: DataSpec, groups: NDArray[Any], workers: int, sharers: Collection[int], random: np.random.Generator
+    spec: DataSpec,
+    groups: NDArray[Any],
+    workers: int,
+    sharers: Collection[int],
+    random: np.random.Generator,
+    flaws: Collection[str] = (),
 ) -> list[Indexes]:
     """Each worker's examples, such that the `sharers` hold every example exactly once.
 
     The others get evenly spaced shards of a second deal of the same kind. So together they span the
     classes, and neither the size nor the skew of a shard tells who holds it.
     """
-    shards = dict(zip(sorted(sharers), split(spec, groups, len(sharers), random), strict=True))
+    shards = dict(zip(sorted(sharers), split(spec, groups, len(sharers), random, flaws), strict=True))
     if others := [worker for worker in range(workers) if worker not in shards]:
-        second = split(spec, groups, len(sharers), random)
+        second = split(spec, groups, len(sharers), random, flaws)
         for place, worker in enumerate(others):
             shards[worker] = second[(2 * place + 1) * len(second) // (2 * len(others))]
     return [shards[worker] for worker in range(workers)]
 
 
-def split(spec: DataSpec, groups: NDArray[Any], workers: int, random: np.random.Generator) -> list[Indexes]:
+def split(
+    spec: DataSpec,
+    groups: NDArray[Any],
+    workers: int,
+    random: np.random.Generator,
+    flaws: Collection[str] = (),
+) -> list[Indexes]:
     """Each worker's examples, given every example's group. There must be an example for each worker."""
     if spec.split == "groups":
         count = int(groups.max()) + 1
@@ -61,9 +72,11 @@ def split(spec: DataSpec, groups: NDArray[Any], workers: int, random: np.random.
     sizes = np.unique(groups, return_counts=True)[1]
     counts = (random.multinomial(size, random.dirichlet(alphas)) for size in sizes)
     owners = np.concatenate([np.repeat(np.arange(workers), count) for count in counts])
-    shards = _by_owner(order, owners, workers)
-    _top_up(shards, min(spec.batch, len(groups) // workers))
-    return shards
+    least = min(spec.batch, len(groups) // workers)
+    if "one_class_top_up" in flaws:
+        return _topped_up_from_largest(_by_owner(order, owners, workers), least)
+    _top_up(owners, workers, least, random)
+    return _by_owner(order, owners, workers)
 
 
 def _by_owner(rows: Indexes, owners: NDArray[Any], workers: int) -> list[Indexes]:
@@ -71,8 +84,22 @@ def _by_owner(rows: Indexes, owners: NDArray[Any], workers: int) -> list[Indexes
     return np.split(rows[np.argsort(owners, kind="stable")], ends[:-1])
 
 
-def _top_up(shards: list[Indexes], least: int) -> None:
-    """Move examples from the largest shards until each has `least`. They come from one end, so skew stays."""
+def _top_up(owners: Indexes, workers: int, least: int, random: np.random.Generator) -> None:
+    """Give each worker `least` of these examples, which are sorted by class.
+
+    A random sample of what the others can spare is dealt in runs. So the classes keep their shares, and a
+    worker's top-up is mostly of one.
+    """
+    sizes = np.bincount(owners, minlength=workers)
+    if not (lacking := np.maximum(least - sizes, 0)).any():
+        return
+    shuffled = random.permutation(len(owners))
+    spare = np.concatenate([rows[least:] for rows in _by_owner(shuffled, owners[shuffled], workers)])
+    moved, takers = random.choice(spare, lacking.sum(), replace=False), random.permutation(workers)
+    owners[np.sort(moved)] = np.repeat(takers, lacking[takers])
+
+
+def _topped_up_from_largest(shards: list[Indexes], least: int) -> list[Indexes]:
     sizes = np.array([len(shard) for shard in shards])
     for worker in np.flatnonzero(sizes < least):
         while sizes[worker] < least:
@@ -82,3 +109,4 @@ def _top_up(shards: list[Indexes], least: int) -> None:
             shards[donor] = shards[donor][:-moved]
             sizes[worker] += moved
             sizes[donor] -= moved
+    return shards
