@@ -62,6 +62,7 @@ class Group:
     ) -> None:
         """Send contiguous arrays, which arrive joined as one of this shape."""
         self._mesh.send_bulk(self._machines[rank], self._header(call, parts, shape, purpose), parts)
+        self._mailbox.on_sent(self._ticket, call)
 
     def expect(self, rank: int, call: int, target: Array) -> None:
         self._mailbox.expect(self._ticket, call, self._machines[rank], target)
@@ -201,6 +202,7 @@ class Group:
             parts = [np.array(borders).view(np.uint8), *sections]
             header = self._header(call, parts, (borders[-1],), purpose)
             self._mesh.send_to_each([self._machines[rank] for rank in ranks], header, parts)
+            self._mailbox.on_sent(self._ticket, call)
 
     def _header(self, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str) -> bytes:
         check = list(accumulate(part.nbytes for part in parts[:-1])), checksum_of(parts)

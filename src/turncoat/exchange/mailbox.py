@@ -1,6 +1,7 @@
 """Holds the frames of exchanges until their call is made. They may arrive before their ticket does."""
 
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from msgspec import Struct
 
 from turncoat.defenses.pieces import Array
 from turncoat.exchange.balance import DECIDED_DIFFERENTLY, miscomputed
+from turncoat.exchange.round_times import RoundTime, RoundTimes
 from turncoat.ledger.network.parcels import checksum_of
 from turncoat.protocol.messages import Ticket
 
@@ -48,12 +50,14 @@ class _Box:
     is_at_odds: bool = False
     missing: set[tuple[int, int]] = field(default_factory=set)  # for the call that is waiting
     may_miss: int = 0
+    last: int | None = None  # the machine that it has heard last
 
 
 class Mailbox:
     def __init__(self) -> None:
         self._changed = threading.Condition()
         self._boxes: dict[Ticket, _Box] = defaultdict(_Box)
+        self._times = RoundTimes()
 
     def open(self, ticket: Ticket, step: int = 0) -> None:
         with self._changed:
@@ -66,6 +70,15 @@ class Mailbox:
                 if each == ticket or (each < ticket and box.step is None):
                     del self._boxes[each]
             self._changed.notify_all()
+
+    def on_sent(self, ticket: Ticket, call: int) -> None:
+        with self._changed:
+            if (box := self._boxes.get(ticket)) and box.step is not None:
+                self._times.on_sent(box.step, ticket, call)
+
+    def take_times(self, step: int) -> list[RoundTime]:
+        with self._changed:
+            return self._times.take(step)
 
     def expect(self, ticket: Ticket, call: int, machine: int, target: Array) -> None:
         """Have a frame that is not yet under way read straight into `target`."""
@@ -87,6 +100,7 @@ class Mailbox:
             box.is_at_odds |= box.purposes.setdefault(part.call, part.purpose) != part.purpose
             was_missed = (part.call, machine) in box.missing
             box.missing.discard((part.call, machine))
+            box.last = machine if was_missed else box.last
             if box.is_at_odds or (was_missed and len(box.missing) <= box.may_miss):
                 self._changed.notify_all()
 
@@ -101,6 +115,7 @@ class Mailbox:
             box.is_at_odds |= box.purposes.setdefault(call, purpose) != purpose
             keys = [(call, machine) for machine in machines]
             box.missing, box.may_miss = set(keys) - box.arrays.keys(), max(0, len(keys) - least)
+            box.last, since = None, time.monotonic()
             self._changed.wait_for(
                 lambda: (
                     self._boxes.get(ticket) is not box or box.is_at_odds or len(box.missing) <= box.may_miss
@@ -110,6 +125,8 @@ class Mailbox:
                 raise Abandoned
             if box.is_at_odds:
                 raise miscomputed(DECIDED_DIFFERENTLY, box.step)
+            if keys:
+                self._times.on_received(box.step, ticket, call, purpose, since, box.last)
             for key in box.targets.keys() & box.arrays.keys():  # they came too soon for their target
                 del box.targets[key]
             arrived = {key[1]: box.arrays.pop(key) for key in keys if key in box.arrays}

@@ -51,16 +51,19 @@ class Timeline:
         self._part += 1
         self.note(name)
 
-    def close(self, step: int, took_part: bool = True) -> None:
-        """The step is adopted. One that this host only caught up with says nothing about the usual time."""
+    def close(self, step: int, took_part: bool = True) -> dict[str, float]:
+        """The step is adopted. Returns how all cores have spent their time since the one before.
+
+        One that this host only caught up with says nothing about the usual time.
+        """
         now, times = time.monotonic(), _processor_times()
+        spent_s = {use: round(times[use] - self._times[use], 2) for use in times if use in self._times}
         took_s = now - self._began_at
         usual_s = statistics.median(self._steps_s or [took_s])
         if took_s > usual_s + max(LATE_S, LATE_SHARE * usual_s):
-            stolen = "an unknown share"
-            if times and self._times:
-                stolen_s, all_s = (after - before for after, before in zip(times, self._times, strict=True))
-                stolen = f"{stolen_s / all_s if all_s else 0:.0%}"
+            stolen = (
+                f"{spent_s['steal'] / (sum(spent_s.values()) or 1):.0%}" if spent_s else "an unknown share"
+            )
             events = "; ".join(event.describe(what) for (_, what), event in list(self._events.items()))
             self._lines.append(
                 f"step {step} came after {took_s:.2f} s, not {usual_s:.2f}, with "
@@ -69,6 +72,7 @@ class Timeline:
         if took_part:
             self._steps_s.append(took_s)
         self._events, self._began_at, self._times = {}, now, times
+        return spent_s
 
     def flush(self) -> None:
         """Log the finished lines. Safe on another thread, so that a busy disk delays no step."""
@@ -77,9 +81,16 @@ class Timeline:
                 log.info("%s", self._lines.popleft())
 
 
-def _processor_times() -> tuple[float, float] | None:
-    """Stolen and all seconds. None if they cannot be read, since a log is no reason to end a host."""
+def _processor_times() -> dict[str, float]:
+    """Seconds by use. None if they cannot be read, since a log is no reason to end a host."""
     with contextlib.suppress(OSError):
         times = psutil.cpu_times()
-        return times.steal, sum(times) - times.guest - times.guest_nice  # guests' time is counted twice
-    return None
+        user, system = times.user + times.nice, times.system + times.irq + times.softirq
+        return {
+            "user": user,
+            "system": system,
+            "disk": times.iowait,
+            "steal": times.steal,
+            "idle": times.idle,
+        }
+    return {}
