@@ -1,0 +1,109 @@
+# Where the time goes
+
+Sixteen machines run the main job only 1.2 to 1.6 times as fast as one of them, and leave out honest inputs with no fault at all.
+On one computer a round costs nothing and all hosts share the cores, so only separate machines can answer these:
+what does each round wait for, which machines are last and why, and why are sound machines' inputs left out?
+Sixteen machines of 8 cores is the size that the targets name.
+
+## The main job on 0.7.0
+
+examples/main.toml with all 512 workers, a Dirichlet split and seed 41, but **500 of its 20,000 steps**, on 16 virtual AMD machines of 8 cores. The code is 0.7.0 with these times
+logged. Its chain and first three steps verified. It is one run, on a bad day: the links are tunnels that use the machines' cores, and hypervisors withheld 8.5% of the cores' time,
+which is a quarter of the time that they wanted. Earlier runs on such machines took 174 to 232 ms a step. `bench/phases.py` made all tables but the first.
+
+| | ms a step | How it was counted |
+| --- | --- | --- |
+| **The run** | **292** (mean 311, p99 771, quickest tenth 209) | Between commits. The first came 13 s after `submit`, and the last 163 s later |
+| **The limit** | **55** | In series: 24 inputs of 4 core-ms on 8 cores (12), the host's passes and packing of 64 core-ms (8), four hops of half the least round trip (4), and 9 MB at the best rate seen on such links, 3.4 ms a MB (31) |
+| The same with plain sockets, in those minutes | 123 to 180 | `bench/raw_exchange.py` before and after: 10 to 16 ms for an empty round, 29 to 32 for 2.7 MB, 73 and 112 for 9 MB. So the 20 of computing, 9 MB, and three more rounds |
+
+The rounds carry the table of distances, three sums, the crafted vector and the result. The record and the commit come beside the next step.
+
+461 of 490 steps, on 14.7 machines on average.
+A host sent 11.3 MB in the median step, and 11.8 on average.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 7 | 14 | 29 | 13 |
+| Has its own inputs | 33 | 50 | 79 | 25 |
+| Round 1: table | 86 | 90 | 93 | 2 |
+| Round 2: 3 sums | 165 | 179 | 190 | 9 |
+| Round 3: join | 230 | 235 | 238 | 2 |
+| Round 4: join | 274 | 280 | 285 | 3 |
+| Has the seal | 267 | 272 | 276 | 3 |
+| Has the next state | 287 | 296 | 317 | 14 |
+| Has the record | 545 | 549 | 553 | 3 |
+| Commit | 572 | 577 | 583 | 4 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A worker's input | 18 | 59 |
+| From the record to the commit | 30 | 86 |
+| The last frame of round 1, from queued to taken | 4 | 23 |
+| The last frame of round 2, from queued to taken | 5 | 47 |
+| The last frame of round 3, from queued to taken | 6 | 23 |
+| The last frame of round 4, from queued to taken | 10 | 40 |
+
+| What a host's step waits on, up to the 90% | Mean ms | Share |
+| --- | --- | --- |
+| Computing: its workers' inputs | 30 | 10% |
+| Computing: the host, beside a round or unpacking it | 15 | 5% |
+| Computing: the host, until it has sent round 1 | 2 | 1% |
+| Computing: the host, until it has sent round 2 | 41 | 14% |
+| Computing: the host, until it has sent round 3 | 11 | 4% |
+| Computing: the host, until it has sent round 4 | 15 | 5% |
+| Computing: the host, until the next state | 12 | 4% |
+| Sending: round 1 is on the links | 6 | 2% |
+| Sending: round 2 is on the links | 6 | 2% |
+| Sending: round 3 is on the links | 7 | 2% |
+| Sending: round 4 is on the links | 11 | 4% |
+| Waiting: a peer has yet to send round 1 | 48 | 17% |
+| Waiting: a peer has yet to send round 2 | 20 | 7% |
+| Waiting: a peer has yet to send round 3 | 44 | 15% |
+| Waiting: a peer has yet to send round 4 | 21 | 7% |
+| Waiting: for the leader's seal | 2 | 1% |
+
+| The cores' time | user | system | steal | idle | disk |
+| --- | --- | --- | --- | --- | --- |
+|  | 15.2% | 11.1% | 8.5% | 64.8% | 0.3% |
+
+| Why the last to send was last | Rounds |
+| --- | --- |
+| A slower machine: its cores were withheld | 57% |
+| Its own computing took longer | 27% |
+| Waiting: it got the round before late | 11% |
+| More work: it sends more | 4% |
+| More work: it leads | 2% |
+
+| Machine | Was last | Its cores' time withheld |
+| --- | --- | --- |
+| 6 | 29% | 15% |
+| 8 | 11% | 13% |
+| 0 | 10% | 10% |
+| 4 | 9% | 12% |
+
+No step waits for a disk: the keepers sync between the record and the commit.
+
+- **Hosts wait for the last of them for 46% of a step, and frames travel for 10%.** Cores are idle for two thirds of it. A frame takes 4 to 10 ms, no more than between plain sockets.
+  What looks like a slow hop is the wait for the last sender, and each of the four rounds pays it anew.
+- **The last sender is mostly a machine whose cores were withheld**, and which one that is changes every few seconds. Leading, keeping and copying explain 6%.
+- **A host computes for 95 ms between the rounds, where 8 would do.** The largest part is making and packing the sums.
+
+## Pushed further
+
+One run each, in the same hour. Relief named 2 to 9 machines slow in each, and moved the workers of most.
+
+| Case | Steps | Median, worst step in ms | Honest inputs admitted |
+| --- | --- | --- | --- |
+| The main job | 500 | 292, 913 | 99.86% |
+| ... on 4 machines, of which two lost up to two thirds of their time | 50 | 719, 3,626 | 94.2% |
+| 2,048 workers | 50 | 585, 6,190 | 97.5% |
+| 8,192 workers | 24 | 1,460, 12,594 | 93.1% |
+| Five machines cut off for 12 s, a power loss and a pause | 202 | 344, 3,823 | 98.5% |
+
+Honest inputs were left out in four ways, and the deadline for inputs was the least of them:
+
+1. **Workers who move miss one to three steps**, while their momentum follows. That was every loss of the main job after step 2, though the machines that they left were alive.
+2. **Hosts that stand still for half a second are put out**, most often in their first steps. Their workers move at once, and so miss steps twice.
+3. **A host that was put out is back only steps later**, or starts the run late, and nobody runs its workers meanwhile.
+4. **A machine that takes 2.5 times as long as the others misses the deadline** with the rest of its workers, though they are answering. Only the run on 4 machines showed this.
