@@ -42,6 +42,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [running-statistics](running-statistics.md) | Where do BatchNorm's statistics and a worker's own state lie, and how are they combined? |
 | [real-speed](real-speed.md) | What does a large model's input cost, and which passes can go? |
 | [task-mistakes](task-mistakes.md) | Who holds the data, and which odd labels, models and test sets gave wrong results? |
+| [kinds-of-data](kinds-of-data.md) | Who says what examples are, and how are short shards topped up? |
 | [branch-reading](branch-reading.md) | How does a branch read other data as its origin did? |
 | [going-on](going-on.md) | How is a run extended or branched, when its manifest cannot change? |
 | [repeatable-gradients](repeatable-gradients.md) | What makes an honest gradient the same everywhere? |

@@ -144,9 +144,9 @@ def test_a_trigger_that_is_not_named_has_no_rate_but_in_a_stored_run(tmp_path):
 )
 def test_a_trigger_that_covers_the_whole_example_is_refused(tmp_path, shape, tokens):
     x = np.random.default_rng(0).integers(4, size=(50, *shape))
-    np.savez(tmp_path / "small.npz", x=x, y=x if tokens else np.arange(50) % 2)
+    np.savez(tmp_path / "small.npz", x=x, y=3 - x if tokens else np.arange(50) % 2)
     tables = {
-        "data": {"name": "arrays", "path": "small.npz"},
+        "data": {"name": "arrays", "path": "small.npz", "kind": "tags" if tokens else "images"},
         "model": {"name": "transformer" if tokens else "mlp"},
     }
     check_here(make_spec(tmp_path, attack=[{"name": "backdoor", "count": 1, "size": 2}], **tables), tmp_path)

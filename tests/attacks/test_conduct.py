@@ -28,7 +28,7 @@ SIGNERS = [Signer(bytes([worker]) * 32) for worker in range(8)]
 def prepare(folder, encoding, *attacks):
     random = np.random.default_rng(0)
     np.savez(folder / "data.npz", x=random.normal(size=(400, 8, 8)), y=np.arange(400) % CLASSES)
-    data = {"name": "arrays", "path": str(folder / "data.npz")}
+    data = {"name": "arrays", "path": str(folder / "data.npz"), "kind": "images"}
     spec = make_spec(*attacks, model={"hidden": [50]}, data=data, exchange={"encoding": encoding})
     prepare_task(spec, folder, make_lab(spec, folder).roster.poison)
     return Task(folder)

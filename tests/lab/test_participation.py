@@ -215,7 +215,9 @@ def test_the_example_learns_and_reports_the_steps_beyond_its_defense(tmp_path):
 
 def test_one_command_runs_the_fedavg_study_and_draws_its_figure(experiment):
     random = np.random.default_rng(0)
-    np.savez(data := experiment.spec.with_name("x.npz"), x=random.random((1000, 8, 8)), y=np.arange(1000) % 3)
+    np.savez(
+        data := experiment.spec.with_name("x.npz"), x=random.random((1000, 1, 8, 8)), y=np.arange(1000) % 3
+    )
     sets = ["steps=2", "model.depth=8", "data.name=arrays", f"data.path={data}", "sweep.control=false"]
     flags = ["--out", experiment.out, "--export", "--cores", 2, *(f"--set={each}" for each in sets)]
     experiment.turncoat("sweep", EXAMPLES / "fedavg.toml", *flags)

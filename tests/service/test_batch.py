@@ -80,7 +80,8 @@ def test_a_dry_run_refuses_a_bad_cell_in_the_words_of_the_real_one(experiment, a
 
 def test_a_dry_run_refuses_a_trigger_that_is_no_token(experiment):
     tokens = np.arange(1600).reshape(200, 8) % 5
-    arrays = dict.fromkeys(("x_train", "y_train", "x_test", "y_test"), tokens)
+    x, y = tokens[:, :-1], tokens[:, 1:]
+    arrays = {"x_train": x, "y_train": y, "x_test": x, "y_test": y}
     np.savez(experiment.spec.with_name("blobs.npz"), **arrays)
     experiment.add('[[attack]]\nname = "backdoor"\ncount = 1\n[sweep]\nattack.0.value = [2.5, 2]\n')
     said = sweep(experiment, "--dry-run", "--set", 'model={name="transformer"}', code=2)

@@ -12,7 +12,9 @@ from tests.training.test_data import load_arrays, load_text
 from turncoat.lab.attacks.poison import Backdoor, LabelFlip
 from turncoat.lab.roster import Roster
 from turncoat.spec import SpecError
-from turncoat.training.data.examples import from_arrays
+from turncoat.spec.schema import DataSpec
+from turncoat.training.data.examples import Labelled, from_arrays
+from turncoat.training.data.sources import load_examples
 from turncoat.training.stored import read_description
 from turncoat.training.task import load_network
 
@@ -31,7 +33,9 @@ def plain_loss(folder, x, y):
     return pytest.approx(functional.cross_entropy(logits.flatten(0, 1), torch.tensor(y).flatten()).item())
 
 
-@pytest.mark.parametrize(("first", "keys"), [(0, {}), (1, {}), (0, {"classes": 3})])
+@pytest.mark.parametrize(
+    ("first", "keys"), [(0, {"kind": "tags"}), (1, {"kind": "tags"}), (0, {"classes": 3})]
+)
 def test_a_tagger_has_a_class_for_each_tag(tmp_path, first, keys):
     task = task_of(tmp_path, WORDS, first + WORDS % 3, **keys)
     model, (x, y) = task.state_dict(task.initial_model), task.batch(1, 0)
@@ -54,7 +58,9 @@ def test_a_tagger_has_a_class_for_each_tag(tmp_path, first, keys):
     ],
 )
 def test_the_classes_of_a_language_model_are_its_vocabulary(x, y, flaws):
-    examples = from_arrays({"train_x": x, "train_y": y, "test_x": x, "test_y": y}, "data", flaws=flaws)
+    examples = from_arrays(
+        {"train_x": x, "train_y": y, "test_x": x, "test_y": y}, "data", Labelled(kind="tokens"), flaws
+    )
     assert examples.form.classes == 201 and np.array_equal(examples.train_y, y[(y != -100).any(1)])
 
 
@@ -63,7 +69,9 @@ def test_a_tagger_with_a_token_for_each_tag_is_told_why_it_fails(tmp_path):
     (tmp_path / "m.py").write_text("import torch\ndef build(shape, n): return torch.nn.Embedding(n, n)")
     with pytest.raises(SpecError, match="are the tags"):
         make_task(
-            tmp_path / "a", model={"file": tmp_path / "m.py"}, data={"name": "arrays", "path": "../d.npz"}
+            tmp_path / "a",
+            model={"file": tmp_path / "m.py"},
+            data={"name": "arrays", "path": "../d.npz", "kind": "tags"},
         )
 
 
@@ -138,14 +146,41 @@ def test_numbers_as_text_keep_their_values_only_if_those_fit(tmp_path, first, cl
 def test_a_small_vocabulary_whose_signs_are_never_labels_has_no_tags(tmp_path):
     x = 3 + WORDS % 10
     y, x[:, :3] = np.sort(x), np.arange(3)
-    examples = load_arrays(tmp_path, {"train_x": x, "train_y": y, "test_x": x, "test_y": y})
+    examples = load_arrays(tmp_path, {"train_x": x, "train_y": y, "test_x": x, "test_y": y}, kind="tokens")
     assert examples.form.classes == 13 and np.array_equal(examples.train_y, y)
 
 
-@pytest.mark.parametrize(
-    "keys",
-    [{"classes": 16}, pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="four may be signs"))],
-)
+@pytest.mark.parametrize("keys", [{"classes": 16}, {"kind": "tags"}])
 def test_many_tags_of_few_tokens_are_tags(tmp_path, keys):
     form = load_arrays(tmp_path, {"x": WORDS % 20, "y": (7 * (WORDS % 20) + 3) % 16}, **keys).form
     assert (form.vocabulary, form.classes) == (20, 16)
+
+
+@pytest.mark.parametrize("y", [WORDS % 3, np.roll(WORDS, 1, 1), np.where(MASKED, 7, WORDS), WORDS[:, :5]])
+def test_labels_that_are_not_the_next_tokens_need_a_kind_but_in_a_stored_run(tmp_path, y):
+    with pytest.raises(SpecError, match=r'(?s)data\.kind.*kind = "tokens".*kind = "tags"'):
+        load_arrays(tmp_path, {"x": WORDS, "y": y}, tokens=True)
+    assert from_arrays({"x": WORDS, "y": y}, "data", flaws=["guessed_kinds"], tokens=True).form.tokens
+    assert not load_arrays(tmp_path, {"x": WORDS, "y": y}, kind="tokens").form.vocabulary
+
+
+@pytest.mark.parametrize("keys", [{}, {"kind": "tokens"}, {"kind": "tags"}, {"classes": 300}])
+@pytest.mark.parametrize("y", [WORDS, np.where(MASKED, -100, WORDS)])
+def test_labels_that_equal_their_tokens_are_refused_unless_the_spec_means_it(tmp_path, keys, y):
+    only_tested = {"train_x": WORDS, "train_y": np.roll(WORDS, -1, 1), "test_x": WORDS, "test_y": y}
+    for arrays in ({"x": WORDS, "y": y}, only_tested):
+        with pytest.raises(SpecError, match="labels_equal_tokens = true"):
+            load_arrays(tmp_path, arrays, **keys)
+    form = load_arrays(tmp_path, {"x": WORDS, "y": y}, **keys, labels_equal_tokens=True).form
+    assert form.tokens and bool(form.vocabulary) == (keys.get("kind") == "tags")
+
+
+@pytest.mark.parametrize(
+    ("parameters", "kind"), [("", "tags"), ("kind", "tags"), ("**keys", "tags"), ("kind", "its own")]
+)
+def test_a_data_plug_in_has_a_kind_and_may_have_its_own(tmp_path, parameters, kind):
+    body = "x = np.arange(200).reshape(20, 10); return {'x': x, 'y': x % 3}"
+    (tmp_path / "own.py").write_text(f"import numpy as np\ndef load({parameters}): {body}")
+    settings = {"kind": kind} | ({} if kind == "tags" else {"classes": 3})
+    form = load_examples(DataSpec(file="own.py", settings=settings), tmp_path, tmp_path).form
+    assert (form.vocabulary, form.classes) == (200, 3)

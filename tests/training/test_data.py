@@ -4,12 +4,13 @@ import gzip
 import io
 import pickle
 import tarfile
+from functools import partial
 
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from tests.training.bundles import clouds
+from tests.training.bundles import clouds, make_task
 from turncoat.spec import SpecError
 from turncoat.spec.schema import DataSpec
 from turncoat.training.data.images import CIFAR_10, IDX_FILES
@@ -57,7 +58,7 @@ def pictures(count, *shape):
     ],
 )
 def test_arrays_read_alike_however_they_are_saved(tmp_path, saved):
-    arrays = clouds(50, (3, 5, 6))
+    arrays = clouds(50, (3, 8, 9))
     assert seen(load_arrays(tmp_path, saved(**arrays))) == seen(load_arrays(tmp_path, arrays))
 
 
@@ -88,7 +89,7 @@ def test_columns_are_standardised_by_the_training_set_unless_that_is_turned_off(
 
 def test_whole_numbers_labelled_one_by_one_are_tokens(tmp_path):
     x = np.arange(60).reshape(10, 6)
-    form = load_arrays(tmp_path, {"x": x, "y": x % 7}).form
+    form = load_arrays(tmp_path, {"x": x, "y": x % 7}, classes=7).form
     assert form.tokens and (form.vocabulary, form.classes) == (60, 7)
 
 
@@ -381,25 +382,51 @@ def arrays(folder, settings=None, **named):
 
 
 @pytest.mark.parametrize(
-    ("shape", "axis"),
-    [((3, 16), 1), ((16, 3), 2), ((16, 16), 2), ((20, 5), 1), ((6, 7, 5), 3), ((3, 4, 5, 6), 1)],
+    ("shape", "axis", "place"),
+    [
+        ((3, 16), 1, "first"),
+        ((16, 3), 2, "last"),
+        ((16, 16), 2, None),
+        ((20, 5), 1, None),
+        ((1, 6, 9), 2, "first"),
+        ((6, 7, 5), 3, "last"),
+        ((3, 4, 5, 6), 1, "first"),
+    ],
 )
-def test_unlike_channels_are_each_standardised_on_whichever_axis(tmp_path, shape, axis):
+def test_unlike_channels_are_each_standardised_on_whichever_axis(tmp_path, shape, axis, place):
     x = np.random.default_rng(0).normal(size=(300, *shape))
     channels = np.moveaxis(x, axis, 0)
     channels[0], channels[1] = 101_325 + 300 * channels[0], 0.02 * channels[1]
-    examples = arrays(tmp_path, x=x, y=np.arange(300) % 2)
-    channels = np.moveaxis(examples.train_x, axis, 0).reshape(x.shape[axis], -1)
-    assert np.allclose(channels.std(1), 1, atol=1e-3) and np.allclose(channels.mean(1), 0, atol=1e-3)
-    stored = DataSpec(name="arrays", settings={"path": "set.npz"})
-    assert load_examples(stored, tmp_path, tmp_path, ["pooled_channels"]).train_x.std(0).min() < 1e-3
+    with pytest.raises(SpecError, match=r'(?s)data\.kind.*kind = "series"'):
+        arrays(tmp_path, x=x, y=np.arange(300) % 2)
+    said = arrays(tmp_path, {"kind": "series", "channels": place}, x=x, y=np.arange(300) % 2)
+    stored = partial(load_examples, DataSpec(name="arrays", settings={"path": "set.npz"}), tmp_path, tmp_path)
+    for examples in (said, stored(["guessed_kinds"])):
+        channels = np.moveaxis(examples.train_x, axis, 0).reshape(x.shape[axis], -1)
+        assert np.allclose(channels.std(1), 1, atol=1e-3) and np.allclose(channels.mean(1), 0, atol=1e-3)
+    assert stored(["guessed_kinds", "pooled_channels"]).train_x.std(0).min() < 1e-3
 
 
-def test_grey_pictures_with_dim_borders_keep_one_scale(tmp_path):
-    x = np.random.default_rng(0).integers(256, size=(300, 12, 12)) / 255
-    x[:, 0] = x[:, 0].round() / 255
-    examples = arrays(tmp_path, train_x=x, train_y=np.arange(300) % 2, test_x=x, test_y=np.arange(300) % 2)
-    np.testing.assert_allclose(examples.train_x, (x - x.mean()) / x.std(), atol=1e-5)
+@pytest.mark.parametrize(
+    ("shape", "keys", "pooled"),
+    [
+        ((12, 12), {"kind": "images"}, None),
+        ((1, 12, 12), {}, None),
+        ((144,), {"kind": "images"}, None),
+        ((144,), {"kind": "series"}, None),
+        ((12, 12), {"kind": "vectors"}, 0),
+        ((12, 12), {"kind": "series", "channels": "last"}, (0, 1)),
+    ],
+)
+@pytest.mark.parametrize("dtype", ["u1", "f4"])
+def test_the_kind_decides_which_values_share_a_scale(tmp_path, shape, keys, pooled, dtype):
+    x, y = np.random.default_rng(0).integers(256, size=(300, 12, 12)), np.arange(300) % 2
+    x[:, 0] //= 128
+    x = x.reshape(-1, *shape)
+    np.savez(tmp_path / "d.npz", train_x=x.astype(dtype), train_y=y, test_x=x.astype(dtype), test_y=y)
+    batch = make_task(tmp_path, data={"name": "arrays", "path": "d.npz", **keys}).batch(1, 0)[0]
+    expected = (x - x.mean(pooled, keepdims=True)) / x.std(pooled, keepdims=True)
+    assert abs(batch[:, None] - expected).reshape(8, 300, -1).max(2).min(1).max() < 1e-4
 
 
 def test_classes_of_only_one_set_are_named_and_sets_with_none_in_common_refused(tmp_path):

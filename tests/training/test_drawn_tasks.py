@@ -63,7 +63,10 @@ def drawn(folder, kind):
     tokens = {"name": "tokens", "path": "t.bin", "context": 8, "classes": 50, "ignore_label": 0}
     data, metric = {
         "classes": (images | {"classes": 5}, "accuracy_by_class"),
-        "regression": (images | {"task": "regression"}, draws.choice(["mae", "r2"])),
+        "regression": (
+            images | {"task": "regression", "augment_keeps_targets": True},
+            draws.choice(["mae", "r2"]),
+        ),
         "tokens": (tokens | {"split": draws.choice(["sorted", "dirichlet"])}, "perplexity"),
     }[kind]
     poisoner = [{"name": draws.choice(["label_flip", "backdoor"]), "via": "data", "ids": [2]}]

@@ -145,6 +145,8 @@ class Plain:
         np.savez(self.base / "own.npz", x=x, y=self.written_labels(x), group=group)
         table = {"file": "data.py"} if has("data") else {"name": "arrays"}
         table |= {"path": "own.npz", "normalize": False, "split": "groups" if has("groups") else "iid"}
+        if self.words:
+            table["kind"] = "tokens" if self.is_language else "tags"
         if has("token file"):
             self.written_labels = lambda x: (x + 1) % VOCABULARY
             (np.arange(3000) % VOCABULARY).astype("u2").tofile(self.base / "ids.bin")
@@ -208,7 +210,7 @@ class Plain:
         return -gradient if worker in ATTACKERS and has("sign_flip") else gradient, statistics_of(local)
 
     def step(self, task, step, workers):
-        """Returns the running statistics of those who report any."""
+        """Returns the running statistics of those who have a say in them."""
         has, own = self.has, self.own
         honest = [worker for worker in workers if worker not in ATTACKERS or not has(*CRAFTED)]
         gradients, statistics = {}, {}
@@ -233,7 +235,8 @@ class Plain:
         else:
             weights -= RATE * torch.from_numpy(aggregate)
         vector_to_parameters(weights, self.model.parameters())
-        return torch.stack([statistics[worker] for worker in honest])
+        clean = [worker for worker in workers if worker not in ATTACKERS or not has(*ATTACKS)]
+        return torch.stack([statistics[worker] for worker in clean])
 
 
 def statistics_of(model):
@@ -259,11 +262,7 @@ def test_a_run_has_the_weights_statistics_and_scores_of_plain_pytorch(tmp_path, 
         weights = parameters_to_vector(model.parameters())
         model.load_state_dict(dict(zip(model.state_dict(), stored, strict=True)))
         torch.testing.assert_close(parameters_to_vector(model.parameters()), weights)
-        found = statistics_of(model)
-        is_doubted = has(*ATTACKS) and len(workers) - len(reports) < len(ATTACKERS)
-        torch.testing.assert_close(
-            found, found.clip(*reports.aminmax(dim=0)) if is_doubted else reports.mean(0)
-        )
+        torch.testing.assert_close(statistics_of(model), reports.mean(0))
     with torch.no_grad():
         logits, y = plain.rows(model.eval(), turncoat.Run(folder).test_set()[0])
     scores = {"own": plain.own["metric"]["metric"](logits, y)} if has("metric") else {}

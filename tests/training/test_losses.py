@@ -98,7 +98,9 @@ def test_a_loss_that_reads_the_last_pass_is_scored_by_batches_and_says_so(tmp_pa
 def test_a_masked_model_is_scored_on_its_masks_and_no_figure_is_blank(tmp_path, ignored, via):
     np.savez(tmp_path / "masked.npz", **masked_tokens(ignored))
     (tmp_path / "model.py").write_text(IMPORTS + FILLING_IN)
-    data = {"name": "arrays", "path": "masked.npz"} | ({"ignore_label": 9} if ignored == 9 else {})
+    data = {"name": "arrays", "path": "masked.npz", "kind": "tokens"} | (
+        {"ignore_label": 9} if ignored == 9 else {}
+    )
     attack = [{"name": name, "via": via, "count": 1} for name in ("backdoor", "label_flip")]
     tables = {"data": data, "model": {"file": "model.py"}, "optimizer": {"rate": 10}, "attack": attack}
     run, summary = simulated(tmp_path, steps=60, **tables)
@@ -108,7 +110,7 @@ def test_a_masked_model_is_scored_on_its_masks_and_no_figure_is_blank(tmp_path, 
 
 
 def test_a_batch_whose_labels_an_attack_takes_away_has_no_gradient(tmp_path):
-    spec, folder = spec_with(tmp_path, masked_tokens(-100), model=FILLING_IN)
+    spec, folder = spec_with(tmp_path, masked_tokens(-100), {"kind": "tokens"}, model=FILLING_IN)
     prepare_task(spec, folder)
     task = Task(folder)
     gradient, value = task.gradient(task.initial_model, 1, 0, lambda x, y: (x, 0 * y - 100))

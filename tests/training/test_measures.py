@@ -262,7 +262,7 @@ def test_a_metric_gets_the_rows_in_the_test_sets_own_order(tmp_path, task):
     tags = np.where(random.random(x.shape) < 0.3, -100, x % 3)
     y, keys = {
         "classes": (x[:, 0] % 3, {}),
-        "tags": (tags, {"classes": 3}),
+        "tags": (tags, {"kind": "tags"}),
         "regression": (x[:, :2] / 7, {"task": "regression"}),
     }[task]
     np.savez(tmp_path / "d.npz", train_x=x, train_y=y, test_x=x, test_y=y)

@@ -53,7 +53,8 @@ def test_a_crops_border_is_black_however_the_pictures_were_centred(tmp_path, nor
 def test_pictures_with_dark_bars_are_standardised_by_colour(tmp_path, channels, factor):
     x, y = pictures(20, channels, 24, 32)
     x[:, :, :6] %= 3
-    examples = load_arrays(tmp_path, both_sets(x.transpose(0, 2, 3, 1) * factor, y))
+    keys = {"kind": "images"} if factor < 1 else {}
+    examples = load_arrays(tmp_path, both_sets(x.transpose(0, 2, 3, 1) * factor, y), **keys)
     expected = (x - x.mean((0, 2, 3), keepdims=True)) / x.std((0, 2, 3), keepdims=True)
     np.testing.assert_allclose(examples.scaling.apply(examples.test_x), expected, atol=1e-5)
 
@@ -66,7 +67,7 @@ def test_an_earlier_run_on_a_file_of_mnist_may_have_had_a_grey_border(tmp_path, 
 
 def test_an_earlier_run_keeps_its_channels_and_its_border():
     x, y = pictures(10, 16, 16, 13)
-    flaws, keys = ["guessed_channels", "zero_as_black"], Labelled(augment=("crop",))
+    flaws, keys = ["guessed_channels", "zero_as_black", "guessed_kinds"], Labelled(augment=("crop",))
     examples = from_arrays(both_sets(x - 128.0, y), "data", keys, flaws, normalize=False)
     assert (examples.form.shape, examples.handling.black) == ((16, 16, 13), (0,))
 
@@ -76,7 +77,7 @@ def test_an_earlier_run_keeps_its_channels_and_its_border():
     [("augment", (), True, False), ("**keys", (), False, True), ("**keys", ["twice_augmented"], True, True)],
 )
 def test_either_load_augments_or_turncoat_does(tmp_path, parameters, flaws, is_given, is_applied):
-    body = "n = 10 + 10 * ('flip' in str(locals())); return {'x': [[[0, 1]] * 2] * 2 * n, 'y': [0, 1] * n}"
+    body = "n = 10 + 10 * ('flip' in str(locals())); return {'x': [[[[0, 1]] * 2]] * 2 * n, 'y': [0, 1] * n}"
     (tmp_path / "own.py").write_text(f"def load({parameters}): {body}")
     examples = load_examples(
         DataSpec(file="own.py", settings={"augment": ["flip"]}), tmp_path, tmp_path, flaws
@@ -84,34 +85,11 @@ def test_either_load_augments_or_turncoat_does(tmp_path, parameters, flaws, is_g
     assert (len(examples.test_x) == 4, bool(examples.handling.augment)) == (is_given, is_applied)
 
 
-def test_a_note_says_that_targets_are_not_moved(tmp_path):
-    examples = load_arrays(tmp_path, both_sets(*pictures(10, 8, 8)), task="regression", augment=["flip"])
-    assert "not their targets" in examples.remarks["data.augment"]
-
-
-@pytest.mark.parametrize("shape", [(8, 8), (3, 40, 64)])
-def test_targets_that_are_seen_to_be_places_are_refused_a_flip_and_others_are_not(tmp_path, shape):
-    random = np.random.default_rng(0)
-    place, brightness = random.integers(shape[-1], size=600), random.uniform(1, 2, 600)
-    x = random.uniform(0, 0.1, (600, *shape))
-    x[np.arange(600), ..., place] = brightness.reshape(-1, *[1] * (len(shape) - 1))
-    keys, left = {"task": "regression", "augment": ["flip"]}, place < shape[-1] // 2
-    with pytest.raises(SpecError, match="target 2 changes"):
-        load_arrays(tmp_path, both_sets(x, np.c_[brightness, place]), **keys)
-    for arrays in (
-        both_sets(x, brightness),
-        both_sets(x, abs(2 * place + 1 - shape[-1])),
-        both_sets(x[left], place[left]),
-    ):
-        assert load_arrays(tmp_path, arrays, **keys).handling.augment
-
-
-@pytest.mark.xfail(strict=True, reason="the nearest examples are alike in their backgrounds")
-def test_so_is_the_place_of_a_dot_in_a_busy_picture(tmp_path):
-    x, place = pictures(600, 32, 32)[0] // 2, np.arange(600) % 32
-    x[np.arange(600), 0, place] = 255
-    with pytest.raises(SpecError, match="target 1 changes"):
-        load_arrays(tmp_path, both_sets(x, place), task="regression", augment=["flip"])
+def test_a_regression_is_augmented_only_if_the_spec_says_that_its_targets_stay(tmp_path):
+    arrays, keys = both_sets(*pictures(10, 8, 8)), {"task": "regression", "augment": ["flip"]}
+    with pytest.raises(SpecError, match="augment_keeps_targets = true"):
+        load_arrays(tmp_path, arrays, **keys)
+    assert load_arrays(tmp_path, arrays, **keys, augment_keeps_targets=True).handling.augment == ("flip",)
 
 
 def test_cifars_archive_is_found_below_the_folder(tmp_path):
@@ -128,24 +106,18 @@ def test_cifars_archive_is_found_below_the_folder(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("dark", "is_picture"), [([0, 1, 2, 21, 22, 23], True), ([22, 23], False), ([0, 23], False)]
+    ("dark", "were_pictures"), [([0, 1, 2, 21, 22, 23], True), ([22, 23], False), (range(6), False)]
 )
-def test_grey_floats_are_pictures_only_between_two_bars(tmp_path, dark, is_picture):
+def test_grey_floats_are_what_the_spec_says_or_what_a_stored_run_took_them_for(tmp_path, dark, were_pictures):
     x, y = pictures(20, 24, 32)
     x[:, dark] %= 3
-    axes = None if is_picture else (0, 2)
-    expected = (x - x.mean(axes, keepdims=True)) / x.std(axes, keepdims=True)
-    np.testing.assert_allclose(load_arrays(tmp_path, both_sets(16.0 * x, y)).test_x, expected, atol=1e-5)
-
-
-@pytest.mark.xfail(strict=True, reason="a series that ends in small channels looks the same")
-def test_or_beside_one(tmp_path):
-    test_grey_floats_are_pictures_only_between_two_bars(tmp_path, range(6), is_picture=True)
-
-
-@pytest.mark.parametrize("noise", [0.7, 0.9, 1.2])
-def test_frames_of_one_subject_are_no_sign_that_a_target_is_a_place(tmp_path, noise):
-    random, subject = np.random.default_rng(0), np.arange(1000) // 20
-    x = random.normal(size=(50, 1, 8, 8))[subject] + noise * random.normal(size=(1000, 1, 8, 8))
-    arrays = both_sets(x, random.uniform(size=50)[subject])
-    assert load_arrays(tmp_path, arrays, task="regression", augment=["flip"]).handling.augment
+    arrays = both_sets(16.0 * x, y)
+    with pytest.raises(SpecError, match=r'(?s)data\.kind.*kind = "images"'):
+        load_arrays(tmp_path, arrays)
+    for examples, axes in (
+        (load_arrays(tmp_path, arrays, kind="images"), None),
+        (load_arrays(tmp_path, arrays, kind="series", channels="first"), (0, 2)),
+        (from_arrays(arrays, "data", flaws=["guessed_kinds"]), None if were_pictures else (0, 2)),
+    ):
+        expected = (x - x.mean(axes, keepdims=True)) / x.std(axes, keepdims=True)
+        np.testing.assert_allclose(examples.test_x, expected, atol=1e-5)

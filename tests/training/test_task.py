@@ -175,7 +175,7 @@ def test_a_built_in_model_refuses_labels_that_it_cannot_predict(tmp_path, model,
     tokens, draw = model == "transformer", np.random.default_rng(0).integers
     x = draw(9, size=(50, 8) if tokens else (50, 8, 8))
     np.savez(tmp_path / "odd.npz", x=x, y=draw(2, size=(50, *labels_shape)))
-    data = {"name": "arrays", "path": "odd.npz", "tokens": tokens}
+    data = {"name": "arrays", "path": "odd.npz", "kind": "tags" if tokens else "images"}
     with pytest.raises(SpecError, match=words):
         check_task(make_spec(tmp_path, model={"name": model}, data=data), tmp_path)
 

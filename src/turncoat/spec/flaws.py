@@ -487,6 +487,7 @@ FLAWS = (
         "the default optimizer.rate does not follow worker.local_rate",
     ),
     Flaw("shuffled_for_metrics", "attack", lambda spec: any(table.file for table in spec.metric), ""),
+    Flaw("guessed_kinds", "data", _has_own_data, ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

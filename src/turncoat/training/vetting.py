@@ -119,7 +119,7 @@ def vet_vocabulary(network: Network, x: Tensor, vocabulary: int) -> None:
             return
         except IndexError as error:
             failure = f"fails on the data's token {vocabulary - 1:,} ({error})"
-    advice = f"If the labels are tokens, set data.classes = {vocabulary}."
+    advice = f'If the labels are tokens, set data.kind = "tokens", and no data.classes below {vocabulary}.'
     raise SpecError(
         "model", f"{failure}. Its `classes` are the tags, so its embedding needs another size. {advice}"
     )

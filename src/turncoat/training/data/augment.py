@@ -2,7 +2,6 @@
 
 import numpy as np
 from blake3 import blake3
-from msgspec.structs import replace
 from numpy.lib.stride_tricks import sliding_window_view
 
 from turncoat.spec.errors import SpecError
@@ -11,8 +10,6 @@ from turncoat.training.stored import Form, Handling
 
 FIELD = "data.augment"
 SIDES_PER_BORDER = 8  # which gives the usual 4 pixels at 28 or 32
-TRIED_IMAGES, LEAST_WITNESSES, GRID = 500, 30, 8
-ROUNDING = 1e-12  # of a squared distance, as a share of the squared norm
 
 
 def black_of(form: Form, y: Array, black: Array | None) -> tuple[float, ...]:
@@ -24,50 +21,6 @@ def black_of(form: Form, y: Array, black: Array | None) -> tuple[float, ...]:
     if np.ptp(black, (-2, -1)).any():
         raise SpecError(FIELD, "takes images, and this data's rows or columns are channels of unlike ranges.")
     return tuple(black[..., 0, 0].ravel().tolist())
-
-
-def refuse_places(x: Array, y: Array, handling: Handling) -> None:
-    """Refuse a regression whose own examples show that a moved image has another target.
-
-    Those are the moved images that are about as like some other example as they were before. Each such pair
-    is held against an unmoved pair that is no more alike, since frames of one subject share their target too.
-    """
-    if len(x) < LEAST_WITNESSES:
-        return
-    plain = _coarse(x)
-    _, distances = _nearest(plain, plain)
-    for kind in handling.augment:
-        augment(moved := x.copy(), replace(handling, augment=(kind,)), b"trial")
-        others, theirs = _nearest(_coarse(moved), plain)
-        changed = (moved != x).reshape(len(x), -1).any(1)
-        usual = changed & (theirs <= 2 * np.median(distances))
-        if usual.sum() < max(LEAST_WITNESSES, changed.sum() / 2):
-            continue
-        as_far, _ = _nearest(plain, plain, theirs - ROUNDING * np.square(plain).sum(1))
-        before, after = (np.square(y - y[each])[usual].mean(0) for each in (as_far, others))
-        if len(places := np.flatnonzero((after > 4 * before) & (after > y.var(0)))):
-            raise SpecError(
-                FIELD,
-                f'"{kind}" would not move the targets, and the data shows that target {places[0] + 1} '
-                "changes when an image is moved so. Leave it out, or add moved examples to the data.",
-            )
-
-
-def _coarse(x: Array) -> Array:
-    """Each image as a row of the sums over a grid's cells."""
-    for axis in (-2, -1):
-        starts = np.unique(np.arange(GRID) * x.shape[axis] // GRID)
-        x = np.add.reduceat(x, starts, axis, np.float64)
-    return x.reshape(len(x), -1)
-
-
-def _nearest(rows: Array, among: Array, least: Array | None = None) -> tuple[Array, Array]:
-    """For each row, the nearest of another number, and its squared distance, from any `least` up."""
-    squares = np.square(rows).sum(1)[:, None] + np.square(among).sum(1) - 2 * np.einsum("ik,jk", rows, among)
-    np.fill_diagonal(squares, np.inf)
-    if least is not None:
-        squares[squares < least[:, None]] = np.inf
-    return squares.argmin(1), np.square(rows - among[squares.argmin(1)]).sum(1)
 
 
 def augment(x: Array, handling: Handling, seed: bytes) -> None:

@@ -18,11 +18,18 @@ from turncoat.spec.errors import SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Table
 from turncoat.spec.seeds import generator
-from turncoat.training.data.augment import TRIED_IMAGES, black_of, refuse_places
+from turncoat.training.data.augment import black_of
 from turncoat.training.data.clients import last_examples, remaining, take_clients
+from turncoat.training.data.guesses import are_pictures, are_tokens, unlike_axis
+from turncoat.training.data.kinds import (
+    Kind,
+    are_labels_tokens,
+    kind_of_values,
+    refuse_copied_tokens,
+    scaled_axes,
+)
 from turncoat.training.data.labels import (
     MAX_CLASSES,
-    are_tokens,
     checked_labels,
     checked_targets,
     fit_only_as_names,
@@ -38,9 +45,7 @@ from turncoat.training.data.names import Array as Array
 from turncoat.training.data.names import find_arrays
 from turncoat.training.data.overlap import fingerprints, held_as_before
 from turncoat.training.data.pictures import (
-    LEAST_SIDE,
     Channels,
-    are_pictures,
     place_of_channels,
     stored_black,
 )
@@ -52,8 +57,6 @@ MAX_HELD_OUT = 10_000
 SAMPLE_VALUES = 1 << 22  # from which the mean and deviation of bytes are taken
 SAMPLE_ERROR = 0.03  # of a deviation, beyond which all are taken
 ROUNDING = 1e-13  # a column whose range is a smaller share of its mean is constant
-UNLIKE = 4  # times a channel's range, beyond which that of all values would drown it
-UNLIKE_IN_SQUARES = 256  # a picture's border may be all but blank
 SECTIONS = 10  # sequences and targets have no class, so splits go by their tenth of the data
 
 Classes = Annotated[int, Meta(ge=2, le=MAX_CLASSES)]
@@ -67,6 +70,9 @@ class Labelled(Table, frozen=True, kw_only=True):
     ignore_label: int | str = IGNORED
     augment: tuple[Augmentation, ...] = ()
     channels: Channels | None = None
+    kind: Kind | None = None
+    augment_keeps_targets: bool = False
+    labels_equal_tokens: bool = False
 
     def __post_init__(self) -> None:
         if self.task == "regression" and (self.classes or self.ignore_label != IGNORED):
@@ -180,11 +186,15 @@ def from_arrays(
     x, rows = _examples(x, where), np.arange(len(x))  # where each was given
     y = (checked_targets if is_regression else checked_labels)(y, where)
     is_whole = x.dtype.kind in "iu"
-    tokens = tokens or (is_whole and x.ndim == 2 and x.shape == y.shape and not is_regression)
+    are_ids = keys.kind in ("tokens", "tags")
+    if tokens and keys.kind and not are_ids:
+        raise SpecError("data.tokens", f'is true, and data.kind is "{keys.kind}". Leave one out.')
+    has_label_each = is_whole and x.ndim == 2 and x.shape == y.shape and not is_regression
+    tokens = tokens or are_ids or (has_label_each and not keys.kind)
     counts_all, is_loose = "no_ignored_label" in flaws, "loose_labels" in flaws
     is_by_token = tokens and y.ndim > 1
     is_language = is_by_token and (
-        "tags_as_tokens" in flaws or (not is_regression and are_tokens(x, y, ignore_label, keys.classes))
+        "tags_as_tokens" in flaws or (not is_regression and _is_language(x, y, count, keys, flaws))
     )
     if is_regression:
         classes, labels, remarks = y.shape[1], None, dict[str, str]()
@@ -222,26 +232,16 @@ def from_arrays(
         if x.shape == y.shape and ((x == y) | (y == IGNORED)).all():
             remarks["data.labels"] = "each label is its own token, not the next. Labels are never shifted"
     else:
-        is_guessed = "guessed_channels" in flaws
-        x = _channels_first(x, keys, is_guessed, remarks)
-        may_be_series = is_guessed or not (keys.channels or are_pictures(x[:count]))
-        axis = usual = 1 if x.ndim in (2, 4) else None
-        if (
-            normalize
-            and not theirs
-            and may_be_series
-            and "pooled_channels" not in flaws
-            and (axis := _unlike_axis(x[:count]) or usual) != usual
-        ):
-            remarks["data.normalize"] = (
-                f"axis {axis} holds channels of unlike ranges, each standardised by itself"
-            )
+        if "guessed_kinds" in flaws:
+            x, axes = _as_guessed(x, count, keys, normalize and not theirs, flaws, remarks)
+        else:
+            x, axes = _as_said(x, keys, normalize, flaws, remarks)
         is_padded = "crop" in keys.augment and "zero_as_black" not in flaws
         black = stored_black(x[:count]) if is_padded else np.zeros((1,) * x.ndim)
         if theirs:
             scale = theirs.scale
         elif normalize:
-            scale, was_misscaled = _scale_of(x, count, axis)
+            scale, was_misscaled = _scale_of(x, count, axes)
             was_misread |= was_misscaled
         x, scaling, black = _scaled(x, black, scale, where)
     if is_regression:
@@ -273,11 +273,14 @@ def from_arrays(
     handling = structs.replace(handling, ignored_class=ignored_class(ignore_label, classes, flaws, labels))
     if keys.augment:
         handling = structs.replace(handling, augment=keys.augment, black=black_of(form, y, black))
-        if is_regression and not is_loose:
-            some = generator(0, "places").permutation(count)[:TRIED_IMAGES]
-            refuse_places(scaling.apply(x[some]), y[some], handling)
-        if is_regression:
+        if is_regression and "guessed_kinds" in flaws:
             remarks["data.augment"] = "augment moves images and not their targets, which must not be places"
+        elif is_regression and not keys.augment_keeps_targets:
+            raise SpecError(
+                "data.augment",
+                "moves images and not their targets. If no target is a place or a direction in its image, "
+                "add this line to [data]:\n  augment_keeps_targets = true",
+            )
     sets, groups = (x[:count], y[:count], x[count:], y[count:]), None if clients is None else clients[trained]
     if clients is not None and "loose_clients" not in flaws:
         groups, on_clients = remaining(clients, trained)
@@ -301,6 +304,49 @@ def _examples(x: Array, where: str) -> Array:
     return x
 
 
+def _is_language(x: Array, y: Array, train_count: int, keys: Labelled, flaws: Collection[str]) -> bool:
+    if "guessed_kinds" in flaws:
+        return are_tokens(x, y, keys.ignore_label, keys.classes)
+    for rows in () if keys.labels_equal_tokens else (slice(train_count), slice(train_count, None)):
+        refuse_copied_tokens(x[rows], y[rows], keys.ignore_label)
+    kind = keys.kind or ("tokens" if keys.labels_equal_tokens else None)
+    return are_labels_tokens(x, y, kind, keys.ignore_label, keys.classes)
+
+
+def _as_said(
+    x: Array, keys: Labelled, normalize: bool, flaws: Collection[str], remarks: dict[str, str]
+) -> tuple[Array, tuple[int, ...]]:
+    """The examples as a model gets them, and the axes along which each place has its own scale."""
+    shape = x.shape[1:]
+    kind = keys.kind or kind_of_values(x, keys.channels, normalize or bool(keys.augment))
+    if kind == "images":
+        if normalize and len(shape) == 3 and not place_of_channels(shape, keys.channels, by_colours=False):
+            advice = 'Add channels = "first" or channels = "last" to [data].'
+            raise SpecError("data.channels", f"is missing, and the shape {shape} does not tell. {advice}")
+        x = _channels_first(x, keys, "guessed_channels" in flaws, remarks)
+    elif keys.augment:
+        raise SpecError(
+            "data.augment", f"takes images, and this data's examples are {kind} of shape {shape}."
+        )
+    return x, scaled_axes(kind, len(shape), keys.channels)
+
+
+def _as_guessed(
+    x: Array, count: int, keys: Labelled, scales: bool, flaws: Collection[str], remarks: dict[str, str]
+) -> tuple[Array, tuple[int, ...]]:
+    """As `_as_said`, for the flaw `guessed_kinds`."""
+    x = _channels_first(x, keys, by_colours := "guessed_channels" in flaws, remarks)
+    may_be_series = by_colours or not (keys.channels or are_pictures(x[:count]))
+    axis = usual = 1 if x.ndim in (2, 4) else None
+    if scales and may_be_series and "pooled_channels" not in flaws:
+        axis = unlike_axis(x[:count]) or usual
+    if axis != usual:
+        remarks["data.normalize"] = (
+            f"axis {axis} holds channels of unlike ranges, each standardised by itself"
+        )
+    return x, (axis,) if axis else ()
+
+
 def _channels_first(x: Array, keys: Labelled, by_colours: bool, remarks: dict[str, str]) -> Array:
     shape = x.shape[1:]
     place = place_of_channels(shape, keys.channels, by_colours)
@@ -313,29 +359,12 @@ def _channels_first(x: Array, keys: Labelled, by_colours: bool, remarks: dict[st
     return np.ascontiguousarray(x.transpose(0, 3, 1, 2)) if place == "last" else x
 
 
-def _unlike_axis(x: Array) -> int | None:
-    """The axis along which values differ most in range, if they differ too much to share a scale.
-
-    Shapes alone do not tell a grey picture from a series, nor which axis of a series is time.
-    """
-    low, high = (each.astype(np.float64) for each in (x.min(0), x.max(0)))
-    ratios = {}
-    for axis, length in enumerate(low.shape):
-        others = tuple(other for other in range(low.ndim) if other != axis)
-        ranges = high.max(others) - low.min(others)
-        ratio = (high.max() - low.min()) / ranges.min(where=ranges > 0, initial=np.inf)
-        is_side = length >= LEAST_SIDE and low.shape.count(length) > 1
-        if ratio > (UNLIKE_IN_SQUARES if is_side else UNLIKE):
-            ratios[axis + 1] = ratio
-    return max(ratios, key=ratios.__getitem__, default=None)
-
-
-def _scale_of(x: Array, train_count: int, by: int | None) -> tuple[Scale, bool]:
-    """What standardises each column or channel along the axis `by`, or else all values together.
+def _scale_of(x: Array, train_count: int, by: tuple[int, ...]) -> tuple[Scale, bool]:
+    """What standardises each column or channel along the axes `by`, or else all values together.
 
     It also says whether releases up to 0.4.0 gave other values.
     """
-    axes = tuple(axis for axis in range(x.ndim) if axis != by)
+    axes = tuple(axis for axis in range(x.ndim) if axis not in by)
     if of_bytes := x.dtype == np.uint8:
         scaling, was_misread = _scaling_of_bytes(x[:train_count], axes, max(1, x.size // SAMPLE_VALUES))
         mean, gain = map(np.asarray, scaling)

@@ -14,8 +14,6 @@ from turncoat.training.stored import IGNORED
 MAX_CLASSES = 1 << 18
 MAX_NAMED_CLASSES = 30
 INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")
-MOST_TOKENS = 0.9  # of the different ones. No tagging task has tags with the ids of so many
-SPECIAL_TOKENS = 6  # such as padding and signs. Of a small vocabulary, that is more than a tenth
 
 
 class Numbered(NamedTuple):
@@ -72,33 +70,6 @@ def ignored_class(
         return names.index(str(ignore_label)) if str(ignore_label) in (names := spelled(labels)) else IGNORED
     is_class = INTEGER.fullmatch(str(ignore_label)) and int(ignore_label) in range(classes)
     return int(ignore_label) if is_class else IGNORED
-
-
-def are_tokens(x: Array, y: Array, ignore_label: int | str, classes: int | None) -> bool:
-    """Whether the labels of these tokens are tokens too, as a language model's are, and not tags."""
-    if y.dtype.kind in "US" or (classes and classes <= x.max()):
-        return False
-    counts = y != (ignore_label if isinstance(ignore_label, int) else IGNORED)
-    shared = np.isin(np.unique(x), labels := np.unique(y))
-    if not counts.any() or shared.mean() >= MOST_TOKENS:
-        return True
-    is_among = shared.sum() == (labels >= 0).sum()
-    if is_among and shared.sum() > SPECIAL_TOKENS >= (~shared).sum():
-        return True
-    if x.shape != y.shape:
-        return False
-    telling = (counts & (y != _commonest(y[counts])))[:, :-1]  # padding may be alike in any task
-    are_next = (y[:, :-1] == x[:, 1:])[telling].sum() > telling.sum() / 2
-    mask = _commonest(x[counts])
-    are_masked = (x[counts] == mask).mean() > 1 / 2 > counts.mean() and np.isin(
-        y[counts], x[~counts]
-    ).mean() > 1 / 2
-    return bool(are_next or are_masked or (x == y)[counts].all())
-
-
-def _commonest(values: Array) -> int:
-    kinds, counts = np.unique(values, return_counts=True)
-    return int(kinds[counts.argmax()])
 
 
 def fit_only_as_names(y: Array, classes: int, ignore_label: int | str) -> bool:

@@ -1,4 +1,4 @@
-"""Which examples are pictures, where their channels lie, and which value is black."""
+"""Where a picture's channels lie, and which value is black."""
 
 from typing import Literal
 
@@ -9,7 +9,6 @@ from turncoat.training.data.names import Array
 
 COLOUR_COUNTS = (1, 3, 4)
 LEAST_SIDE = 8
-DARK = 0.25  # of the range of all values
 CENTRED_BLACKS = (-0.5, -1, -127.5, -128)  # of pixels that were all shifted alike
 
 Channels = Literal["first", "last"]
@@ -29,34 +28,6 @@ def place_of_channels(shape: tuple[int, ...], given: Channels | None, by_colours
     if by_colours or first < min(middle, last) or first != middle == last:
         return "first"
     return "last" if first == middle >= LEAST_SIDE and middle > last else None
-
-
-def are_pictures(x: Array) -> bool:
-    """Whether they have two sides, and colours or else the values of pixels. Others may be series."""
-    if x.ndim not in (3, 4) or min(x.shape[-2:]) < LEAST_SIDE:
-        return False
-    has_colours = x.ndim == 4 and x.shape[1] in COLOUR_COUNTS[1:]
-    return bool(has_colours or x.dtype == np.uint8 or (x.min() >= 0 and x.max() <= 1) or _has_dark_bars(x))
-
-
-def _has_dark_bars(x: Array) -> bool:
-    """Whether all rows, or all columns, have nearly the whole range, but for dark ones at the edges.
-
-    A series may end in small channels, so there must be two bars of one width.
-    """
-    low, high = (each.astype(np.float64).reshape(-1, *x.shape[-2:]) for each in (x.min(0), x.max(0)))
-    darkest, whole = low.min(), high.max() - low.min()
-    for others in ((0, 1), (0, 2)):
-        lit = np.flatnonzero(high.max(others) - darkest > DARK * whole)
-        first, dark = lit.min(initial=len(lit)), len(high.max(others)) - len(lit)
-        is_barred = first > 1 and abs(dark - 2 * first) <= 1 and len(lit) == lit[-1] - first + 1
-        if (
-            is_barred
-            and len(lit) >= LEAST_SIDE
-            and (high.max(others) - low.min(others))[lit].min() > whole / 2
-        ):
-            return True
-    return False
 
 
 def stored_black(x: Array) -> Array:

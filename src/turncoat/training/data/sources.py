@@ -12,7 +12,7 @@ from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
 from tokenize import TokenError
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import numpy as np
 from msgspec import structs
@@ -36,6 +36,7 @@ from turncoat.training.data.examples import (
     from_arrays,
 )
 from turncoat.training.data.images import CIFAR_10, CIFAR_100, read_cifar, read_idx_folder
+from turncoat.training.data.kinds import Kind
 from turncoat.training.data.labels import given_classes
 from turncoat.training.data.names import as_array
 from turncoat.training.data.reading import Precedent
@@ -249,6 +250,7 @@ def _take_our_keys(path: Path, settings: dict[str, Any], flaws: Collection[str])
     """Leaves the plug-in's. A `load` that names `task`, `classes`, `channels` or `augment` gets it instead.
 
     One that takes any key sees the first three too. It must not apply `augment` a second time.
+    Both get `kind`, unless its value can only be the plug-in's.
     """
     ours = ("normalize", "tokens") if "no_ignored_label" in flaws else ("normalize", "tokens", "ignore_label")
     taken = {key: settings.pop(key) for key in ours if key in settings}
@@ -262,6 +264,13 @@ def _take_our_keys(path: Path, settings: dict[str, Any], flaws: Collection[str])
         for key in shared.intersection(settings).difference(parameters):
             is_seen = takes_any and (key != "augment" or "twice_augmented" in flaws)
             taken[key] = settings[key] if is_seen else settings.pop(key)
+    if "guessed_kinds" not in flaws:
+        for key in settings.keys() & {"augment_keeps_targets", "labels_equal_tokens"}:
+            taken[key] = settings.pop(key)
+        if "kind" in settings and not (takes_any or "kind" in parameters):
+            taken["kind"] = settings.pop("kind")
+        elif settings.get("kind") in get_args(Kind):
+            taken["kind"] = settings["kind"]
     if settings.get("task") == "regression":  # which has chosen the loss
         taken["task"] = "regression"
     return build(Arrays, {"path": ""} | taken, "data")
