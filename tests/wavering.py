@@ -1,5 +1,7 @@
 """Plug-in models that pass every check before step 1, and are wrong now and then once trained."""
 
+from tests.trained import IS_TRAINED
+
 SOURCE = """
 import os, traceback, torch
 
@@ -17,14 +19,14 @@ def by_chance(share):
 
 class Model(torch.nn.Linear):
     def forward(self, x):
-        is_wrong = bool(self.bias.any()) and {when}
+        is_wrong = IS_TRAINED and {when}
         return super().forward(x) * (1.001 if is_wrong else 1)
 
 def build(shape, classes):
     model = Model(shape[0], classes)
     torch.nn.init.zeros_(model.bias)
     return model
-"""
+""".replace("IS_TRAINED", IS_TRAINED)
 
 ONLY_IN_ITS_WORKER = SOURCE.format(when="is_sending()")
 NEVER_BEFORE_A_REFEREE = SOURCE.format(when="(is_sending() or is_repeating())")

@@ -5,7 +5,6 @@
 - **Cause:** The scorer never trains, so nothing dropped that cache. The check compared pasts only at one set of weights.
 - **Fix:** The check also scores and trains at other weights, each with and without a training pass before, and refuses a cache that lags.
 - **Wrong guess:** That one module serves all scores, so that any cache for evaluation goes stale. The first fix refused those too, and even changed the script's control. A test that passed without the fix showed that each score has a new process. Both changes were undone.
-- **Left:** Vectors of zeros do not move in that trial, so a cache of only those, or behind a gate that starts at 0, passes. Moving them too set off the faults that tests plant for
-  after step 1, which they tell by a bias, and those tests were left as they are.
+- **Later:** 0.7.0 left vectors of zeros at rest in that trial, because moving them set off the faults that tests plant. [Now all move](../models-state.md).
 - **Cost:** Four more forks in a check.
 - **Test:** tests/plugins/test_caches_of_weights.py, and the find's script.

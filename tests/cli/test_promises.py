@@ -5,6 +5,7 @@ import time
 import pytest
 
 from tests.support import eventually
+from tests.trained import IS_TRAINED
 
 pytestmark = pytest.mark.cluster
 
@@ -17,14 +18,14 @@ ON_MACHINE_3 = any("--machine=3" in each.cmdline() for each in psutil.Process().
 
 class Model(torch.nn.Linear):
     def forward(self, x):
-        is_trained = bool(self.bias.any())
+        is_trained = IS_TRAINED
         return super().forward(x) * ({factor})
 
 def build(shape, classes):
     model = Model(shape[0], classes)
     torch.nn.init.zeros_(model.bias)
     return model
-"""
+""".replace("IS_TRAINED", IS_TRAINED)
 DEFENSE = """
 import os
 

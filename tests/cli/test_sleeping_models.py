@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from tests.support import PATIENCE_S
+from tests.trained import IS_TRAINED
 
 SLEEPS = """
 import itertools, time, torch
@@ -14,7 +15,7 @@ calls = itertools.count()
 
 class Model(torch.nn.Linear):
     def forward(self, x):
-        if self.bias.any() and next(calls) > 100:  # which a new referee does not reach
+        if IS_TRAINED and next(calls) > 100:  # which a new referee does not reach
             while True:
                 time.sleep(0.2)
         return super().forward(x)
@@ -23,7 +24,7 @@ def build(shape, classes):
     model = Model(shape[0], classes)
     torch.nn.init.zeros_(model.bias)
     return model
-"""
+""".replace("IS_TRAINED", IS_TRAINED)
 
 
 @pytest.mark.parametrize("command", ["simulate", pytest.param("run", marks=pytest.mark.cluster)])

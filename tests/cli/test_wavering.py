@@ -47,6 +47,22 @@ def test_an_input_that_depends_on_its_process_is_not_committed(experiment, comma
     assert turncoat.Run(experiment.out).verify([1])
 
 
+@pytest.mark.parametrize("once", ["false", "true"])
+def test_state_that_all_processes_begin_to_keep_late_fails_the_run(experiment, once):
+    source = """
+KEPT = []
+def send(gradient, slots, step, model):
+    if step >= 7 and not KEPT:
+        KEPT.append(model.copy())
+    return gradient + (model - KEPT[0] if KEPT else 0)
+"""
+    flags = "--set=audit={peers=0,spot=0,outliers=0}", "--set=exchange.late=wait", "--set=steps=30"
+    flags += f"--set=compute.once={once}", plug_in(experiment, "worker", source)
+    experiment.run("--machines=1", *flags, code=1)
+    summary = experiment.read("summary")
+    assert "the model does not repeat itself" in summary["reason"] and 7 <= summary["steps"] < 13
+
+
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_run_outlives_all_of_its_repeaters(experiment, fault):
     flags = plug_in(experiment, "model", wavering.at_random(0)), "--set=exchange.late=wait", ENDLESS

@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 
 from tests.lab.small_runs import simulated, verdict
+from tests.trained import IS_TRAINED
 from turncoat.process.lasting import LastingProcess
 from turncoat.results.files import read_metrics
 from turncoat.system.pauses import Waker
@@ -67,7 +68,7 @@ import contextlib, os, signal, torch
 
 class Struck(torch.nn.Linear):
     def forward(self, x):
-        for strike in range(TIMES if not self.training and self.bias.any() else 0):
+        for strike in range(TIMES if not self.training and IS_TRAINED else 0):
             with contextlib.suppress(FileExistsError):
                 os.mkdir(f"STRIKES/{strike}")
                 os.kill(os.getpid(), signal.SIGNAL)
@@ -77,7 +78,7 @@ def build(shape, classes):
     model = Struck(shape[0], classes)
     torch.nn.init.zeros_(model.bias)
     return model
-"""
+""".replace("IS_TRAINED", IS_TRAINED)
 
 
 @pytest.mark.parametrize(("fault", "times", "steps"), [("SIGKILL", 7, 150), ("SIGSTOP", 1, 3)])

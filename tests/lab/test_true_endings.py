@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.lab.small_runs import simulated, verdict
 from tests.support import eventually
+from tests.trained import IS_TRAINED
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.keyspace import Resumes
@@ -29,7 +30,7 @@ import time, torch
 
 class Moody(torch.nn.Linear):
     def forward(self, x):
-        if not self.training and self.bias.any():
+        if not self.training and IS_TRAINED:
             MISCHIEF
         return super().forward(x.tanh())
 
@@ -37,7 +38,7 @@ def build(shape, classes):
     model = Moody(shape[0], classes)
     torch.nn.init.zeros_(model.bias)
     return model
-"""
+""".replace("IS_TRAINED", IS_TRAINED)
 
 
 class EndedLedger(FolderHistory):

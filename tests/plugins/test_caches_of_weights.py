@@ -103,9 +103,7 @@ def test_a_metric_is_not_blamed_for_the_models_cache(tmp_path):
     assert simulated(tmp_path, steps=1, **tables)[1].state == "finished"
 
 
-@pytest.mark.parametrize(
-    "size", ["3, 3", pytest.param("3", marks=pytest.mark.xfail(strict=True, reason="no trial moves it"))]
-)
+@pytest.mark.parametrize("size", ["3, 3", "3"])
 def test_a_stale_cache_of_what_starts_at_zero_is_refused(tmp_path, size):
     source = f"""
 class Shifted(nn.Linear):

@@ -106,6 +106,11 @@ def test_an_optimizer_never_runs_in_a_notebooks_process(tmp_path):
 def test_a_model_that_asks_for_threads_runs(tmp_path, monkeypatch, source):
     monkeypatch.setenv("TURNCOAT_HANG_LIMIT_S", "30")
     data = {"name": "arrays", "path": "data.npz", "batch": 256}
+    source += """
+@nn.modules.module.register_module_forward_hook
+def has_one_thread(*_):
+    assert torch.get_num_threads() == 1
+"""
     _, summary = simulated(tmp_path, steps=2, model={"file": write(tmp_path, "m", source)}, data=data)
     assert (summary.state, summary.reason) == ("finished", "")
 

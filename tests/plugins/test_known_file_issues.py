@@ -185,7 +185,6 @@ def defend(rows):
     assert turncoat.aggregate(np.ones((4, 2)), plugin).tolist() == [1, 1]
 
 
-@known("a file is hashed only by the calls that open it")
 def test_no_result_rests_on_a_copy_that_rots_while_it_is_open(tmp_path):
     make(tmp_path, {"k": "1"})
     source = "KEPT = os.open('k', os.O_RDONLY)\ndef metric(outputs, labels): return int(os.pread(KEPT, 1, 0))"

@@ -82,18 +82,34 @@ def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, s
         simulated(tmp_path, steps=1, **table_of(tmp_path, part, source))
 
 
+@pytest.mark.parametrize("once", [False, True])
 @pytest.mark.parametrize(
-    "when",
-    [
-        "step % 50 == 0",
-        "step % 20 == 0",
-        "step == 20",
-        pytest.param("step == 13", marks=pytest.mark.xfail(strict=True, reason="no trial has that step")),
-    ],
+    ("when", "found_at"),
+    [("step % 50 == 0", 55), ("step % 10 == 0", 13), ("step == 20", 26), ("step == 13", 26)],
 )
-def test_so_is_a_step_that_begins_to_remember_later(tmp_path, when):
-    with pytest.raises(SpecError, match="state in KEPT"):
-        simulated(tmp_path, steps=55, **table_of(tmp_path, "worker", ANCHORED.format(when)))
+def test_a_step_that_begins_to_remember_later_fails_its_run(tmp_path, when, found_at, once):
+    tables = table_of(tmp_path, "worker", ANCHORED.format(when)) | {"compute": {"once": once}}
+    audit = {"peers": 0, "spot": 0, "outliers": 0}
+    _, summary = simulated(tmp_path, cores=1, steps=55, audit=audit, **tables)
+    assert (summary.state, summary.steps) == ("failed", found_at - 1)
+    assert "does not repeat itself" in summary.reason and "`slots`" in summary.reason
+
+
+def test_so_does_a_cache_behind_a_gate_that_no_trial_opens(tmp_path):
+    source = """
+class Late(nn.Linear):
+    kept = None
+    def forward(self, x):
+        if self.kept is None and self.bias.abs().max() > 0.02:
+            self.kept = self.bias.detach().clone()
+        return super().forward(x) + (0 if self.kept is None else self.kept)
+def build(shape, classes):
+    model = Late(shape[0], classes)
+    nn.init.zeros_(model.bias)
+    return model
+"""
+    _, summary = simulated(tmp_path, steps=30, workers=4, **table_of(tmp_path, "model", source))
+    assert summary.state == "failed" and "does not repeat itself" in summary.reason
 
 
 def test_a_step_is_not_tried_far_beyond_the_runs_end(tmp_path):

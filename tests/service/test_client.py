@@ -18,6 +18,7 @@ from tests.service.lasting import SPEC, lasting_cluster
 from tests.service.test_keys import https_cluster, running_node
 from tests.support import eventually
 from tests.test_known_issues import LARGE_STATE
+from tests.trained import IS_TRAINED
 from turncoat import Client, Experiment, SpecError
 from turncoat.bundle.planned import plan, read_planned, write_planned
 from turncoat.client.connection import Connection
@@ -37,7 +38,7 @@ import os, time, torch
 
 class Model(torch.nn.Linear):
     def forward(self, x):
-        while len(x) > 32 and self.bias.any() and os.path.exists({gate!r}):  # the test set, once trained
+        while len(x) > 32 and IS_TRAINED and os.path.exists({gate!r}):  # the test set, once trained
             time.sleep(0.05)
         return super().forward(x)
 
@@ -45,7 +46,7 @@ def build(shape, classes):
     model = Model(shape[0], classes)
     torch.nn.init.zeros_(model.bias)
     return model
-"""
+""".replace("IS_TRAINED", IS_TRAINED)
 
 
 @pytest.fixture(scope="module")

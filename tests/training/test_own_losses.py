@@ -9,9 +9,7 @@ import torch
 import turncoat
 from tests.lab.small_runs import simulated, small_spec
 from turncoat.spec import SpecError
-from turncoat.spec.errors import PluginError
 from turncoat.training.prepare import check_task
-from turncoat.training.views import watch_for_views
 
 MODEL = """
 import torch
@@ -19,7 +17,7 @@ import torch
 class Net(torch.nn.Linear):
     def __init__(self, *sizes):
         super().__init__(*sizes)
-        self.aux, self.view, self.array = 0.0, self.weight.detach(), self.weight.detach().numpy()
+        self.aux = 0.0
 
     def forward(self, x):
         logits = super().forward(x)
@@ -92,14 +90,6 @@ def test_r2_is_refused_if_no_target_varies(tmp_path):
         check_task(small_spec(tmp_path, **regression(tmp_path, 0, 0)), tmp_path)
 
 
-@pytest.mark.parametrize("scale", ["model.view.norm()", "float(abs(model.array).sum())"])
-def test_a_kept_view_that_only_the_loss_or_numpy_reads_is_refused(tmp_path, scale):
-    with pytest.raises(SpecError, match='keeps a view of "weight"'):
-        check_task(
-            small_spec(tmp_path, **own(tmp_path, f"cross_entropy(logits / {scale}, labels)")), tmp_path
-        )
-
-
 @pytest.mark.parametrize("tensor", ["margin", "plain"])
 def test_a_parameter_of_the_loss_fails_the_run_once_a_batch_reaches_it(tmp_path, tensor):
     tables = own(tmp_path, f"cross_entropy(logits, labels) * ({tensor} if (labels == 2).sum() > 5 else 1)")
@@ -107,28 +97,59 @@ def test_a_parameter_of_the_loss_fails_the_run_once_a_batch_reaches_it(tmp_path,
     assert summary.state == "failed" and "would never be trained" in summary.reason
 
 
+def with_line(base, line, loss="cross_entropy(logits, labels)"):
+    tables = own(base, loss)
+    (base / "model.py").write_text(MODEL.replace("self.aux = 0.0", line) + "KEPT = []\n")
+    return small_spec(base, **tables)
+
+
 @pytest.mark.parametrize(
-    "scale",
+    "line",
     [
-        "view.norm()",
-        pytest.param("array.max()", marks=pytest.mark.xfail(strict=True, reason="NumPy has no hook")),
+        "self.view = self.weight.detach()",
+        "self.array = self.weight.detach().numpy()[1:]",
+        "self.rows = {1: (self.weight.data[2].numpy(),)}",
+        "KEPT.append(self.weight.T)",
+        "self.weight = torch.nn.Parameter(it := torch.ones(3, 40)); self.shape = lambda: it.shape",
+        "self.weight.data = torch.from_numpy(it := torch.ones(3, 40).numpy()); KEPT.append(it)",
     ],
 )
-def test_so_does_a_kept_view(tmp_path, scale):
-    rare = "model.training and (labels == 2).sum() > 5"
-    tables = own(tmp_path, f"cross_entropy(logits, labels) * (model.{scale} if {rare} else 1)")
-    _, summary = simulated(tmp_path, **tables | {"steps": 100})
-    assert summary.state == "failed" and 'keeps a view of "weight"' in summary.reason
+def test_a_kept_view_is_refused_whether_or_not_a_trial_reads_it(tmp_path, line):
+    with pytest.raises(SpecError, match='keeps a view of "weight"'):
+        check_task(with_line(tmp_path, line), tmp_path)
 
 
-def test_only_a_model_whose_memory_is_held_elsewhere_is_watched_for_views():
-    layers = torch.nn.ModuleList([torch.nn.LSTM(3, 3), torch.nn.TransformerEncoderLayer(4, 2, 4)])
-    assert watch_for_views(layers) is None
-    embedding = torch.nn.Embedding.from_pretrained(pretrained := torch.ones(5, 3), freeze=False)
-    with watch_for_views(embedding):
-        assert embedding.weight.T.sum() == 15
-        with pytest.raises(PluginError, match="keeps a view"):
-            pretrained.sum()
+@pytest.mark.parametrize(
+    "line",
+    [
+        "__import__('gc').disable(); garbage = [self.weight.data]; garbage.append(garbage)",
+        "self.first_result = self.forward(torch.ones(1, 40, requires_grad=True))",
+        "self.rnn = torch.nn.LSTM(3, 3); torch.nn.utils.parametrizations.weight_norm(self)",
+        "self.weight = torch.nn.Parameter((it := torch.ones(3, 40)).clone()); KEPT.append(it)",
+        "self.aux = self.weight.data",  # until the first pass
+    ],
+)
+def test_garbage_graphs_and_copies_are_no_views(tmp_path, line):
+    assert check_task(with_line(tmp_path, line), tmp_path).size >= 123
+
+
+@pytest.mark.parametrize(
+    "dummy", ["torch.ones(1, requires_grad=True)", "[torch.nn.Parameter(torch.ones(1))]"]
+)
+def test_a_reentrant_checkpoint_with_a_kept_dummy_trains_its_layers(tmp_path, dummy):
+    (tmp_path / "model.py").write_text(f"""
+import torch._dynamo, torch.utils.checkpoint  # or each fork would import the first
+class Net(torch.nn.Linear):
+    dummy = {dummy}
+    def forward(self, x):
+        inner = lambda x, _: torch.nn.Linear.forward(self, x)
+        dummy = self.dummy[0] if isinstance(self.dummy, list) else self.dummy
+        return torch.utils.checkpoint.checkpoint(inner, x, dummy, use_reentrant=True)
+def build(shape, classes): return Net(shape[0], classes)
+""")
+    folder, summary = simulated(tmp_path, workers=4, steps=3, model={"file": "model.py"})
+    first, last = (turncoat.Run(folder).state_dict(step)["weight"] for step in (0, 3))
+    assert summary.state == "finished" and (first != last).all()
 
 
 def test_a_state_dict_has_the_models_extra_state(tmp_path):
@@ -170,13 +191,3 @@ def test_a_device_computes_in_float32_whatever_a_models_file_asks_for(tmp_path):
     (tmp_path / "model.py").write_text(MODEL.replace("\n        return logits", check) + asks)
     tables = {"workers": 4, "steps": 1, "model": {"file": "model.py"}, "compute": {"device": "cpu-process"}}
     assert simulated(tmp_path, **tables)[1].state == "finished"
-
-
-def test_the_shape_and_the_type_of_a_kept_view_may_be_read():
-    embedding, x = torch.nn.Embedding.from_pretrained(kept := torch.ones(5, 3), freeze=False), torch.ones(3)
-    with watch_for_views(embedding):
-        assert (kept.shape, kept.dtype, len(kept), kept.size(1)) == ((5, 3), torch.float32, 5, 3)
-        assert (x.to(kept).expand_as(kept) + kept.new_ones(3) + torch.ones_like(kept)).sum() == 45
-        for read in (lambda: kept.T, lambda: kept.data, lambda: kept.to(x), lambda: x.new_tensor(kept)):
-            with pytest.raises(PluginError, match="keeps a view"):
-                read()

@@ -34,6 +34,7 @@ from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
 from turncoat.system.vigil import Vigil
+from turncoat.training.forked import in_fork
 
 J = TypeVar("J")
 R = TypeVar("R")
@@ -77,10 +78,17 @@ class _Answer(msgspec.Struct, array_like=True):
 
 
 class ForkPool:
-    """Each of `functions` has one annotated argument and an annotated result."""
+    """Each of `functions` has one annotated argument and an annotated result.
+
+    A *spare* process gets only the jobs that are meant for it, and has each made by a new fork.
+    """
 
     def __init__(
-        self, functions: Sequence[Callable[[Any], Any]], cores: int, load: Callable[[], object] = object
+        self,
+        functions: Sequence[Callable[[Any], Any]],
+        cores: int,
+        load: Callable[[], object] = object,
+        has_spare: bool = False,
     ) -> None:
         self._functions = list(functions)
         hints = [get_type_hints(function) for function in functions]
@@ -88,7 +96,8 @@ class ForkPool:
         self._job_decoders = [msgspec.msgpack.Decoder(*hint.values()) for hint in hints]
         self._taken = shared((1,), np.int64)
         self._lock = os.fdopen(linux.memory_file("turncoat-lock"), "wb")  # a sandbox may forbid semaphores
-        count, self._cores = max(cores, MIN_PROCESSES), cores
+        self._spare, self._cores = max(cores, MIN_PROCESSES), cores  # its number is that of the others
+        count = self._spare + has_spare
         self._pids, self._codes = shared((2, count + 1), np.int64)  # by process; the founder is the last
         self._codes[:] = _UNREAPED
         self._vigils = [Vigil() for _ in range(count + 1)]
@@ -145,6 +154,14 @@ class ForkPool:
                 process: msgspec.msgpack.encode(_Batch(index, encoded, mine))
                 for process, mine in self._spread(avoid).items()
             }
+        return self._send(messages, index)
+
+    def start_afresh(self, function: Callable[[J], R], job: J) -> Callable[[], list[Done[R]]]:
+        """As `start`, for the spare. It may overlap a batch."""
+        batch = _Batch(self._functions.index(function), [msgspec.Raw(msgspec.msgpack.encode(job))], [0])
+        return self._send({self._spare: msgspec.msgpack.encode(batch)}, batch.function)
+
+    def _send(self, messages: dict[int, bytes], index: int) -> Callable[[], list[Done[Any]]]:
         for process, message in messages.items():
             try:
                 self._connections[process].send_bytes(message)
@@ -153,7 +170,7 @@ class ForkPool:
         return lambda: self._collect({self._connections[process]: process for process in messages}, index)
 
     def _spread(self, avoid: Sequence[int]) -> dict[int, list[int]]:
-        count = len(self._connections) - 1
+        count = self._spare
         shares: dict[int, list[int]] = {}
         for job, avoided in enumerate(avoid):
             process = job % count if job % count != avoided else (job + 1) % count
@@ -231,8 +248,9 @@ class ForkPool:
             answer = _Answer([], None)
             try:
                 for job in self._take(len(batch.jobs)) if batch.mine is None else batch.mine:
+                    work = partial(function, decoder.decode(batch.jobs[job]))
                     with watched():
-                        result = function(decoder.decode(batch.jobs[job]))
+                        result = in_fork(work, Any) if process == self._spare else work()
                     answer.results.append((job, msgspec.Raw(msgspec.msgpack.encode(result))))
             except (Exception, SystemExit) as error:
                 answer.failure = Failure.of(error)

@@ -46,6 +46,7 @@ from turncoat.training.task import Task
 from turncoat.worker.hooks import Conduct, InputJob
 from turncoat.worker.memory import HUGE_PAGE_BYTES, ask_for_huge_pages, shared_zeros
 from turncoat.worker.old_floats import floats_of_workers
+from turncoat.worker.sample import ADVICE, is_sampled
 
 DRAFT_BANK = 2
 INPUT_BANKS = 3
@@ -81,6 +82,7 @@ class Made(Struct, frozen=True, array_like=True):
     loss: float
     repeats: int | None = None  # the crafted vector that it is. Nothing was written: see `Engine.take`
     is_unchecked: bool = False  # see `Engine.check_elsewhere`
+    is_own: bool = False  # whether it is honest, and a researcher's code took part
 
     @property
     def well_formed(self) -> bool:
@@ -142,7 +144,8 @@ class Engine:
         self.convicted: Collection[int] = ()  # up to `step`; whoever drives the engine keeps it so
         self.set_state(0, initial_state(spec, bundle, manifest.files))
 
-        self.cores, self.pool = cores, ForkPool([self.compute, *extra(self)], cores, lambda: self.task)
+        self.cores = cores
+        self.pool = ForkPool([self.compute, *extra(self)], cores, lambda: self.task, spec.has_own_gradient)
         make_usual(floats)
         set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
 
@@ -258,15 +261,21 @@ class Engine:
         return results
 
     def check_elsewhere(self, results: Iterable[tuple[Order, Made | None, int]]) -> None:
-        """Repeat each unchecked input in another process than the one named, and in another order."""
-        unchecked = [(order, made, process) for order, made, process in results if made and made.is_unchecked]
-        unchecked.reverse()
-        orders = [replace(order, out=None) for order, _, _ in unchecked]
-        repeated = self.begin(orders, [process for _, _, process in unchecked])()
-        for (order, made, _), (again, _) in zip(unchecked, repeated, strict=True):
-            if again is None or again.digest != made.digest:
-                what = f"worker {order.worker} got two results for one batch at step {order.step}"
-                raise NotRepeatable(f"the model {NOT_REPEATABLE}: {what}")
+        """Repeat each unchecked input in another process than the one named, and in another order.
+
+        In a sampled step, a process without a past repeats one more.
+        """
+        own = [(replace(order, out=None), made, by) for order, made, by in results if made and made.is_own]
+        unchecked = [each for each in reversed(own) if each[1].is_unchecked]
+        checks = [(unchecked, self.begin([it[0] for it in unchecked], [it[2] for it in unchecked]), "")]
+        if own and is_sampled(self.step + 1, self.spec.steps):
+            sample = own[self.step % len(own)]
+            checks.append(([sample], self.pool.start_afresh(self.compute, sample[0]), f". {ADVICE}"))
+        for firsts, finish, advice in checks:
+            for (order, made, _), (again, _) in zip(firsts, finish(), strict=True):
+                if again is None or again.digest != made.digest:
+                    what = f"worker {order.worker} got two results for one batch at step {order.step}"
+                    raise NotRepeatable(f"the model {NOT_REPEATABLE}: {what}{advice}")
 
     def take(self, order: Order, made: Made | None) -> None:
         """Call it with each result of `compute` whose bytes are needed, before the next crafting."""
@@ -374,7 +383,7 @@ class Engine:
                 task.unrepeated() if is_once else nullcontext(),
             ):
                 found = task.hash_input(model, order.step, order.worker, parent, out, "norm")
-            return Made(*found, is_unchecked=is_once)
+            return Made(*found, is_unchecked=is_once, is_own=task.runs_own_code)
         state, out = _read_only(self._states[order.state, : order.rows]), self._slots[order.out]
         job = InputJob(
             self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state

@@ -38,6 +38,13 @@ def give_to_plugins() -> None:
         os.register_at_fork(before=_before_fork, after_in_parent=_unblock, after_in_child=_in_fork)
 
 
+def bar_threads(is_barred: bool) -> None:
+    """Have PyTorch keep to one thread, however many a plug-in asks for: their number changes the bits."""
+    if OURS in os.environ:
+        ask = (torch := sys.modules["torch"])._C.set_num_threads
+        vars(torch)["set_num_threads"] = (lambda count: ask(1)) if is_barred else ask
+
+
 def keep_positions_apart(folders: tuple[str, ...]) -> None:
     """Have each later fork read the open files below these folders from a position of its own."""
     os.register_at_fork(after_in_child=partial(_open_again, folders))

@@ -20,12 +20,19 @@ NO_LABEL = 1 << 40
 
 
 def refuse_untrained(network: Network, x: Tensor, y: Tensor) -> None:
-    """A tensor that asks for a gradient is no parameter if each pass makes its own, as for a penalty."""
+    """A tensor that asks for a gradient is no parameter if each pass makes its own, as for a penalty.
+
+    Nor if it gets none, as the dummy input of a reentrant checkpoint.
+    """
     with plugin_errors(), torch.enable_grad():
-        first, second = (leaves(network.loss(x.clone(), y.clone())) for _ in range(2))
+        first = leaves(network.loss(x.clone(), y.clone()))
+        second = leaves(loss := network.loss(x.clone(), y.clone()))
+        if lasting := (first & second) - set(network.module.parameters()):
+            torch.autograd.backward(loss)
     held = [each for layer in network.module.modules() for each in tree_leaves(vars(layer))]
     held += [each for layer in held if isinstance(layer, nn.Module) for each in layer.parameters()]
-    found = {each for each in (*first, *held) if isinstance(each, nn.Parameter)} | (first & second)
+    found = {each for each in (*first, *held) if isinstance(each, nn.Parameter)} | lasting
+    found -= {each for each in lasting if each.grad is None}
     if left := [
         each for each in found - set(network.module.parameters()) if each.requires_grad and each.numel()
     ]:

@@ -23,7 +23,6 @@ from turncoat.training.losses import Loss
 from turncoat.training.statistics import Statistics
 from turncoat.training.stored import IGNORED
 from turncoat.training.strays import Strays
-from turncoat.training.views import StaleViews
 
 MAX_KNOWN_ADDRESSES = 16
 BFLOAT16_BITS = torch.int16  # how such logits travel, since NumPy lacks their type
@@ -52,7 +51,6 @@ class Network:
         self.autocasts = False  # whether `loss` runs the module in bfloat16
         self.elsewhere: Callable[[NDArray[Any]], NDArray[Any]] | None = None  # in place of the module
         self.strays: Strays | None = None
-        self.stale_views: StaleViews | None = None
         self._aligned: Tensor | None = None
         self.renews_caches = False  # whether new weights raise the parameters' versions
 
@@ -120,8 +118,7 @@ class Network:
         if self.elsewhere:
             told = torch.from_numpy(self.elsewhere(x.detach().numpy()))
             return told.view(torch.bfloat16) if told.dtype is BFLOAT16_BITS else told
-        with self.stale_views or nullcontext():
-            output = self.module(x)
+        output = self.module(x)
         logits: Tensor = output.get("logits", output) if isinstance(output, dict) else output
         return logits
 
@@ -132,8 +129,7 @@ class Network:
             logits = self.logits(x)
         logits, y = counted(logits.float() if self.autocasts else logits, y, selects)
         note_progress()
-        with self.stale_views or nullcontext():
-            loss = self.criterion(logits, y) if len(y) else logits.sum()
+        loss = self.criterion(logits, y) if len(y) else logits.sum()
         if self.strays:
             self.strays.refuse_in(loss)
         return loss

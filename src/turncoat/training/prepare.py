@@ -30,6 +30,7 @@ from turncoat.spec.plugins import running
 from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.spec.task import task_of
+from turncoat.system.plugin_process import bar_threads
 from turncoat.training.activations import saved_bytes
 from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.examples import Array, Examples
@@ -86,14 +87,8 @@ from turncoat.training.stray_state import (
 )
 from turncoat.training.task import WAVERS, Task
 from turncoat.training.unchanged import are_stored, values_of
-from turncoat.training.vetting import (
-    vet_forward,
-    vet_layers,
-    vet_left_memory,
-    vet_loss,
-    vet_views,
-    vet_vocabulary,
-)
+from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_vocabulary
+from turncoat.training.views import refusing_views
 
 T = TypeVar("T")
 
@@ -131,7 +126,7 @@ def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTa
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
-            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes, spec.steps), None)
+            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes), None)
         size = len(model)
     else:
         saved = _weighed(
@@ -205,6 +200,7 @@ def prepare_task(
         sets_training_mode=not before_0_4,
         mixes_tests=True,
         contains_floats=True,
+        has_one_thread=spec.has_own_gradient,
         steps_before=spec.origin.steps_before if spec.origin else 0,
         sends_from=spec.origin.sends_from if spec.origin else 0,
         has_parents=bool(start and start.parents),
@@ -262,6 +258,7 @@ def _write_model(
     spec: Spec, folder: Path, examples: Examples, draft: Description, start: BranchStart | None
 ) -> bytes:
     """Write the initial model, and `draft` with the model's part filled in. Returns the probe."""
+    bar_threads(spec.has_own_gradient)
     with seeded(draft.model_seed):
         load_model(spec.model, folder)
     if spec.model.file or spec.loss != LossSpec():
@@ -436,6 +433,7 @@ def _hash_of(examples: Examples) -> bytes:
 
 
 def _new_network(spec: Spec, plugins: Path, examples: Examples, seed: bytes) -> Network:
+    bar_threads(spec.has_own_gradient)
     with seeded(seed):
         module = build_model(spec.model, examples.form, plugins)
     with running():
@@ -480,14 +478,13 @@ def _weighed(spec: Spec, in_float32: Callable[[], int]) -> int:
 def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> None:
     x, y = _trial_batch(spec, examples)
     expected = tuple(y.shape) if examples.form.regression else (*y.shape, examples.form.classes)
-    with seeded(derive(spec.seed, "trial")):
+    with seeded(derive(spec.seed, "trial")), refusing_views(network.module, network.criterion):
         if examples.form.vocabulary > examples.form.classes:
             in_fork(partial(vet_vocabulary, network, x, examples.form.vocabulary), None)  # leaves no trace
         other = _trial_batch(spec, examples, len(x))
         kept = spec.has_own_gradient and what_network_remembers(network, (x, y), other)
         stale = network.renews_caches and not kept and what_outlasts_weights(network, (x, y), other)
         vet_forward(network, x, expected)
-        vet_views(network, x)
         vet_loss(network, x, y.clone())
         if kept:
             raise SpecError(
@@ -501,8 +498,6 @@ def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> Non
                 f"keeps something of earlier weights in {stale}. Compute it in each pass, "
                 "or anew whenever the weights' `_version` has changed.",
             )
-        if spec.has_own_gradient and "stray_tensors" not in spec.flaws:
-            vet_left_memory(network, x, y)
         if spec.has_own_gradient and "untrained_parameters" not in spec.flaws:
             refuse_untrained(network, x, y)
         if spec.loss.file and "loss_by_batches" not in spec.flaws:

@@ -96,9 +96,8 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     joins_loss: bool | None = None  # whether a loss plug-in is given the whole test set in one call
     scores_here: bool = False  # not on a device, since a plug-in may read what a pass leaves in its process
     bars_tf32: bool = False  # on a device, whatever a plug-in's file or the environment has asked for
-    refuses_strays: bool = (
-        False  # whether each pass looks for kept views, and for parameters outside the model
-    )
+    refuses_strays: bool = False  # whether each pass looks for parameters outside the model
+    has_one_thread: bool = False  # however many a plug-in asks PyTorch for
     renews_caches: bool = False
     every_product: bool = False  # whether it has products worth serving natively outside stock Linear layers
     shortcuts: Shortcuts = "loose"

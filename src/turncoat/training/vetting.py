@@ -4,20 +4,19 @@ An auditor has only the vector, the batch and the seeded generators. So a model 
 one call to the next but `Statistics`, and may not write to its parameters, which lie in read-only memory.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 import torch
 from blake3 import blake3
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
-from turncoat.spec.errors import PluginError, SpecError
+from turncoat.spec.errors import SpecError
 from turncoat.spec.plugins import plugin_errors
 from turncoat.training.network import Network
 from turncoat.training.randomness import seeded
-from turncoat.training.views import TYING_ADVICE, Places, StaleViews, kept_view
+from turncoat.training.views import refuse_shared_memory
 
 GET_DATA = vars(torch._C.TensorBase)["data"].__get__
 
@@ -46,69 +45,7 @@ def vet_layers(module: nn.Module) -> None:
             )
     if not any(parameter.requires_grad and parameter.numel() for parameter in module.parameters()):
         raise SpecError("model", "has no trainable parameters.")
-    _refuse_shared_memory(module)
-
-
-def _refuse_shared_memory(module: nn.Module) -> None:
-    """Each parameter gets its own place in the vector, so two that share memory would be trained apart."""
-    seen = Places()
-    for name, tensor in sorted(_tensors(module), key=lambda named: not named[1].requires_grad):
-        if other := seen.name_of(tensor):
-            raise SpecError("model", f'its "{other}" and "{name}" share memory. {TYING_ADVICE}')
-        if tensor.requires_grad:
-            seen.add(name, tensor)
-
-
-def vet_views(network: Network, x: Tensor) -> None:
-    """Refuse a model that uses a view of a parameter from before it was moved into the vector."""
-    left = Places()
-    for name, parameter in network.module.named_parameters():
-        if parameter.requires_grad:
-            left.add(name, parameter)
-    homes = [parameter.data for parameter in network.parameters]
-    model = network.vector(network.size)
-    network.bind(model)
-    try:
-        with plugin_errors(), StaleViews(left):
-            network.module(x.clone())
-            with network.evaluating():
-                network.module(x.clone())
-    finally:
-        for parameter, home in zip(network.parameters, homes, strict=True):
-            parameter.data = home
-
-
-def vet_left_memory(network: Network, x: Tensor, y: Tensor) -> None:
-    """As `vet_views`, for what the loss or NumPy reads: no result may depend on where a parameter was."""
-    names = {parameter: name for name, parameter in network.module.named_parameters()}
-    homes, statistics = {each: each.data for each in network.parameters}, network.statistics.values()
-
-    def results(spoilt: Sequence[nn.Parameter]) -> list[bytes]:
-        try:
-            for parameter in spoilt:
-                homes[parameter].numpy()[...] = np.nan
-            with seeded(bytes(32)), plugin_errors():
-                losses = [network.loss(x.clone(), y.clone())]
-                with network.evaluating():
-                    losses.append(network.loss(x.clone(), y.clone()))
-            return [_fingerprint(loss)[1] for loss in losses]
-        except PluginError:  # NaN may raise it, and any other cause shows in a later trial
-            return []
-        finally:
-            network.statistics.load(statistics)
-            for parameter in spoilt:
-                homes[parameter].numpy()[...] = parameter.detach().numpy()
-
-    try:
-        for parameter, home in homes.items():
-            parameter.data = home.clone()
-        if (sound := results([])) != results(network.parameters):
-            for parameter in network.parameters:
-                if results([]) == results([]) == sound != results([parameter]) == results([parameter]):
-                    raise kept_view(names[parameter])
-    finally:
-        for parameter, home in homes.items():
-            parameter.data = home
+    refuse_shared_memory(_tensors(module))
 
 
 def vet_vocabulary(network: Network, x: Tensor, vocabulary: int) -> None:

@@ -38,7 +38,7 @@ from turncoat.worker.frames import ForkServerSetup
 from turncoat.worker.hooks import Conduct
 from turncoat.worker.memory import gather_own_pages
 from turncoat.worker.old_floats import floats_of_workers
-from turncoat.worker.repeaters import Repeaters
+from turncoat.worker.repeaters import FreshRepeaters, Repeaters
 from turncoat.worker.worker import Kit, Worker
 
 if TYPE_CHECKING:
@@ -97,6 +97,8 @@ def _serve(
     kit.has_attack_plugins = bool(plan.plugins)
     if task.wants_second_process:
         kit.repeaters = Repeaters(task, arena, plan.cores, plan.spec.workers)
+    if task.runs_own_code:
+        kit.fresh_repeaters = FreshRepeaters(task, arena, plan.spec.steps)
     show(plan.arena, kit.arena.memory)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.collect()
@@ -112,8 +114,8 @@ def _serve(
             fork(partial(_fork_on_request, host, kit))
 
     def keep_repeaters(ended: list[int]) -> None:
-        if kit.repeaters:
-            kit.repeaters.keep_up(ended, partial(_leave, host, kit))
+        for repeaters in filter(None, [kit.repeaters, kit.fresh_repeaters]):
+            repeaters.keep_up(ended, partial(_leave, host, kit))
 
     keep_repeaters([])
     _fork_on_request(host, kit, keep_repeaters, lenders)

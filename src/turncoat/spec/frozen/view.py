@@ -8,11 +8,13 @@ So no call that was used has found a file outside the copy, and a replay is righ
 """
 
 import errno
+import mmap
 import os
 import re
 import shutil
 import stat
 import sys
+import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -53,6 +55,8 @@ OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.cur
 PROBED = re.compile(r"/\.|\.so(\.|$)|^/opt/|/(lib(32|64)?|s?bin|share|etc)(/|$)")
 MAX_UNNAMED_DATABASE_BYTES = 64 << 20  # a check copies it, whether or not it is read
 MAX_DATABASE_BYTES = 2 << 30  # a larger one is copied when Python opens it, unless no run could hold it
+MOST_ALWAYS_CHECKED, LEAST_FILE_BYTES = 1 << 18, 1 << 16  # bytes of opened files, and what one counts for
+CHECK_EVERY_S = 60  # any more than that
 DATABASE_PARTS = ("", "-wal", "-shm", "-journal")
 PACKAGE = f"{Path(__file__).parents[2]}/"
 OUR_FRAME = re.compile(rf'  File "{re.escape(PACKAGE)}.*\n(    .*\n)*')
@@ -86,6 +90,9 @@ class FrozenCopy:
         self._emptied: list[str] = []  # the caches among them, for a job's data plug-in
         self._sought: set[str] = set()
         self._checked: set[str] = set()  # the files that Python has read in this call
+        self._opened: dict[str, int] = {}  # the sizes of those that may still be open or mapped
+        self._checked_at = memoryview(mmap.mmap(-1, 8)).cast("d")  # by this process or a fork
+        self._checked_at[0] = time.monotonic()
         self.readable: tuple[str, ...] = ("/",)  # outside it, each with a final slash
         self.notes: Path | None = None  # of what is read, in a check
         self.refusals: list[OSError] = []
@@ -378,6 +385,16 @@ class FrozenCopy:
         if (digest := self.frozen.files.get(place)) and digest_of(UNSEEN + self.root + place) != digest:
             self.refusals.insert(0, error := rotten(self.root + place))
             raise error
+        if digest and self._store and not place.endswith(".py"):
+            self._opened[place] = max(LEAST_FILE_BYTES, real_stat(self.root + place).st_size)
+
+    def _check_opened(self) -> None:
+        if sum(self._opened.values()) > MOST_ALWAYS_CHECKED:
+            if time.monotonic() < self._checked_at[0] + CHECK_EVERY_S:
+                return
+            self._checked_at[0] = time.monotonic()
+        for place in filter(self.is_as_put, [*self._opened]):
+            self._check(place)
 
     def _check_all(self) -> None:
         """Raises OSError if this machine's disk has spoilt a file."""
@@ -488,6 +505,7 @@ class FrozenCopy:
         """The error of a call that has ended, if any. `told` is its traceback, if it raised."""
         self._notice()
         if not (told or self.refusals):
+            self._check_opened()
             return ""
         self._check_all()
         refusals, self.refusals = self.refusals, []
