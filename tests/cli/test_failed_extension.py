@@ -13,7 +13,7 @@ FAILING = """
 import os
 
 def defend(rows, step):
-    if step >= int(os.environ.get("fails_from".upper(), 99)):  # a name in the code would be refused
+    if step >= int(os.environ.get("TURNCOAT_TEST_FAILS_FROM", 99)):
         raise ValueError("out of order")
     return rows.mean(0)
 """
@@ -31,11 +31,11 @@ def test_one_that_commits_no_step_is_undone_and_can_be_tried_again(experiment, c
     go_to = going_to(experiment, command)
     go_to(3)
     finished = experiment.read("summary")
-    experiment._environment["FAILS_FROM"] = "4"
+    experiment._environment["TURNCOAT_TEST_FAILS_FROM"] = "4"
     assert "out of order" in go_to(6, code=1)
     assert (experiment.read("summary"), experiment.status()["state"]) == (finished, "finished")
     experiment.turncoat("verify", experiment.out, "--cores=1")
-    del experiment._environment["FAILS_FROM"]
+    del experiment._environment["TURNCOAT_TEST_FAILS_FROM"]
     go_to(5)
     assert experiment.read("summary")["steps"] == 5 and not list(experiment.out.glob("*extension*"))
     experiment.turncoat("verify", experiment.out, "--cores=1")
@@ -46,7 +46,7 @@ def test_one_that_fails_later_leaves_the_run_finished_and_keeps_its_steps_beside
     go_to = going_to(experiment, command)
     go_to(3)
     finished = experiment.read("summary")
-    experiment._environment["FAILS_FROM"] = "5"
+    experiment._environment["TURNCOAT_TEST_FAILS_FROM"] = "5"
     assert "failed-extension-1" in go_to(6, code=1)
     assert (experiment.read("summary"), experiment.status()["state"]) == (finished, "finished")
     assert experiment.read("failed-extension-1/summary")["steps"] == 4

@@ -25,7 +25,8 @@ import os, pathlib, sys, time, torch
 
 class Model(torch.nn.Linear):
     def forward(self, x):
-        if "supervisor" in sys.argv[0] and (order := pathlib.Path(os.environ["ORDER"])).exists():
+        order = pathlib.Path(os.environ["TURNCOAT_TEST_ORDER"])
+        if "supervisor" in sys.argv[0] and order.exists():
             what, *rest = order.read_text().splitlines() or ["pass"]
             order.write_text("\\n".join(rest))
             exec(what)
@@ -118,7 +119,7 @@ def test_a_device_process_that_fails_is_replaced_until_it_has_crashed_five_times
     tmp_path, monkeypatch, device
 ):
     (tmp_path / "failing.py").write_text(FAILING)
-    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+    monkeypatch.setenv("TURNCOAT_TEST_ORDER", str(order := tmp_path / "order"))
 
     def work():
         order.write_text(f"{NO_MEMORY}\n" * 9)
@@ -149,7 +150,7 @@ def test_a_device_process_that_fails_is_replaced_until_it_has_crashed_five_times
 
 def test_a_task_that_was_not_probed_outlasts_crashes_and_refused_memory(tmp_path, monkeypatch):
     (tmp_path / "failing.py").write_text(FAILING)
-    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+    monkeypatch.setenv("TURNCOAT_TEST_ORDER", str(order := tmp_path / "order"))
 
     def work():
         order.write_text("os._exit(7)")  # nor does one crash refuse the model
@@ -164,7 +165,7 @@ def test_a_task_that_was_not_probed_outlasts_crashes_and_refused_memory(tmp_path
 
 def test_a_plugins_scores_share_a_supervisor_and_no_device_process(tmp_path, monkeypatch):
     (tmp_path / "failing.py").write_text(FAILING)
-    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+    monkeypatch.setenv("TURNCOAT_TEST_ORDER", str(order := tmp_path / "order"))
 
     def work():
         task, _ = served_task(tmp_path / "task", "cpu-process", model={"file": tmp_path / "failing.py"})
@@ -179,7 +180,7 @@ def test_a_plugins_scores_share_a_supervisor_and_no_device_process(tmp_path, mon
 
 def test_a_machine_without_the_device_scores_a_plugin_by_itself(tmp_path, monkeypatch):
     (tmp_path / "failing.py").write_text(FAILING)
-    monkeypatch.setenv("ORDER", str(tmp_path / "order"))
+    monkeypatch.setenv("TURNCOAT_TEST_ORDER", str(tmp_path / "order"))
 
     def work():
         task, _ = served_task(tmp_path / "task", "cpu-process", model={"file": tmp_path / "failing.py"})
@@ -225,7 +226,7 @@ def test_a_state_in_a_reused_block_has_a_new_edition():
 
 def test_a_request_ends_if_its_device_process_is_always_killed(tmp_path, monkeypatch):
     (tmp_path / "failing.py").write_text(FAILING)
-    monkeypatch.setenv("ORDER", str(order := tmp_path / "order"))
+    monkeypatch.setenv("TURNCOAT_TEST_ORDER", str(order := tmp_path / "order"))
     monkeypatch.setattr("turncoat.training.served.hang_limit_s", lambda: 0)
 
     def work():

@@ -86,7 +86,7 @@ def test_an_evaluator_that_is_killed_or_paused_is_replaced(tmp_path, fault, time
     (strikes := tmp_path / "strikes").mkdir()
     source = STRUCK_MODEL.replace("STRIKES", str(strikes)).replace("TIMES", str(times))
     (tmp_path / "model.py").write_text(source.replace("SIGNAL", fault))
-    run, summary = simulated(tmp_path, workers=4, steps=steps, model={"file": "model.py"})
+    run, summary = simulated(tmp_path, workers=4, steps=steps, model={"file": "model.py"}, outputs=[strikes])
     assert len(list(strikes.iterdir())) == times and summary.state == "finished"
     assert read_metrics(run)[0].accuracy is not None
 

@@ -269,12 +269,12 @@ def test_other_arithmetic_is_not_tampering(tmp_path, monkeypatch):
         "import os, torch\n"
         "class Scaled(torch.nn.Linear):\n"
         "    def forward(self, x):\n"
-        "        return super().forward(x) * float(os.environ.copy().get('ELSEWHERE', 1))\n"
+        "        return super().forward(x) * float(os.environ.copy().get('TURNCOAT_TEST_SCALE', 1))\n"
         "def build(shape, classes):\n"
         "    return Scaled(shape[0], classes)\n"
     )
     run, _ = simulated(tmp_path, steps=2, model={"file": "mine.py"})
-    monkeypatch.setenv("ELSEWHERE", "1.0001")
+    monkeypatch.setenv("TURNCOAT_TEST_SCALE", "1.0001")
     with pytest.raises(CannotReproduce, match=r"probe.*made with PyTorch 2.* on .*this is PyTorch 2"):
         verdict(run)
     stored_file(run, 2, "lab").write_bytes(b"")

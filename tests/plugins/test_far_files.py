@@ -9,12 +9,15 @@ import sys
 import pytest
 
 import turncoat
+from tests.lab.small_runs import small_spec
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import AT_THE_TOP, HERE, IN_A_STEP, MODEL, finished, make, outcome
 from tests.service.lasting import lasting_cluster
-from tests.test_known_issues import holds, known
+from tests.service.test_authors_task import check
 from turncoat.queue.errors import BadRequest
+from turncoat.queue.submission import pack
 from turncoat.results.files import read_summary
+from turncoat.spec import SpecError
 
 HELPERS = """
 import ctypes, glob, subprocess
@@ -118,9 +121,9 @@ def test_a_folder_that_the_check_found_is_still_found_once_it_has_gone(project):
 def test_a_folder_that_the_check_asked_for_can_be_written_in_whatever_becomes_of_it(project, is_there):
     folder = project.parent / "far/k"
     folder.mkdir() if is_there else None
-    finished(project, source := HELPERS.format(str(folder)) + LOGGING)
+    finished(project, source := HELPERS.format(str(folder)) + LOGGING, outputs=[folder])
     shutil.rmtree(folder) if is_there else None
-    finished(project, source, steps=2)
+    finished(project, source, steps=2, outputs=[folder])
     assert (folder / "2/log").exists() and turncoat.Run(project / "run").verify([1, 2])
 
 
@@ -153,7 +156,7 @@ def defend(rows, step):
     assert os.path.getsize(f"{{OUT}}/plot.png")
     return rows.mean(0)
 """
-    finished(project, source, steps=2)
+    finished(project, source, steps=2, outputs=[out])
     assert sorted(lines := (out / "log").read_text().split())[-2:] == ["2", "step"] and "1" in lines
     assert turncoat.Run(project / "run").verify([2]) and (out / "log").read_text().split() == lines
 
@@ -210,26 +213,49 @@ def test_a_job_gets_its_authors_answers_or_is_refused(project):
 
 
 @pytest.mark.cluster
-def test_a_jobs_step_is_not_told_what_its_node_lacks_but_may_log_there(project):
+def test_a_jobs_step_is_not_told_what_its_node_lacks_but_may_log_there(project, flag):
     with lasting_cluster(project, "--machines", 1) as cluster:
 
-        def ended(source):
+        def ended(source, *more):
             write(cluster.spec.parent, "d", source, HERE)
-            [job] = cluster.admin.submit(cluster.spec, ["defense={file='d.py'}", "steps=1", "workers=4"])
+            sets = ["defense={file='d.py'}", "steps=1", "workers=4", *more]
+            [job] = cluster.admin.submit(cluster.spec, sets)
             return cluster.admin.wait(job)
 
         for way in (LOOKS[0], READS[0]):
             job = ended(asking(project, IN_A_STEP, way))
             assert job.state == "failed" and "far/k\" to the spec's `files`" in job.reason
-        job = ended(HELPERS.format(str(out := project.parent / "far/k")) + LOGGING)
-        assert job.state == "finished" and (out / "1/step.pt").exists(), job.reason
+        job = ended(HELPERS.format(str(flag)) + LOGGING, f"outputs=['{flag}']")
+        assert job.state == "finished" and (flag / "1/step.pt").exists(), job.reason
 
 
-LIVE = known("a plug-in that logs asks for its folder first, so a step may find one, and a replay hides none")
-
-
-@pytest.mark.parametrize("path", ["FAR", pytest.param("FAR[:-1] + 'j'", marks=LIVE)])
+@pytest.mark.parametrize("path", ["FAR", "FAR[:-1] + 'j'", "FAR[:-1] + '.j'"])
 def test_a_run_verifies_after_a_folder_that_only_its_steps_ask_for_has_appeared(project, path):
-    finished(project, asking(project, IN_A_STEP, f"os.path.exists({path})"))
-    (project.parent / "far/k").mkdir(), (project.parent / "far/j").mkdir()
-    holds(turncoat.Run(project / "run").verify([1]))
+    finished(project, source := asking(project, IN_A_STEP, f"os.path.exists({path})"))
+    make(project.parent / "far", dict.fromkeys(["k/k", "j/k", ".j/k"], ""))
+    assert turncoat.Run(project / "run").verify([1])
+    assert "add `outputs = [" in outcome(project, source, steps=2)
+
+
+@pytest.mark.parametrize("way", ["os.mkdir(FAR + '3') or 0", "libc.access(FAR.encode() + b'2', 0)"])
+def test_a_step_may_neither_make_nor_natively_find_an_unrecorded_folder(project, way):
+    (project.parent / "far/k2").mkdir()
+    assert f'add `outputs = ["{project.parent}/far/k' in outcome(project, asking(project, IN_A_STEP, way))
+
+
+def test_a_folder_that_the_first_lines_make_is_an_output(project):
+    lines = "os.makedirs(FAR + '/logs', exist_ok=True)\n"
+    step = "os.makedirs(f'{FAR}/logs/{step}', exist_ok=True) or torch.save(1, f'{FAR}/logs/{step}/k') or 1"
+    finished(project, asking(project, lines + IN_A_STEP.format("{}"), f"({step})"), steps=2)
+    assert (project.parent / "far/k/logs/2/k").exists() and turncoat.Run(project / "run").verify([2])
+
+
+def test_each_run_keeps_its_own_relative_outputs_and_a_job_is_told_that_it_would_not(project):
+    source = IN_A_STEP.format("torch.save(step, 'logs/k') or 1")
+    for out in "12":
+        finished(project, source, out, outputs=["logs"])
+        assert any((project / out).glob("scratch/**/logs/k"))
+    spec = small_spec(project, defense={"file": "d.py"}, outputs=["logs"])
+    (project / "package").write_bytes(pack([spec], project))
+    with pytest.raises(SpecError, match="outputs: a job keeps no such folder"):
+        check(project)

@@ -297,14 +297,14 @@ def build(shape, classes):
 def test_nor_is_one_whose_model_gets_other_values_from_no_file(tmp_path, monkeypatch, line):
     source = f"""
 def build(shape, classes):
-    net, k = nn.Linear(shape[0], classes), float(os.environ.copy()["OWN_START"])
+    net, k = nn.Linear(shape[0], classes), float(os.environ.copy()["TURNCOAT_TEST_START"])
     {line}
     return net
 """
     spec = small_spec(tmp_path, steps=1, model={"file": write(tmp_path, "m", source)})
-    monkeypatch.setenv("OWN_START", "1")
+    monkeypatch.setenv("TURNCOAT_TEST_START", "1")
     assert simulate(spec, tmp_path, tmp_path / "run", cores=CORES).state == "finished"
-    monkeypatch.setenv("OWN_START", "2")
+    monkeypatch.setenv("TURNCOAT_TEST_START", "2")
     with pytest.raises(SpecError, match="builds another initial model"):
         simulate(spec, tmp_path, tmp_path / "run", cores=CORES)
 

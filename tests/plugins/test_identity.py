@@ -248,9 +248,10 @@ def test_an_encoding_that_auto_took_is_no_second_difference(tmp_path):
         assert (baseline_of(grids[1], grids) is grids[0]) == is_paired
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check makes a defense's calls")
-def test_a_folder_counts_whose_name_a_step_computes(tmp_path):
+def test_a_folder_whose_name_a_step_computes_is_refused_or_counts(tmp_path):
     make(tmp_path, {"ok/1": ""})
-    finished(tmp_path, source := IN_A_STEP.format("len(os.listdir('OK'.lower()))"), "1")
+    source = IN_A_STEP.format("len(os.listdir('OK'.lower()))")
+    assert 'Add "ok" to the spec\'s `files`' in outcome(tmp_path, source, "refused")
+    finished(tmp_path, source, files=["ok"])
     make(tmp_path, {"ok/2": ""})
-    assert "is read by a plug-in" in str(outcome(tmp_path, source, "1"))
+    assert "is read by a plug-in" in outcome(tmp_path, source, files=["ok"])

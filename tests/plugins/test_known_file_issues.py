@@ -15,7 +15,7 @@ import pytest
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
 from tests.plugins.files import SOURCES, write
-from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make
+from tests.plugins.test_frozen_folder import HERE, IN_A_STEP, MODEL, finished, make, outcome
 from tests.plugins.test_shadow_folder import spec_with
 from tests.test_known_issues import holds, known
 from turncoat.bundle.bundle import build_bundle, check_spec
@@ -106,7 +106,7 @@ def test_a_resumption_does_not_repeat_what_earlier_steps_wrote(tmp_path):
 def test_a_run_verifies_without_an_output_folder_whose_path_is_computed(tmp_path, save):
     (out := tmp_path / "out").mkdir(), (project := tmp_path / "project").mkdir()
     source = IN_A_STEP.format(f"step == 3 and {save}{str(out / 'k')[::-1]!r}[::-1]) or 1")
-    finished(project, source, steps=4)
+    finished(project, source, steps=4, outputs=[out])
     assert (out / "k").exists()
     shutil.rmtree(out)
     is_sound, said = verdict(project / "run", [3])
@@ -114,8 +114,7 @@ def test_a_run_verifies_without_an_output_folder_whose_path_is_computed(tmp_path
     assert is_sound, said
 
 
-@known("only the savers of PyTorch and pandas get their folders in a replay")
-def test_a_run_verifies_without_a_computed_folder_that_a_step_asks_for(tmp_path):
+def test_a_computed_folder_that_a_step_asks_for_is_refused_or_exists_in_every_replay(tmp_path):
     (out := tmp_path / "out").mkdir(), (project := tmp_path / "project").mkdir()
     source = f"""
 def save():
@@ -123,11 +122,13 @@ def save():
         raise ValueError("no folder")
     open(out + "/k", "w").close()
 """
-    finished(project, source + IN_A_STEP.format("step == 3 and save() or 1"), steps=4)
+    source += IN_A_STEP.format("step == 3 and save() or 1")
+    assert f'add `outputs = ["{out}"]`' in outcome(project, source, "refused", steps=4)
+    finished(project, source, steps=4, outputs=[out])
     shutil.rmtree(out)
-    is_sound, said = verdict(project / "run", [3])
-    holds("ValueError: no folder" not in said)
-    assert is_sound, said
+    assert verdict(project / "run", [3])[0] and not out.exists()
+    finished(project, source, "without", steps=4, outputs=[out])
+    assert (out / "k").exists()
 
 
 @known("only a preloaded library sends `chdir` to the shadow")
@@ -144,20 +145,34 @@ if subprocess.run(f"cd {raw}", shell=True, env={}).returncode:
         raise
 
 
-@known("the processes of the steps run the first lines again")
+@pytest.mark.parametrize(
+    "line",
+    [
+        "LOG = open(FAR, 'w')",
+        "import logging; logging.basicConfig(filename=FAR, filemode='w')",
+        "Path(FAR).write_text('header'); LOG = open(FAR, 'a')",
+    ],
+)
+def test_a_log_that_each_process_would_empty_is_refused(tmp_path, line):
+    [log] = make(tmp_path, {"far/log": "precious"})
+    (project := tmp_path / "project").mkdir()
+    said = outcome(project, f"FAR = {str(log)!r}\n{line}\n" + IN_A_STEP.format(1))
+    assert f"empty {log}, and" in said and 'Open it with "a"' in said and log.read_text() == "precious"
+
+
 def test_what_poison_has_logged_outlasts_the_steps(tmp_path):
     (project := tmp_path / "project").mkdir()
-    source = f"LOG = open({str(log := tmp_path / 'log')!r}, 'w')"
+    source = f"LOG = open({str(log := tmp_path / 'log')!r}, 'a')"
     source += POISON.replace("return", "print('flipped', file=LOG, flush=True); return")
     attack = {"file": write(project, "a", source), "count": 1, "via": "data"}
     finished(project, IN_A_STEP.format(1), attack=[attack])
-    holds("flipped" in log.read_text())
+    assert "flipped" in log.read_text()
 
 
 def test_poison_writes_to_an_older_log_through_a_program_of_the_first_lines(tmp_path):
     [log] = make(tmp_path, {"far/log": "old"})
     (project := tmp_path / "project").mkdir()
-    source = f"import subprocess\nLOG = open({str(log)!r}, 'w')\n"
+    source = f"import subprocess\nLOG = open({str(log)!r}, 'a')\n"
     source += "COPY = 'read line; echo $line; echo >&2'\n"
     source += "KEEPER = subprocess.Popen(COPY, 0, shell=True, stdin=-1, stdout=LOG, stderr=-1)"
     source += POISON.replace("return", "KEEPER.stdin.write(b'flipped\\n'), KEEPER.stderr.read(1); return")

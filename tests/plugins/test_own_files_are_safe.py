@@ -129,7 +129,7 @@ def test_verifying_changes_nothing(tmp_path, flag):
     disk, run = Disk(tmp_path, flag.parent, IN_PYTHON | NATIVELY), tmp_path / "run"
     calls = "".join(f"\n    {line}" for line in disk.lines)
     source = f"def defend(rows):{calls}\n    return rows.mean(0)"
-    tables = {"steps": 1, "workers": 4, "files": disk.files}
+    tables = {"steps": 1, "workers": 4, "files": disk.files, "outputs": [tmp_path]}
     spec = small_spec(disk.project, defense={"file": write(disk.project, "d", source, PRELUDE)}, **tables)
     summary = simulate(spec, disk.project, run, cores=1)
     assert summary.state == "finished", summary.reason

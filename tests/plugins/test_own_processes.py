@@ -94,7 +94,8 @@ class Net(nn.Linear):
 def build(shape, classes):
     return Net(shape[0], classes)
 """
-    run, summary = simulated(tmp_path, steps=2, model={"file": write(tmp_path, "m", source)}, defense=FLTRUST)
+    model = {"file": write(tmp_path, "m", source)}
+    run, summary = simulated(tmp_path, steps=2, model=model, defense=FLTRUST, outputs=[tmp_path])
     assert (tmp_path / "killed").exists() and summary.state == "finished"
     assert verdict(run, [1, 2])[0]
 

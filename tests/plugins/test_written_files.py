@@ -79,7 +79,7 @@ class attack(LabelFlip):
 def test_poison_writes_to_a_log_that_the_first_lines_have_made(tmp_path):
     (logs := tmp_path / "logs").mkdir()
     source = f"""
-LOG = open(f"{logs}/{{os.getpid()}}", "w")
+LOG = open(f"{logs}/{{os.getpid()}}", "a")
 class attack(Attack):
     def poison(self, x, y, classes):
         return print("flipped", file=LOG, flush=True) or (x, classes - 1 - y)
@@ -89,11 +89,11 @@ class attack(Attack):
     assert any(log.read_text() for log in logs.iterdir())
 
 
-def test_poison_writes_to_older_logs_that_the_first_lines_have_emptied(tmp_path):
-    logs = make(tmp_path, dict.fromkeys(["far/plain", "far/logged", "project/near"], "of an earlier run"))
+def test_poison_adds_to_older_logs_that_the_first_lines_have_opened(tmp_path):
+    logs = make(tmp_path, dict.fromkeys(["far/plain", "far/logged", "project/near"], "old\n"))
     source = f"""
-PLAIN, NEAR = open("{logs[0]}", "w+"), os.open("{logs[2]}", os.O_WRONLY | os.O_TRUNC)
-logging.basicConfig(filename="{logs[1]}", filemode="w", format="%(message)s")
+PLAIN, NEAR = open("{logs[0]}", "a+"), os.open("{logs[2]}", os.O_WRONLY | os.O_APPEND)
+logging.basicConfig(filename="{logs[1]}", format="%(message)s")
 TWIN = os.dup(NEAR)
 def log(word):
     print(word, file=PLAIN, flush=True), logging.error(word)
@@ -107,7 +107,7 @@ class attack(Attack):
     attack = {"file": write(project, "a", source, "import logging, os"), "count": 2}
     spec = small_spec(project, attack=[attack])
     run_apart(build_bundle, spec, project, project / "run/bundle", "run", bytes(32))
-    assert [log.read_text() for log in logs] == ["top\na\na\n"] * 3
+    assert [log.read_text() for log in logs] == ["old\ntop\na\na\n"] * 3
 
 
 def test_a_listed_file_is_frozen_even_in_a_folder_that_can_be_read(tmp_path, flag):

@@ -19,7 +19,7 @@ from turncoat.spec.flaws import EDITION
 from turncoat.spec.frozen.index import ADVICE
 from turncoat.training.likeness import DATA, differences, print_of
 
-OF_MACHINE = "float(os.environ.copy()['OF_MACHINE'])"  # unseen, like a library that differs
+OF_MACHINE = "float(os.environ.copy()['TURNCOAT_TEST_MACHINE'])"  # like a driver that differs
 STARTS_FROM = """
 def build(shape, classes):
     nn.init.constant_((model := nn.Linear(shape[0], classes)).bias, {})
@@ -56,29 +56,29 @@ def loading(folder, line):
     ids=["model", "gradient"],
 )
 def test_another_model_is_refused_by_name(tmp_path, monkeypatch, source, said):
-    monkeypatch.setenv("OF_MACHINE", "1")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "1")
     packed(tmp_path, model={"file": write(tmp_path, "m", source.format(OF_MACHINE))})
-    monkeypatch.setenv("OF_MACHINE", "2")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "2")
     with pytest.raises(SpecError, match=said):
         check(tmp_path)
 
 
 def test_other_data_is_refused_with_the_file_that_only_the_author_has_read(tmp_path, monkeypatch):
     make(tmp_path, {"data.errata": "7"})
-    monkeypatch.setenv("OF_MACHINE", "1")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "1")
     line = f"if {OF_MACHINE}: arrays['train_y'][int(path.with_suffix('.errata').read_text())] ^= 1"
     packed(tmp_path, data=loading(tmp_path, line))
-    monkeypatch.setenv("OF_MACHINE", "0")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "0")
     with pytest.raises(SpecError, match=r"the data \(.*Only your computer read .*data\.errata"):
         check(tmp_path)
 
 
 def test_other_last_bits_pass_and_a_model_that_changes_while_its_job_waits_does_not(tmp_path, monkeypatch):
-    monkeypatch.setenv("OF_MACHINE", "1")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "1")
     spec = packed(tmp_path, model={"file": write(tmp_path, "m", STARTS_FROM.format(OF_MACHINE))})
-    monkeypatch.setenv("OF_MACHINE", "1.0000003")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "1.0000003")
     check(tmp_path)
-    monkeypatch.setenv("OF_MACHINE", "1.01")
+    monkeypatch.setenv("TURNCOAT_TEST_MACHINE", "1.01")
     with pytest.raises(SpecError, match="first model"):
         prepared_from_package(tmp_path, spec, edition=EDITION)
 

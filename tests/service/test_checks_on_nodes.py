@@ -1,24 +1,19 @@
-"""What a node's check of a submission must refuse or spare. The expected failures are known issues."""
+"""What a node's check of a submission must refuse or spare."""
 
 import json
 import os
 from contextlib import nullcontext
 
-import msgspec
 import pytest
 
 from tests.lab.small_runs import small_spec
 from tests.plugins.files import SOURCES, write
-from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, make
+from tests.plugins.test_frozen_folder import IN_A_STEP
 from tests.service.test_authors_task import check
-from tests.test_known_issues import holds, known
+from tests.test_known_issues import holds
 from turncoat.launch.sandboxes import for_a_job
-from turncoat.process.clean_process import run_apart
-from turncoat.queue.machine.authors_task import try_tasks
-from turncoat.queue.machine.bundle_builder import BundleBuilder, seen_in_checks
-from turncoat.queue.parts import FOUND, Parts
-from turncoat.queue.snapshot import check_snapshot, hides_variables
-from turncoat.queue.submission import CHECKED_FILE, Submission, pack
+from turncoat.queue.machine.bundle_builder import BundleBuilder
+from turncoat.queue.submission import CHECKED_FILE, pack
 from turncoat.spec import SpecError
 from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.system.sandbox import landlock_version
@@ -32,83 +27,6 @@ def test_a_folder_with_the_name_of_a_nodes_own_file_is_refused(tmp_path, name, i
     (tmp_path / "package").write_text(json.dumps(submission))
     with pytest.raises(SpecError, match=f"none named .*{name}"):
         check(tmp_path)
-
-
-UNTRIED = known("only the data, the first model and a gradient are compared with the author's")
-
-
-@pytest.mark.parametrize("authors", ["1", pytest.param(None, marks=UNTRIED)])
-def test_a_defense_that_differs_on_the_node_is_refused(tmp_path, monkeypatch, authors):
-    monkeypatch.setenv("OF_MACHINE", authors) if authors else None
-    source = IN_A_STEP.format("os.environ['OF_MACHINE']")
-    spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", source)})
-    (tmp_path / "package").write_bytes(pack([spec], tmp_path, trials=run_apart(try_tasks, [spec], tmp_path)))
-    monkeypatch.setenv("OF_MACHINE", "2")
-    with pytest.raises(SpecError, match="differ"):
-        holds(not check(tmp_path))
-
-
-@pytest.mark.parametrize(
-    "k",
-    [
-        "os.getenv('own_k'.upper(), 3)",
-        "(lambda env: env.get('own_k'.upper(), 3))(os.environ)",
-        "__import__('click').Argument(['k'], envvar='OWN_K').resolve_envvar_value(None) or 3",
-        "bool(lambda name: os.getenv('OWN_' + name))",
-    ],
-    ids=["computed", "by a parameter", "by a library", "in a step"],
-)
-def test_so_is_one_whose_variable_only_a_check_sees(tmp_path, monkeypatch, k):
-    monkeypatch.setenv("OWN_K", "1")
-    plain = small_spec(tmp_path, defense={"file": write(tmp_path, "plain", AT_THE_TOP.format(1))})
-    spec = small_spec(tmp_path, defense={"file": write(tmp_path, "d", AT_THE_TOP.format(k))})
-    assert hides_variables([spec], tmp_path) and not hides_variables([plain], tmp_path)
-    seen = run_apart(seen_in_checks, [spec], tmp_path)
-    (tmp_path / "package").write_bytes(pack([spec], tmp_path, seen=seen))
-    monkeypatch.delenv("OWN_K")
-    with pytest.raises(SpecError, match="differ in the variable OWN_K"):
-        check(tmp_path)
-
-
-@pytest.mark.parametrize(
-    ("table", "value", "counts"),
-    [
-        ("model", "0.9", True),
-        ("loss", "0.9", True),
-        ("defense", "1/4", True),
-        ("defense", "configs/strict", True),
-        ("defense", "{}/project/configs", True),
-        ("defense", "{}/far", True),
-        ("defense", "{}/logs", False),
-        ("data", "0.9", True),
-        ("data", "{}/far", False),
-    ],
-)
-def test_a_variable_must_reach_the_node_unless_it_is_only_a_place(
-    tmp_path, monkeypatch, table, value, counts
-):
-    make(tmp_path, {"project/configs/strict": "1", "far": "1", "logs/old": ""})
-    project = tmp_path / "project"
-    source = f"def later(): return (lambda env: env.get('OWN_K'))(os.environ)\n{SOURCES.get(table, '')}"
-    spec = small_spec(project, files=["configs"], **{table: {"file": write(project, "d", source)}})
-    monkeypatch.setenv("OWN_K", value.format(tmp_path))
-    files = msgspec.json.decode(pack([spec], project), type=Submission).files
-    stored = {name.removeprefix(".frozen/"): files[name] for name in files if name.startswith(".frozen/")}
-    check_snapshot(stored)
-    monkeypatch.delenv("OWN_K")
-    with pytest.raises(SpecError, match="differ in the variable OWN_K") if counts else nullcontext():
-        check_snapshot(stored)
-
-
-@pytest.mark.parametrize("table", ["data", "model", "loss"])
-def test_a_used_key_notices_it_too(tmp_path, monkeypatch, table):
-    spec = small_spec(
-        tmp_path, **{table: {"file": write(tmp_path, "d", SOURCES[table], "os.getenv('OWN_K')")}}
-    )
-    before = Parts(pack([spec], tmp_path)).digests()
-    monkeypatch.setenv("OWN_K", "1")
-    now = Parts(pack([spec], tmp_path)).digests()
-    assert [name for name in now if now[name] != before[name]] == [FOUND + table]
 
 
 def test_bytes_that_do_not_fit_their_hash_are_the_submissions_fault(tmp_path):

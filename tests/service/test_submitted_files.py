@@ -167,14 +167,7 @@ def test_a_key_covers_data_at_an_absolute_path_until_that_is_gone(tmp_path, tmp_
         assert cluster.admin.submit(cluster.spec, sets, key="far") == jobs
 
 
-@pytest.mark.parametrize(
-    "has_begun",
-    [
-        False,
-        True,
-        pytest.param(None, id="deleted", marks=pytest.mark.xfail(strict=True, reason="its files are gone")),
-    ],
-)
+@pytest.mark.parametrize("has_begun", [False, True])
 def test_a_key_without_parts_covers_far_data_by_its_jobs_files(tmp_path, monkeypatch, has_begun):
     path, package, y = tmp_path / "far.npz", tmp_path / "package", np.arange(60) % 2
     np.savez(path, x=np.eye(2)[y], y=y)
@@ -190,12 +183,13 @@ def test_a_key_without_parts_covers_far_data_by_its_jobs_files(tmp_path, monkeyp
         jobs={"1": SimpleNamespace(id="1", submission="1", edition=EDITION, **names)},
         receipt=lambda *_: Receipt(1, 1, 1, identity(body), 0.0),
     )
-    if has_begun is None:
-        table.jobs.clear()
     context = SimpleNamespace(table=table, job_files=SimpleNamespace(need=blobs.get))
     monkeypatch.setattr(submit, "check", lambda *_: checked)
     assert submit._accept(context, "", None, "key", sent, None)[0].first == 1
     np.savez(path, x=np.eye(2)[y], y=1 - y)
     checked = BundleBuilder().check(sent, tmp_path / "second")
     with pytest.raises(WrongState, match=r"differ in: the examples at data\.path"):
+        submit._accept(context, "", None, "key", sent, None)
+    table.jobs.clear()
+    with pytest.raises(WrongState, match="Use a new key"):
         submit._accept(context, "", None, "key", sent, None)

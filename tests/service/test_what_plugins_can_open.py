@@ -234,7 +234,7 @@ def test_an_attack_opens_no_file_of_its_run_that_gives_the_audit_key(experiment)
 @pytest.mark.cluster
 def test_an_attack_does_not_find_the_audit_key_in_its_hosts_memory(experiment):
     key, known = load_spec(experiment.spec).audit.key.encode(), b"a text that the process has"
-    experiment._environment["KNOWN"] = known.decode()
+    experiment._environment["TURNCOAT_TEST_KNOWN"] = known.decode()
     way = IN_MEMORY.format(key=sign_of(key), known=sign_of(known))
     assert what_an_attack_finds(experiment, way) == "nothing"
 

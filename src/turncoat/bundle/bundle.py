@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, TypeVar
 from blake3 import blake3
 from msgspec.structs import replace
 
-from turncoat.bundle.changes import VARIABLE, Changes
+from turncoat.bundle.changes import LIBRARY, VARIABLE, Changes
 from turncoat.bundle.disk import with_storage_of, with_storage_that_fits
 from turncoat.bundle.identity import (
     details_of,
@@ -50,10 +50,11 @@ from turncoat.results.files import TAKEN_NAMES
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import PLUGINS
-from turncoat.spec.frozen.index import FOLDER
+from turncoat.spec.frozen.index import FOLDER, read_index
 from turncoat.spec.frozen.pinned import pin_as_submitted
 from turncoat.spec.layout import stripes_for
 from turncoat.spec.schema import (
+    DECLARED,
     TASK_TABLES,
     AttackSpec,
     DataSpec,
@@ -92,8 +93,7 @@ def watching_files(
 ) -> AbstractContextManager[Watcher | None]:
     """For a block that tries the plug-ins where they lie."""
     paths = {base / file: file for spec in specs for file in plugin_files(spec).values()}
-    named, data = {name for spec in specs for name in spec.files}, carried_paths(specs) * is_for_job
-    return watching(base, paths, named, (), is_for_job, data)
+    return watching(base, paths, specs, (), is_for_job, carried_paths(specs) * is_for_job)
 
 
 def check_settings(spec: Spec, base: Path) -> None:
@@ -163,6 +163,8 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
     index = (name for name in manifest.files if name.startswith(f"{FOLDER}/") and name.endswith(".json"))
     refuse_rotten(folder, manifest, names=tuple(index))
     spec = replace(spec, steps=min(spec.steps, manifest.spec.steps))
+    if not (frozen := read_index(folder / FOLDER)) or frozen.env is None:  # they bear on no step of this run
+        spec = replace(spec, **{key: getattr(manifest.spec, key) for key in DECLARED})
     stored_scope, scope = manifest.spec.defense.scope, spec.defense.scope
     if stored_scope and not scope:
         spec = replace(spec, defense=replace(spec.defense, scope=DEFAULT_SCOPE))
@@ -220,6 +222,8 @@ def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
                 field = "data.file" if spec.data.file else "data.path"
                 raise SpecError(field, f"has changed: it gives other examples {since} {advice}")
         if changed := Changes(manifest.spec, folder, spec, base).first():
+            if changed.startswith(LIBRARY):
+                raise SpecError(changed, f"is missing, so a plug-in finds other code {since} Or install it.")
             undo = "unset it" if changed.startswith(VARIABLE) else "move it away"
             advice = f"Or restore it, or {undo} if it is new."
             raise SpecError(changed, f"is read by a plug-in, and has other contents {since} {advice}")
@@ -275,7 +279,7 @@ def build_bundle(
             spec = _copy_plugins(draft, given := spec, base)
             pin_as_submitted(base, draft)
             paths = {draft / name: file for name, file in files.items() if freezes}
-            with watching(base, paths, spec.files, [start.bundle] if start else []) as watcher:
+            with watching(base, paths, [given], [start.bundle] if start else []) as watcher:
                 if whole_by_default and "defense.scope" not in unset:
                     spec = replace(spec, defense=with_scope_to_store(spec, draft))
                 spec, task = _fill(

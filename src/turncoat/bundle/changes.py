@@ -18,9 +18,11 @@ from turncoat.bundle.survey import survey
 from turncoat.bundle.variables import has_changed
 from turncoat.spec import Spec
 from turncoat.spec.frozen.index import FOLDER, HUBS, Frozen, digest_of, read_index
+from turncoat.spec.frozen.libraries import other_versions
 from turncoat.spec.own_settings import files_of, settings_of
 
 VARIABLE = "the environment variable "  # before its name, in a file's stead
+LIBRARY = "the library "  # likewise
 LOG = "-wal"  # after the name of an SQLite database: commits that have not reached it yet
 IN_ONE_PROCESS = ("model", "loss", "worker")  # so a check puts all that they read down to the first
 
@@ -129,6 +131,7 @@ class Changes:
         for name in sorted(around.variables):
             if has_changed(then, name):
                 yield holder, f"{VARIABLE}{name}"
+        yield from ((holder, LIBRARY + it) for it in other_versions(then, [plugin_places(then)[holder]]))
         for place, answer in around.answers.items():
             for where, now in self._whereabouts(place, holder) if answer.startswith("link") else ():
                 if (link := today.answer(now) or "").startswith("link") and link != answer:

@@ -35,10 +35,10 @@ from turncoat.spec.own_settings import (
     settings_of,
     with_types,
 )
-from turncoat.spec.schema import TASK_TABLES, Column
+from turncoat.spec.schema import DECLARED, TASK_TABLES, Column
 from turncoat.training.stored import ARRAYS_FOLDER, read_description
 
-NO_BEARING = ("name", "seed", "storage", "evaluate_every", "metric", "files")  # whose contents count
+NO_BEARING = ("name", "seed", "storage", "evaluate_every", "metric", "files", *DECLARED)  # by contents
 SHOWN_HASH_BYTES = 4
 EXAMPLE_FILES = [
     f"{ARRAYS_FOLDER}/{name}.npy" for name in ("train_x", "train_y", "test_x", "test_y", "train_group")
@@ -59,6 +59,7 @@ class Part(NamedTuple):
     view: frozenset[str] = (
         frozenset()
     )  # whether its listings, dates and links were frozen, if it asks for any
+    libraries: frozenset[str] = frozenset()  # their versions
 
 
 def _orders(stored: Spec, bundle: Path, given: Spec | None = None) -> dict[str, dict[str, str]]:
@@ -122,6 +123,7 @@ def part_of(frozen: Frozen, stored: Callable[[str], bytes], place: str, settings
         dates=_one([*map(by_name, ranks)]) if frozen.dates else frozenset(),
         variables=_one(sorted(it for it in variables.items() if it[1])) if variables else frozenset(),
         view=_one(frozen.is_ordered) if has_view else frozenset(),
+        libraries=_one(versions) if (versions := frozen.versions.get(place)) else frozenset(),
     )
 
 

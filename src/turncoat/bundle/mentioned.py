@@ -38,13 +38,13 @@ def hold_mentioned(frozen: Frozen, spec: Spec) -> None:
         lines += [f"{key} = {value!r}" for key, value in settings.items()]
         logs = (text for text in texts if text.startswith("/") and text.strip("/") and may_write)
         absolute = tuple(f"{text.rstrip('/')}/" for text in logs if not _is_only_read(text, lines))
-        if not may_write:
-            _keep_absences(frozen, texts)
         starts = [str(Path(place).parent), frozen.folder]
         found, room = [], MAX_BYTES
         for other in sorted(frozen.others.keys() - frozen.secrets, key=lambda it: (frozen.others[it], it)):
             paths = (other.removeprefix(f"{start}/").split("/") for start in starts)
-            is_written = other in frozen.written or f"{other}/".startswith(absolute)
+            is_written = (
+                other in frozen.written or frozen.is_output(other) or f"{other}/".startswith(absolute)
+            )
             if any(map(words.issuperset, paths)) and not is_written:
                 room -= frozen.others[other]
                 found += [other] if room >= 0 and os.access(other, os.R_OK) else []
@@ -59,14 +59,6 @@ def _is_only_read(path: str, lines: list[str]) -> bool:
         given = (re.match(r"\s*([\w.]+)\s*(:[^=]*)?=", line) for line in found if not READS.search(line))
         marks += {rf"\b{each[1].rpartition('.')[2]}\b" for each in given if each}.difference(marks)
     return any(map(READS.search, uses)) and not any(WRITES.search(it) or MAKES.search(it) for it in uses)
-
-
-def _keep_absences(frozen: Frozen, texts: list[str]) -> None:
-    """What a plug-in names in vain and does not make must be absent for a replay, even if it is a folder."""
-    for text in (each for each in texts if each.startswith(("/", "~/", "../")) and each.isprintable()):
-        path = frozen.place_of(text)
-        if not (os.path.lexists(path) or frozen.answer(path)):
-            frozen.unmade = sorted({*frozen.unmade, path})
 
 
 def _lines(module: str) -> list[str]:

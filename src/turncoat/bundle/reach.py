@@ -9,6 +9,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from turncoat.bundle.mentioned import texts_of
+from turncoat.spec.frozen.modules import imports_among
 from turncoat.spec.own_settings import FUNCTIONS
 
 PLAIN_LIBRARIES = frozenset({*sys.stdlib_module_names, "numpy", "torch", "turncoat"})
@@ -19,6 +20,7 @@ class Reach(NamedTuple):
     names: frozenset[str]  # of variables and attributes
     texts: frozenset[str]  # but for those on lines that write
     all_texts: frozenset[str]
+    imports: frozenset[str]  # top-level modules
 
 
 @lru_cache(maxsize=64)
@@ -31,9 +33,11 @@ def reach_of(modules: tuple[bytes, ...], settings: frozenset[str]) -> Reach:
         elif not (isinstance(node, ast.If) and ast.unparse(node.test) == AS_A_SCRIPT and not node.orelse):
             waiting.append(node)
     names, texts = {"attack", *FUNCTIONS.values()}, set(settings)
-    constants = set(settings)
+    constants, imports = set(settings), set[str]()
     while waiting := waiting + [it for name in unnamed.keys() & (names | texts) for it in unnamed.pop(name)]:
-        for each in ast.walk(node := waiting.pop()):
+        nodes = [*ast.walk(node := waiting.pop())]
+        imports.update(name.partition(".")[0] for level, name in imports_among(nodes) if not level)
+        for each in nodes:
             match each:
                 case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name, asname=str()):
                     names.add(name)
@@ -41,7 +45,7 @@ def reach_of(modules: tuple[bytes, ...], settings: frozenset[str]) -> Reach:
                     constants.add(text)
         with suppress(RecursionError, ValueError):
             texts.update(texts_of(ast.unparse(node).encode()))
-    return Reach(frozenset(names), frozenset(texts), frozenset(constants))
+    return Reach(frozenset(names), frozenset(texts), frozenset(constants), frozenset(imports))
 
 
 def _statements(module: bytes) -> Iterator[ast.stmt]:

@@ -6,16 +6,16 @@ so the check also learns what native code and other programs have read.
 
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import product
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from turncoat.bundle.declared import declare, uncompared, versions_of
 from turncoat.bundle.loaded import (
     is_shadow_used,
     set_aside,
@@ -28,7 +28,6 @@ from turncoat.bundle.loaded import (
 )
 from turncoat.bundle.mentioned import hold_mentioned
 from turncoat.bundle.survey import MAX_LISTED, check_limits, is_secret, keep_dates, keep_links, survey
-from turncoat.bundle.variables import counted, freeze_variables
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.frozen.boundary import SCRATCH, is_in_draft, is_only_tried, may_poison, only_trying
 from turncoat.spec.frozen.index import (
@@ -45,7 +44,7 @@ from turncoat.spec.frozen.index import (
     store_file,
 )
 from turncoat.spec.frozen.modules import imported_by
-from turncoat.spec.frozen.view import BY_A_LIBRARY, BY_ITSELF, CARRIED, EMPTIED, SOUGHT
+from turncoat.spec.frozen.view import CARRIED, EMPTIED, MADE, SOUGHT
 from turncoat.system import sandbox
 from turncoat.system.file_calls import LIST, LOOK, WRITE
 from turncoat.system.plugin_process import OURS
@@ -58,8 +57,9 @@ UPLOADED = ".frozen"  # in a submission
 
 class Watcher:
     def __init__(
-        self, base: Path, plugins: Iterable[str], named: Iterable[str], data: Iterable[str], folder: Path
+        self, base: Path, plugins: Iterable[str], specs: Sequence[Spec], data: Iterable[str], folder: Path
     ) -> None:
+        named = [name for spec in specs for name in spec.files]
         self._folder, self._began = folder, folder.stat().st_ctime_ns
         self._written: set[str] = set()  # by absolute paths, which a check keeps from the disk
         self._loaded: dict[str, str] = {}  # by place, a copy of each file that the last `load` has written
@@ -74,7 +74,9 @@ class Watcher:
         frozen.plugins = {file: frozen.plugins[file] for file in plugins}
         frozen.named = {name: frozen.named[name] for name in named}
         frozen.listed, frozen.sought = {}, {}  # a submission's are those of all its jobs
-        frozen.variables, self._caches = {}, [*map(str, hub_caches().values())]
+        if not uploaded or uploaded.env is not None:
+            declare(frozen, specs)
+        self._caches = [*map(str, hub_caches().values())]
         self._sources = self.sources(frozen.plugins.values())
         check_limits(self._sources.values())
         self._first_stamps = {} if uploaded else stamps({*self._sources, *frozen.others})
@@ -196,7 +198,8 @@ class Watcher:
         """It surveys the folder anew."""
         frozen = self.frozen
         now = survey(Path(frozen.folder), frozen.plugins, frozen.named)
-        frozen.others, frozen.folders, frozen.named = now.others, now.folders, now.named
+        folders = {it: kind for it, kind in frozen.folders.items() if it in frozen.outputs} | now.folders
+        frozen.others, frozen.folders, frozen.named = now.others, folders, now.named
         frozen.programs, frozen.secrets, frozen.dates = now.programs, now.secrets, now.dates
         frozen.targets, frozen.shut, frozen.runs = now.targets, now.shut, now.runs
         frozen.absolute, frozen.caches, frozen.change_dates = now.absolute, now.caches, now.change_dates
@@ -232,6 +235,8 @@ class Watcher:
         frozen, caches = self.frozen, hub_caches()
         notes = self._notes()
         self._written |= {each[1:] for read in notes for each in read if each.startswith(WRITE)}
+        made = {each[1:] for read in notes for each in read if each.startswith(MADE)}
+        frozen.outputs = sorted(made.union(frozen.outputs))
         for root, place, *read in notes:
             seen = {each for each in frozen.others | self._sources if _was_followed(root + each)} | (
                 frozen.others.keys() & read
@@ -291,9 +296,11 @@ class Watcher:
         (store := bundle / FOLDER).mkdir()
         stored = {place: store_file(source, store) for place, source in sources.items()}
         self._refuse_saved(sources.keys() - places.values())
-        freeze_variables(
-            frozen := replace(self.frozen, plugins=places, files=stored), store, self._variables()
-        )
+        frozen = replace(self.frozen, plugins=places, files=stored, versions={})
+        for place in places.values():
+            modules = (store / stored[each] for each in frozen.imported[place] if each.endswith(".py"))
+            frozen.versions[place] = versions_of(frozen, place, modules)
+        frozen.uncompared = uncompared(frozen, store, spec)
         name, index = encode_index(frozen)
         (store / name).write_bytes(index)
         if sandbox.MARK not in os.environ:
@@ -319,22 +326,6 @@ class Watcher:
                 advice = "Give the command again."
                 raise SpecError(self.frozen.shown(place), f"was saved while the run started. {advice}")
 
-    def variables_asked(self) -> dict[str, list[str]]:
-        """By plug-in, those that count of the environment variables that it has read so far."""
-        asked = {}
-        for place, read in self._variables().items():
-            files = {each: self._source(each) for each in self.frozen.used_by(place)}
-            asked[place] = counted(read, {each: file for each, file in files.items() if os.path.isfile(file)})
-        return asked
-
-    def _variables(self) -> dict[str, dict[str, bool]]:
-        found: dict[str, dict[str, bool]] = {}
-        for mark, (_, place, *read) in product((BY_A_LIBRARY, BY_ITSELF), self._notes()):
-            found.setdefault(place, {}).update(
-                {it[1:]: mark == BY_ITSELF for it in read if it.startswith(mark)}
-            )
-        return found
-
     def _keep_output(self, scratch: Path, plugins: set[str]) -> None:
         for root in (Path(root) for root, plugin, *_ in self._notes() if plugin in plugins):
             for place, file in written_in(root).items():
@@ -354,12 +345,12 @@ def _was_followed(link: str) -> bool:
 def watching(
     base: Path,
     paths: Mapping[Path, str],
-    named: Iterable[str],
+    specs: Sequence[Spec],
     readable: Iterable[Path] = (),
     is_for_job: bool = False,
     data: Iterable[str] = (),
 ) -> Iterator[Watcher | None]:
-    """For a block that tries plug-ins at `paths`, which a spec in `base` knows by those names.
+    """For a block that tries plug-ins at `paths`, which the specs in `base` know by those names.
 
     Inside another such block, that one watches.
     """
@@ -370,7 +361,7 @@ def watching(
     changes = {WATCH_VARIABLE: str(folder)}
     before = {name: os.environ.get(name) for name in (*changes, *hub_caches())}
     try:
-        watcher = Watcher(base, list(paths.values()), list(named), data, folder)
+        watcher = Watcher(base, list(paths.values()), specs, data, folder)
         is_local = not (is_for_job or sandbox.MARK in os.environ) and OURS in os.environ
         if is_local and not any(map(is_in_draft, paths)):
             watcher.use_shadow()

@@ -28,11 +28,10 @@ from turncoat.queue.errors import BEING_STORED, BadRequest, NotFound, NotNow, Re
 from turncoat.queue.job import OUTCOMES, JobView, MachineView
 from turncoat.queue.machine.authors_task import try_tasks
 from turncoat.queue.machine.bundle_builder import seen_in_checks
-from turncoat.queue.snapshot import hides_variables
 from turncoat.queue.submission import CHECK_S, Trial, pack
 from turncoat.results.files import BUNDLE, StepLine, read_steps
 from turncoat.spec import PluginError, Spec, SpecError, spec_to_dict
-from turncoat.spec.frozen.index import ADVICE, Frozen
+from turncoat.spec.frozen.index import ADVICE
 from turncoat.spec.sweep import expand, load_sweep
 from turncoat.system.files import lock_folder, make_folder, names_in, sync, sync_tree
 from turncoat.training.likeness import may_differ
@@ -107,16 +106,15 @@ class Client:
         """Queue several specs, whose files lie relative to `base`, as one submission."""
         path = f"/api/submissions/{quote(secrets.token_hex(16) if key in (None, '') else str(key), safe='')}"
         package, trials, seen = pack(specs, base, machines), list[Trial](), None
-        if (is_tried := any(map(may_differ, specs))) or hides_variables(specs, base):
+        if any(map(may_differ, specs)):
             # It may crash, as for want of memory that the nodes have. Their check decides.
             with suppress(Crashed, PluginError), CleanProcess() as process:
-                trials = process.call(try_tasks, specs, base) if is_tried else []
-                seen = process.call(seen_in_checks, specs, base) if trials or not is_tried else None
+                trials = process.call(try_tasks, specs, base)
+                seen = process.call(seen_in_checks, specs, base) if trials else None
             try:
                 package = pack(specs, base, machines, seen, trials)
             except SpecError:  # too much to carry, but the nodes may have what `load` reads
-                asked = Frozen(folder=seen.folder, asked=seen.asked) if seen else None
-                package, seen = pack(specs, base, machines, asked, trials), None
+                package, seen = pack(specs, base, machines, None, trials), None
         try:
             return self._put(path, package)
         except BadRequest as error:  # a node refuses whatever only a check here can answer

@@ -18,6 +18,7 @@ from turncoat.queue.submission import Submission, index_in
 from turncoat.spec import SpecError
 from turncoat.spec.frozen.index import Frozen
 from turncoat.spec.own_settings import FUNCTIONS
+from turncoat.spec.schema import DECLARED
 from turncoat.spec.signatures import IN_ORDER, Sources
 
 FOUND = "the files of "  # before a table's name: what only a check on the author's disk can make complete
@@ -50,6 +51,17 @@ class Parts:
         except (ValueError, RecursionError) as error:  # as for places that are no absolute paths
             raise SpecError("submission", f"cannot be read: {error}.") from error
 
+    def digests_like(self, earlier: bytes) -> dict[str, str]:
+        """To compare with that submission's. In one of 0.7.0, the variables that plug-ins read count."""
+        then, frozen = Parts(earlier)._frozen, self._frozen
+        if then.env is not None or frozen.env is None:
+            return self.digests()
+        frozen.variables = {name: frozen.variables.get(name, it) for name, it in then.variables.items()}
+        frozen.asked = {
+            place: then.asked.get(then.plugins.get(it, ""), []) for it, place in frozen.plugins.items()
+        }
+        return {name: digest for name, digest in self.digests().items() if name not in DECLARED}
+
     def _digests(self) -> dict[str, str]:
         submission, frozen = self._submission, self._frozen
         parts, plugins = defaultdict[str, list[Any]](list), defaultdict[str, set[str]](set)
@@ -65,7 +77,7 @@ class Parts:
         for name, files in plugins.items():
             for file in sorted(files & frozen.plugins.keys()):
                 part = part_of(frozen, self._stored, frozen.plugins[file], submission.specs)
-                parts[FOUND + name].append([*map(sorted, part)])
+                parts[FOUND + name].append([*map(sorted, part[:-1])])  # no repeat needs the libraries
         return {name: _digest(msgspec.json.encode(part)) for name, part in parts.items()}
 
     def _meaning(self, where: str, value: Any, plugins: set[str]) -> Any:

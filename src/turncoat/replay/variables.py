@@ -1,4 +1,4 @@
-"""A run stores no variable's value, so a replay under another may fail although the run is sound."""
+"""A replay may fail for want of a secret or a library, although the run is sound."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,6 +10,7 @@ from turncoat.protocol.manifest import FormatError
 from turncoat.results.files import BUNDLE
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.frozen.index import FOLDER, read_index
+from turncoat.spec.frozen.libraries import other_versions
 
 
 @contextmanager
@@ -25,6 +26,11 @@ def blaming_variables(run: Path) -> Iterator[None]:
 def refuse_other_variables(run: Path, problem: str) -> None:
     """If any may be the cause of a replay's problem."""
     frozen = read_index(run / BUNDLE / FOLDER)
+    if lacking := frozen and " ".join(other_versions(frozen)):
+        raise CannotReproduce(
+            f"the run's plug-ins imported {lacking}, which this machine lacks. Install that, and try again. "
+            f"Without it: {problem.rstrip().rstrip('.')}"
+        )
     if unlike := frozen and unlike_in_replays(frozen):
         raise CannotReproduce(
             f"a plug-in finds another value of the environment variable {' and of '.join(unlike)} than in "

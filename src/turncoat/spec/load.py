@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 
 from turncoat.spec.errors import SpecError
+from turncoat.spec.frozen.environment import OF_THE_MACHINE
 from turncoat.spec.schema import (
     MIN_WORKERS,
     OPEN_TABLES,
@@ -34,6 +35,7 @@ from turncoat.spec.shadowed import check_defaults
 MAX_FILE_BYTES = 1 << 20
 KEYED_VARIABLE, MAX_KEYED = "TURNCOAT_SPECS_WITH_KEYS", 4  # the latest that were read, one in each line
 MAX_DEPTH = 16
+MAX_DECLARED, VARIABLE = 64, re.compile(r"\w{1,255}", re.ASCII)
 MAX_NAME_BYTES, MAX_PATH_BYTES = 255, 3072  # Linux takes 4,096, of which a job's folder needs some
 NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
 KEYS_OF_0_6 = (
@@ -46,6 +48,7 @@ LATER_KEYS = (
     "audit.outliers",
     "audit.slices",
     "data.among",
+    "env",
     "evaluate_every",
     "exchange.precision",
     "files",
@@ -54,6 +57,8 @@ LATER_KEYS = (
     "metric",
     "optimizer.file",
     "origin",
+    "outputs",
+    "secrets",
     "storage.ended_mb",
     "storage.kept_mb",
 )  # all that 0.3.3 did not have
@@ -194,10 +199,26 @@ def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = 
     if str(data.settings.get("task")).lower() == "regression" and not tables.get(loss):
         values[loss] = LossSpec(name="mse")
     spec = build(Spec, values, "")
+    _check_declared(spec)
     if spec.drawn < MIN_WORKERS:
         found = f"{spec.worker.participation:g} of {spec.workers} workers is {spec.drawn}"
         raise SpecError("worker.participation", f"must draw at least {MIN_WORKERS} workers, and {found}.")
     return spec
+
+
+def _check_declared(spec: Spec) -> None:
+    for key, names in (("env", spec.env), ("secrets", spec.secrets)):
+        if len(names) > MAX_DECLARED or not all(map(VARIABLE.fullmatch, names)):
+            raise SpecError(key, f'accepts up to {MAX_DECLARED} names of variables, such as ["SCALE"].')
+    if len(spec.outputs) > MAX_DECLARED or not all(spec.outputs):
+        raise SpecError("outputs", f"accepts the paths of up to {MAX_DECLARED} folders.")
+    for path in spec.outputs:
+        check_path("outputs", path)
+    for name in spec.env:
+        if name in spec.secrets:
+            raise SpecError("env", f"would record {name}, which is among the `secrets`. Name it only once.")
+        if OF_THE_MACHINE.fullmatch(name):
+            raise SpecError("env", f"cannot record {name}, which plug-ins get from their machine. Remove it.")
 
 
 def check_path(field: str, path: Any) -> None:

@@ -182,6 +182,9 @@ class Spec(Table, frozen=True, kw_only=True):
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     evaluate_every: Positive | None = None  # None: by the size of the run and of its test set
     files: list[str] = []  # and folders, which plug-ins read
+    env: list[str] = []  # the environment variables that they get, with the values that the run records
+    secrets: list[str] = []  # and those that they get from their machine, unrecorded
+    outputs: list[str] = []  # the folders that they write in
     model: ModelSpec = field(default_factory=ModelSpec)
     data: DataSpec = field(default_factory=DataSpec)
     loss: LossSpec = field(default_factory=LossSpec)
@@ -246,5 +249,6 @@ OPEN_TABLES: dict[str, type[Table]] = {
     "fault": FaultSpec,
     "metric": MetricSpec,
 }
+DECLARED = ("env", "secrets", "outputs")  # what plug-ins get besides their files. Release 0.7.0 guessed it
 REPEATED_TABLES = ("attack", "fault", "metric")
 TASK_TABLES = ("model", "data", "loss", "optimizer", "worker")  # each may name one plug-in file

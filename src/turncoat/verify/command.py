@@ -106,8 +106,12 @@ def _problems(run: Path, named: list[int] | None, cores: int) -> list[str]:
     for step in named or ():
         if not 1 <= step <= head:
             raise SpecError("--steps", f"accepts the committed steps, which are 1 to {head}, not {step}.")
-    if problems := files.chain_problems(cores) + files.result_problems():
-        return problems
+    try:
+        if problems := files.chain_problems(cores) + files.result_problems():
+            return problems
+    except PluginError as error:  # of an attack's first lines, say
+        refuse_other_variables(run, str(error))
+        raise
     tell(f"chain: {head} records with their signatures and draws, every stored file, and the results agree")
     if unlogged := files.history.unlogged:
         tell(f"steps from {min(unlogged)} on are stored and listed, and no keeper has logged them yet")

@@ -241,7 +241,6 @@ def seen_in_checks(specs: list[Spec], base: Path) -> Frozen | None:
             except (SpecError, PluginError) as error:  # the cluster's check decides
                 errors.append(str(error))
         watcher.forget_loaded()
-        watcher.frozen.asked = watcher.variables_asked()
     frozen = watcher.frozen
     frozen.is_checked = not any(ADVICE in each for each in errors)
     for read in frozen.seen.values():
@@ -260,6 +259,8 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
     for spec in specs:
         try:
             check_faults(spec)
+            if not all(each.startswith(("/", "~/")) for each in spec.outputs):
+                raise SpecError("outputs", "a job keeps no such folder. Print instead: its logs are kept.")
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
             size, _, data_bytes, saved_bytes = check_here(spec, base, tasks)

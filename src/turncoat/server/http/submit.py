@@ -109,19 +109,23 @@ def _accept(
         receipt = context.table.submit(owner, key, jobs_from, by, store, name, date, parts)
     used = f"the key {key!r} was used for another submission, which became job {receipt.first}"
     if receipt.parts is not None:
+        is_other = any(receipt.parts.get(name) != digest for name, digest in parts.items())
+        if is_other and (job := context.table.jobs.get(str(receipt.first))):
+            parts = sent.digests_like(context.job_files.need(job.package).read_bytes())
         _refuse_if_other(used, receipt.parts, parts, sent, partial(check, context, asker, package))
     elif receipt.package != name:
         raise WrongState(used)
-    elif then := _examples_of_0_6(context, receipt, sent):
+    elif sent.with_far_data:
+        then = _examples_of_0_6(used, context, receipt, sent)
         _refuse_if_other(used, then, {}, sent, partial(check, context, asker, package))
     return receipt, note
 
 
-def _examples_of_0_6(context: Context, receipt: Receipt, sent: Parts) -> dict[str, str]:
+def _examples_of_0_6(used: str, context: Context, receipt: Receipt, sent: Parts) -> dict[str, str]:
     """What its receipt would have today. Nothing is known of a job that was deleted."""
     jobs = [job for at in sent.with_far_data if (job := context.table.jobs.get(str(receipt.first + at)))]
-    if not jobs or len(jobs) < len(sent.with_far_data) or _may_be_before_0_6(context, receipt):
-        return {}
+    if len(jobs) < len(sent.with_far_data) or _may_be_before_0_6(context, receipt):
+        raise WrongState(f"{used}. Nothing tells any more whether it had {EXAMPLES}. Use a new key")
     return {EXAMPLES: hash_of_text("".join(examples_of(jobs, context.job_files)))}
 
 

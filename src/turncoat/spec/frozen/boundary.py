@@ -22,7 +22,7 @@ import msgspec
 from turncoat.spec.errors import PluginError
 from turncoat.spec.frozen.carried import add_data
 from turncoat.spec.frozen.diversion import divert_changes, enter_new_folders
-from turncoat.spec.frozen.environment import restore_variables, watch_variables
+from turncoat.spec.frozen.environment import restore_variables
 from turncoat.spec.frozen.imports import beside_libraries, enter, import_from, leave_own_folders
 from turncoat.spec.frozen.index import (
     FOLDER,
@@ -36,6 +36,7 @@ from turncoat.spec.frozen.index import (
     hugging_face_home,
     read_index,
 )
+from turncoat.spec.frozen.libraries import other_versions
 from turncoat.spec.frozen.pinned import Pinned
 from turncoat.spec.frozen.redirection import (
     copy_through_links,
@@ -216,10 +217,13 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     global _view, _loader
     if _view:
         raise RuntimeError(f"{path} cannot be loaded in a process that is bound to another plug-in")
-    frozen = view.frozen
+    frozen, is_check = view.frozen, view.notes is not None or bundle is None
+    is_replay = not is_check and bundle is not None and _is_replay(bundle)
+    if _is_ours() and not is_replay and (lacking := " ".join(other_versions(frozen))):
+        raise PluginError(f"This machine lacks {lacking}, with which the plug-ins were submitted.")
     for name, place in frozen.plugins.items():
         if name == str(path) or (role == "model" and _is_ours()):  # which shares its process with the loss
-            text = Path(view.root + place).read_bytes()
+            text = view.source(place)
             _sources[Path(name)] = Source(view.root + place, text, partial(enter, frozen, view.root, place))
     if not _is_ours():
         return
@@ -228,11 +232,9 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     for name in hub_caches():
         if os.path.isdir(held := f"{view.root}{HUBS}/{name}"):
             os.environ.update({name: held} | ({"HF_HUB_OFFLINE": "1"} if name.startswith("HF") else {}))
-    is_check = view.notes is not None or bundle is None
-    is_replay = not is_check and bundle is not None and _is_replay(bundle)
-    restore_variables(frozen.values if is_replay else {})
-    if view.notes is not None and role != "data":
-        watch_variables(view.note_variable)
+    restore_variables(frozen.env or (frozen.values if is_replay else {}))
+    if frozen.env is not None and role != "data":
+        view.withheld.remove()
     readable: tuple[str, ...] = ("/",)
     if role != "data":
         needed: list[str | Path] = [*view.sources(), *also, *_bundle_files(bundle, role)]
@@ -256,6 +258,8 @@ def _bind_to(view: FrozenCopy, path: Path, bundle: Path | None, role: Role, also
     if is_replay:
         make_savers_folders()
     sys.addaudithook(view.audit)
+    if frozen.env is not None:
+        view.withheld.watch()
     redirect_reads(view.redirect)
     if frozen.is_ordered:
         show_links(view.link_text, view.redirect)
@@ -399,7 +403,8 @@ def first_lines() -> Iterator[None]:
     mark = _view.file_calls.mark if _view and _view.file_calls else lambda *_: None
     mark(IN_FIRST_LINES, not _loader.writes_for_good())
     try:
-        yield
+        with _view.first_lines() if _view else nullcontext():
+            yield
     finally:
         mark(IN_FIRST_LINES, False)
 

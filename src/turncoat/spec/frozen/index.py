@@ -64,10 +64,16 @@ class Frozen(Struct, kw_only=True):
     is_ordered: bool = False  # whether plug-ins get each listing sorted, which 0.6.0 did not do
     absent: list[str] = []  # what a check saw them seek in vain
     written: list[str] = []  # and write by an absolute path
-    unmade: list[str] = []  # what those that write nothing name elsewhere, and was not there
-    variables: dict[str, str] = {}  # hashes of those that plug-ins name, as a run's or an author's were
-    asked: dict[str, list[str]] = {}  # by each plug-in's place, those of them that a check saw it read
-    values: dict[str, str | None] = {}  # for replays: those that were unset, or paths of held files
+    outputs: list[str] = []  # the spec's, and the folders that a check saw them make
+    uncompared: list[str] = []  # the listed folders whose entries are no part of the run's identity
+    unmade: list[str] = []  # up to 0.7.0: what those that write nothing name elsewhere, and was not there
+    env: dict[str, str | None] | None = None  # the spec's, with the values. None up to 0.7.0: they got all
+    passed: list[str] = []  # the spec's `secrets`
+    withheld: list[str] | None = None  # the names of all variables of a job's author
+    variables: dict[str, str] = {}  # the hashes of `env`, or up to 0.7.0 of those that plug-ins name
+    asked: dict[str, list[str]] = {}  # by each plug-in's place, those of them that count without being named
+    values: dict[str, str | None] = {}  # up to 0.7.0, for replays: unset ones, and paths of held files
+    versions: dict[str, dict[str, str]] = {}  # by each plug-in's place, those of the libraries it imports
     is_checked: bool = False  # whether a submission has these from its author's disk
 
     def roots(self, place: str) -> list[str]:
@@ -76,6 +82,9 @@ class Frozen(Struct, kw_only=True):
 
     def is_beside(self, place: str) -> bool:
         return self.folders.get(os.path.dirname(place)) == "listed"
+
+    def is_output(self, place: str) -> bool:
+        return any(f"{place}/".startswith(f"{each.rstrip('/')}/") for each in self.outputs)
 
     def place_of(self, name: str) -> str:
         """Of a path as the spec would name it."""
@@ -116,7 +125,7 @@ class Frozen(Struct, kw_only=True):
         for table in tables:
             table |= {new: table[old] for new, old in self._at_home(table).items() if new not in known}
         lists = self.absent, self.written, self.unmade, self.programs, self.absolute, self.shut, self.caches
-        for places in lists:
+        for places in (*lists, self.outputs):
             places += [new for new in self._at_home(places) if new not in known]
 
     def _at_home(self, places: Iterable[str]) -> dict[str, str]:

@@ -8,6 +8,7 @@ So no call that was used has found a file outside the copy, and a replay is righ
 """
 
 import errno
+import json
 import mmap
 import os
 import re
@@ -15,8 +16,8 @@ import shutil
 import stat
 import sys
 import time
-from collections.abc import Collection, Mapping
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from traceback import walk_stack
 from typing import Any
@@ -24,6 +25,7 @@ from urllib.parse import unquote, urlsplit
 
 import msgspec
 
+from turncoat.spec.frozen.environment import NATIVE_EVENTS, PACKAGE, Withheld, caller
 from turncoat.spec.frozen.index import ADVICE, HUBS, Frozen, digest_of, hub_caches, hugging_face_home, rotten
 from turncoat.spec.frozen.redirection import UNSEEN, amended, real_path, real_stat, source_name
 from turncoat.spec.frozen.walks import Walks, is_walking
@@ -46,8 +48,8 @@ from turncoat.system.scratch import UNREAD, recording
 
 STAND_IN = stat.S_ISVTX  # in its mode, where it means nothing else
 SOUGHT, CARRIED = "?+"  # in a check's notes, before a place that was asked for, or travels as a job's data
+MADE = "*"  # likewise, before a folder outside the copy that was made
 EMPTIED = "0"  # likewise, before a folder that a walk found empty since the copy lacks its entries
-BY_ITSELF, BY_A_LIBRARY = "$%"  # likewise, before an environment variable that was read
 UNWATCHED = f"{SYSTEM} /dev /run /var/run /var/db /var/lib/sss /.dockerenv"  # no researcher's files
 # Libraries and tools seek these unasked, and do without them.
 OPTIONAL = re.compile(r"\.pyc$|/(__pycache__|\.git\w+|\.config/git|\.netrc|\.curlrc|\.wgetrc)(/|$)")
@@ -58,12 +60,12 @@ MAX_DATABASE_BYTES = 2 << 30  # a larger one is copied when Python opens it, unl
 MOST_ALWAYS_CHECKED, LEAST_FILE_BYTES = 1 << 18, 1 << 16  # bytes of opened files, and what one counts for
 CHECK_EVERY_S = 60  # any more than that
 DATABASE_PARTS = ("", "-wal", "-shm", "-journal")
-PACKAGE = f"{Path(__file__).parents[2]}/"
+OF_SETTINGS, MAX_TEXT_BYTES = (".py", ".yaml", ".yml", ".toml", ".ini", ".cfg"), 1 << 20
 OUR_FRAME = re.compile(rf'  File "{re.escape(PACKAGE)}.*\n(    .*\n)*')
 WRITTEN = "If the plug-in writes it, give it a relative path instead, or use `tempfile`."
 PROGRAM = "Run it by a relative path."
 ON_A_NODE = "A job's steps cannot ask your disk. If it need not exist, ask for it at the top of the file."
-ASKED = 'A log needs no entry: open it with "a", and it is new if `tell()` is 0.'
+LOG = 'The first lines empty {}, and every later process of the run would do so again. Open it with "a".'
 
 
 class FrozenCopy:
@@ -110,6 +112,11 @@ class FrozenCopy:
         self._amended: set[str] = set()  # written without being emptied, though the run does not hold them
         self._with_libraries = {*map(os.path.dirname, frozen.libraries)}  # folders that are searched in place
         self._is_job = sandbox.MARK in os.environ
+        self._is_declared = frozen.env is not None and not is_for_data
+        self._is_loading, self._truncated = False, set[str]()  # by the plug-in's own first lines
+        self._asked_itself: dict[str, bool] = {}  # for each unrecorded folder that Python has found
+        self._texts: dict[str, str] = {}
+        self.withheld = Withheld(frozen, self.root, self._read_texts, self._fail)
         folders = {folder for folder, kind in frozen.folders.items() if kind != "left out"}
         folders |= {frozen.folder, *frozen.shut, *map(os.path.dirname, frozen.others | frozen.files)}
         with recording(self.root) as record:
@@ -143,6 +150,11 @@ class FrozenCopy:
                 os.chmod(copy, os.stat(copy).st_mode & ~stat.S_IRUSR)
             self._stand_ins = [] if os.geteuid() else stand_ins
         return self.file_calls
+
+    def source(self, place: str) -> bytes:
+        """Of a plug-in that this process runs."""
+        self._texts[place] = (text := Path(self.root + place).read_bytes()).decode(errors="replace")
+        return text
 
     def sources(self) -> list[str]:
         """What this process reads for it, and so does that of a plug-in which it starts."""
@@ -235,7 +247,46 @@ class FrozenCopy:
                 return self.root + path
             if not self.is_unknown(path) and (_found(self.root + path) or not self._has_folder(path)):
                 return self.root + path
+            if _is_folder(path) and self._is_unrecorded(path):
+                self._asked_itself[path] = not is_opened and self._is_own_call()
+                if self._asked_itself[path] and self._is_replay:
+                    return self.root + path
         return name
+
+    def _is_unrecorded(self, folder: str) -> bool:
+        """Whether only the live disk could tell a step of it."""
+        if not self._is_declared or self.notes is not None or self.frozen.is_output(folder):
+            return False
+        known = (*self.readable, *(f"{it}/" for it in (*UNWATCHED.split(), *self._with_libraries)))
+        return not (self._is_sure(folder) or f"{folder}/".startswith(known) or self._is_searched(folder))
+
+    def _is_own_call(self) -> bool:
+        return caller(sys.stdlib_module_names).startswith(f"{self.root}/")
+
+    def _unless_written(self, folder: str) -> str:
+        line = f"outputs = {json.dumps([folder], ensure_ascii=False)}"
+        return f"If a plug-in writes there, add `{line}` to the spec, or a folder above that."
+
+    def _make_folder(self, path: str) -> None:
+        if path in self._absent:
+            self._absent.discard(path)
+            self._written.add(path)
+        if not path.startswith(f"{self.root}/"):
+            self._note(MADE + path, always=not self._is_readable(path))
+            if self._is_unrecorded(path) and self._is_own_call():
+                self._fail(f"The run does not hold the folder {path}. {self._unless_written(path)}")
+
+    @contextmanager
+    def first_lines(self) -> Iterator[None]:
+        self._is_loading = self._is_declared
+        try:
+            yield
+        finally:
+            self._is_loading = False
+        for descriptor in os.listdir("/proc/self/fd") if self._truncated else ():
+            file = real_path(f"/proc/self/fd/{descriptor}")
+            for path in (it for it in self._truncated if file.endswith((it, real_path(it)))):
+                self._fail(LOG.format(path))
 
     def link_text(self, name: str) -> str | None:
         """If the researcher has a link there. The copy has none, since a job may make none."""
@@ -247,12 +298,12 @@ class FrozenCopy:
     def skipped_in(self, name: str) -> set[str]:
         return self.walks.skipped_in(name) if self.walks else set()
 
-    def note_variable(self, name: str, reader: str, is_chosen: bool) -> None:
-        note = (BY_ITSELF if is_chosen and reader.startswith(f"{self.root}/") else BY_A_LIBRARY) + name
-        if name.isidentifier() and not reader.startswith(PACKAGE) and note not in self._sought:
-            self._sought.add(note)
-            with suppress(FileNotFoundError):  # the check has ended
-                self._note(note, always=True)
+    def _read_texts(self) -> list[str]:
+        """The code and the settings that have been opened."""
+        for place in [each for each, text in self._texts.items() if not text]:
+            with suppress(OSError), open(UNSEEN + self.root + place, "rb") as file:
+                self._texts[place] = file.read(MAX_TEXT_BYTES).decode(errors="replace")
+        return [*self._texts.values()]
 
     def note_carried(self, place: str) -> None:
         self._note(CARRIED + place, always=True)
@@ -271,12 +322,18 @@ class FrozenCopy:
             self.refuse(place)
         elif self.is_unknown(place) and not self._is_walked(place):
             self._miss(place, name)
+        elif self._is_declared and place in self.frozen.uncompared and not self._is_passed(place, may_walk):
+            self.refuse(place)
         elif place not in self._listed:
             self._listed.add(place)
             self._note(LIST + place, always=True)
             if not self.walks and self.is_unknown(place):
                 self._note(EMPTIED + place, always=True)
                 self._emptied += [place] * is_cache
+
+    def _is_passed(self, folder: str, may_walk: bool) -> bool:
+        """By a walk from a folder that may be listed."""
+        return folder in self._listed or (may_walk and os.path.dirname(folder) in self._listed)
 
     def _is_compared(self) -> bool:
         """Whether it is a job's data plug-in, whose author's computer calls it in the real folder too."""
@@ -298,9 +355,10 @@ class FrozenCopy:
                 raise error
 
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "os.mkdir" and (made := os.path.abspath(os.fsdecode(arguments[0]))) in self._absent:
-            self._absent.discard(made)
-            self._written.add(made)
+        if event in NATIVE_EVENTS:
+            self.withheld.on_native_code()
+        if event == "os.mkdir" and arguments[2] == -1:  # without a folder's descriptor
+            self._make_folder(os.path.abspath(os.fsdecode(arguments[0])))
         if event == "sqlite3.connect" and isinstance(arguments[0], str | bytes | os.PathLike):
             self._open_database(os.fsdecode(arguments[0]))
         if event not in ("open", "os.listdir", "os.scandir") or isinstance(arguments[0], int):
@@ -342,6 +400,11 @@ class FrozenCopy:
 
     def _write(self, path: str, place: str, flags: int) -> None:
         if place == path:
+            if flags & os.O_APPEND and path in self._truncated:
+                self._fail(LOG.format(path))
+            is_far = not (path.startswith("/dev/") or self._is_readable(path)) if self._is_loading else False
+            if is_far and flags & os.O_TRUNC and self._is_own_call():
+                self._truncated.add(path)
             self._written.add(path)
             self._note(WRITE + path, always=path != str(self.notes))
             return
@@ -379,6 +442,8 @@ class FrozenCopy:
         elif self.is_as_put(place):
             self._check(place)
             self._checked.add(place)
+            if place.endswith(OF_SETTINGS) and not place.startswith(f"{HUBS}/"):
+                self._texts.setdefault(place, "")
             self._note(place, always=True)
 
     def _check(self, place: str) -> None:
@@ -424,8 +489,11 @@ class FrozenCopy:
 
     def refuse(self, place: str, more: str = "") -> None:
         """In a replay the file has appeared since, and is absent from the copy as it should be."""
+        self._fail(self._advice(place, more))
+
+    def _fail(self, words: str) -> None:
         if not self._is_replay:
-            self.refusals.append(error := PermissionError(errno.EACCES, self._advice(place, more)))
+            self.refusals.append(error := PermissionError(errno.EACCES, words))
             raise error
 
     def _advice(self, place: str, more: str = "") -> str:
@@ -461,7 +529,9 @@ class FrozenCopy:
         place = path.removeprefix(self.root) or "/"
         if use == WRITE or OPTIONAL.search(place) or place in self.frozen.secrets or self._is_searched(place):
             return
-        if use == FOUND_FOLDER and (self.notes is None or self._is_sure(path)):
+        if use == FOUND_FOLDER and self._is_unrecorded(path) and not self._is_spared(path):
+            self.refuse(path, self._unless_written(path))
+        if use == FOUND_FOLDER and (self.notes is None or self._is_sure(path) or self.frozen.is_output(path)):
             return
         if place != path:
             if (found := _found(path)) and stat.S_ISREG(found.st_mode) and found.st_mode & STAND_IN:
@@ -481,16 +551,25 @@ class FrozenCopy:
             elif not (is_there or _found(path) or (use == LOOK and place in self._written)):
                 self._seek(path)
                 self._miss(place, name)
-        elif self._is_readable(path) or (use == LOOK and path in self._written):
+        elif self._is_readable(path) or (
+            use == LOOK and (path in self._written or self.frozen.is_output(path))
+        ):
             return
         elif self.notes is not None and (use in (LOOK, FOUND_FOLDER) or not is_there):
             if self._store and not self.frozen.is_checked:
                 self.refuse(path)  # so that the client asks its own disk
             self._note(LOOK + path, always=True)  # and the run keeps this answer
         elif is_there or path in self.frozen.programs:
-            self.refuse(path, PROGRAM if path in self.frozen.programs else ASKED * (use == LOOK))
+            asked = self._unless_written(os.path.dirname(path)) * (use == LOOK)
+            self.refuse(path, PROGRAM if path in self.frozen.programs else asked)
         elif self._is_job and self.is_unknown(path) and not (PROBED.search(path) or _is_folder(path)):
             self.refuse(path, ON_A_NODE)
+
+    def _is_spared(self, folder: str) -> bool:
+        """Libraries seek and make their own folders, such as caches."""
+        if folder in self._asked_itself:
+            return not self._asked_itself[folder]
+        return folder in self._written or bool(PROBED.search(folder))
 
     def _is_sure(self, folder: str) -> bool:
         """To be found wherever this plug-in runs."""

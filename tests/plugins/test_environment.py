@@ -1,0 +1,160 @@
+"""A plug-in gets the variables that its spec names and the libraries that its run began with."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from tests.lab.small_runs import small_spec, verdict
+from tests.plugins.files import SOURCES, write
+from tests.plugins.test_files_by_seed import places
+from tests.plugins.test_frozen_folder import AT_THE_TOP, IN_A_STEP, MODEL, finished, make, outcome
+from tests.service.test_authors_task import check
+from turncoat.bundle.variables import slow_hash
+from turncoat.queue.parts import FOUND, Parts
+from turncoat.queue.submission import Submission, index_in, pack
+from turncoat.spec import PluginError, SpecError
+from turncoat.spec.frozen.index import encode_index
+from turncoat.verify.command import CannotReproduce
+
+SCALED = IN_A_STEP.format("os.getenv('own_k'.upper(), 1)")
+ADVICE = 'Add `env = ["OWN_K"]`, or `secrets = ["OWN_K"]`'
+SETTINGS = "def field(name): return {k.lower(): v for k, v in __import__('os').environ.items()}.get(name, 1)"
+
+
+def install(folder, monkeypatch, version, source="K = 1"):
+    """As `pip install --target` does."""
+    shutil.rmtree(site := folder / "site", ignore_errors=True)
+    record = f"own_tools-{version}.dist-info"
+    make(site, {"knobs.py": source, f"{record}/RECORD": "knobs.py,,"})
+    make(site, {f"{record}/METADATA": f"Name: own-tools\nVersion: {version}"})
+    monkeypatch.setenv("PYTHONPATH", str(site)), monkeypatch.syspath_prepend(site)
+    (folder / "project").mkdir(exist_ok=True)
+    return folder / "project"
+
+
+@pytest.mark.parametrize(
+    ("table", "source"),
+    [
+        ("defense", SCALED),
+        ("model", MODEL.format("os.environb.get(b'OWN_K', 1)")),
+        ("defense", AT_THE_TOP.format("len(os.path.expandvars('$OWN_K'))")),
+        ("defense", IN_A_STEP.format("dict(os.environ).get('OWN_K', 1)")),
+        ("defense", IN_A_STEP.format("os.popen('echo ${OWN_K:-1}').read()")),
+        ("defense", AT_THE_TOP.format("bool(__import__('ctypes').CDLL(None).getenv(b'OWN_K'))")),
+        ("defense", "import click\nclick.Argument(['k'], envvar='OWN_K').resolve_envvar_value(None)"),
+        ("defense", "import knobs\n" + AT_THE_TOP.format("knobs.field('own_k')")),
+    ],
+    ids=["computed", "as bytes", "expanded", "in a copy", "by a shell", "natively", "by a library", "field"],
+)
+def test_a_variable_that_is_set_and_not_named_is_refused(tmp_path, monkeypatch, table, source):
+    monkeypatch.setenv("OWN_K", "2")
+    assert ADVICE in outcome(install(tmp_path, monkeypatch, "1", SETTINGS), source, table=table)
+
+
+def test_a_plug_in_may_copy_and_set_variables_and_finds_no_others(tmp_path, monkeypatch):
+    for name in ("UNREAD_ONE", "HF_UNREAD", "OWN_K"):
+        monkeypatch.setenv(name, "9")
+    source = """
+os.environ["OWN_K"] = "1"
+def defend(rows):
+    assert not any("UNREAD" in name for name in os.environ) and "UNREAD_" not in os.popen("env").read()
+    return rows.mean(0) / (os.environ.copy()["OWN_K"] == os.getenv("OWN_UNSET", "1"))
+"""
+    finished(tmp_path, source)
+
+
+def test_a_named_variable_is_recorded_for_replays_resumes_and_reports(tmp_path, monkeypatch):
+    unset = finished(tmp_path, SCALED, "1", env=["OWN_K"])
+    monkeypatch.setenv("OWN_K", "2")
+    assert "variable OWN_K: is read by a plug-in" in outcome(tmp_path, SCALED, "1", env=["OWN_K"], steps=2)
+    assert unset != finished(tmp_path, SCALED, "2", env=["OWN_K"])
+    finished(tmp_path, SCALED, "3", env=["OWN_K"], seed=3)
+    one, other, same = places([tmp_path / name for name in "123"])
+    assert one != other == same
+    monkeypatch.setenv("OWN_K", "3")
+    assert verdict(tmp_path / "1")[0] and verdict(tmp_path / "2")[0]
+
+
+def test_one_that_is_set_later_changes_no_replay_and_stops_an_extension(tmp_path, monkeypatch):
+    source = IN_A_STEP.format("os.getenv('HF_K') or os.getenv('OWN_K', 1)")
+    finished(tmp_path, source)
+    monkeypatch.setenv("OWN_K", "2"), monkeypatch.setenv("HF_K", "2")
+    assert verdict(tmp_path / "run")[0]
+    assert 'env = ["HF_K"]' in outcome(tmp_path, source, steps=2)
+
+
+def test_a_secret_is_passed_on_and_not_stored(tmp_path, monkeypatch):
+    monkeypatch.setenv("DOOR", "hunter22")
+    finished(tmp_path, IN_A_STEP.format("len(os.environ['DOOR'])"), secrets=["DOOR"])
+    assert not any(b"hunter22" in it.read_bytes() for it in tmp_path.glob("run/**/*") if it.is_file())
+    monkeypatch.delenv("DOOR")
+    with pytest.raises(CannotReproduce, match="variable DOOR"):
+        verdict(tmp_path / "run")
+
+
+@pytest.mark.parametrize(
+    "keys", [{"env": ["A=1"]}, {"secrets": [""]}, {"env": ["PATH"]}, {"env": ["A"], "secrets": ["A"]}]
+)
+def test_what_cannot_be_passed_on_is_refused(tmp_path, keys):
+    with pytest.raises(SpecError, match=f"^{min(keys)}: "):
+        small_spec(tmp_path, **keys)
+
+
+@pytest.mark.parametrize("table", ["data", "model"])
+def test_a_job_gets_its_authors_value_and_never_its_nodes(tmp_path, monkeypatch, table):
+    def submit(authors, nodes, **keys):
+        plugin = write(tmp_path, "d", SOURCES[table], f"assert os.getenv('OWN_K') == {authors!r}")
+        monkeypatch.setenv("OWN_K", authors) if authors else monkeypatch.delenv("OWN_K")
+        spec = small_spec(tmp_path, **{table: {"file": plugin}}, **keys)
+        (tmp_path / "package").write_bytes(pack([spec], tmp_path))
+        monkeypatch.setenv("OWN_K", nodes) if nodes else monkeypatch.delenv("OWN_K")
+        shutil.rmtree(tmp_path / "checked", ignore_errors=True)
+        return check(tmp_path)
+
+    assert submit("1", "2", env=["OWN_K"])
+    assert table == "data" or submit(None, "2")  # the examples of `load` are compared
+    with pytest.raises(PluginError, match=r'env = \["OWN_K"\]'):
+        submit("1", None)
+
+
+def test_a_used_key_notices_another_value_also_if_it_is_of_0_7_0(tmp_path, monkeypatch):
+    def sent(value, **keys):
+        monkeypatch.setenv("OWN_K", value)
+        return pack([small_spec(tmp_path, defense={"file": write(tmp_path, "d", SCALED)}, **keys)], tmp_path)
+
+    def others(then, now):
+        before, after = Parts(then).digests(), Parts(now).digests_like(then)
+        return [name for name in before | after if before.get(name) != after.get(name)]
+
+    old = msgspec.json.decode(sent("1"), type=Submission)
+    frozen = index_in(old.files)
+    del old.files[f".frozen/{encode_index(frozen)[0]}"]
+    frozen.env, frozen.variables = None, {"OWN_K": slow_hash("OWN_K", "1")}
+    frozen.asked = dict.fromkeys(frozen.plugins.values(), ("OWN_K",))
+    old.files[".frozen/index.json"] = encode_index(frozen)[1]
+    assert not others(msgspec.json.encode(old), sent("1"))
+    for then in (msgspec.json.encode(old), sent("1", env=["OWN_K"])):
+        assert not others(then, sent("1", env=["OWN_K"]))
+        assert others(then, sent("2", env=["OWN_K"])) == [FOUND + "defense"]
+
+
+def test_resumes_reports_and_verify_name_a_library_of_another_version(tmp_path, monkeypatch):
+    source, project = "import knobs\n" + IN_A_STEP.format("knobs.K"), install(tmp_path, monkeypatch, "1.0")
+    finished(project, source, "1")
+    install(tmp_path, monkeypatch, "2.0", "K = 2")
+    assert "the library own-tools==1.0: is missing" in outcome(project, source, "1", steps=2)
+    finished(project, source, "2", seed=2)
+    assert len({*places([project / "1", project / "2"])}) == 2
+    shutil.rmtree(tmp_path / "site")
+    with pytest.raises(CannotReproduce, match=r"imported own-tools==2\.0, which this machine lacks"):
+        verdict(project / "2")
+
+
+def test_so_does_a_node(tmp_path, monkeypatch):
+    project = install(tmp_path, monkeypatch, "1.0")
+    spec = small_spec(project, defense={"file": write(project, "d", IN_A_STEP.format(1), "import knobs")})
+    (project / "package").write_bytes(pack([spec], project))
+    install(tmp_path, monkeypatch, "2.0")
+    with pytest.raises(PluginError, match=r"lacks own-tools==1\.0"):
+        check(project)
