@@ -68,6 +68,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [one-snapshot](one-snapshot.md) | Why does a plug-in see the same files in a job as in a simulation? |
 | [plugin-processes](plugin-processes.md) | Where do a defense, an attack and an optimizer run, and how are they called? |
 | [audit-key](audit-key.md) | How is the draw hidden from an attack that knows the spec, and still repeatable? |
+| [true-attacks](true-attacks.md) | When is an attack what its paper says, and when has it struck? |
 | [attack-tuning](attack-tuning.md) | How does an attack find its strength against a defense? |
 | [headline-divergence](headline-divergence.md) | Is the headline's divergence a bug, and which rate lasts 20,000 steps? |
 | [study](study.md) | Do 8 bits and slices distort a study's results? |

@@ -10,13 +10,14 @@ from numpy.linalg import norm
 from tests.attacks.scene import WORKERS, Scene, make_spec
 from tests.defenses.made import all_of, encoded
 from turncoat.bundle.needs import engine_bytes, estimate
-from turncoat.defenses import combine
+from turncoat.defenses import Context, combine
 from turncoat.defenses.stages.mixing import Bucketing
 from turncoat.kernels.codec import encode_input
 from turncoat.lab.adversary import make_lab
 from turncoat.spec.flaws import FLAWS, as_of
 from turncoat.spec.layout import Layout
-from turncoat.worker.hooks import crafted_seed
+from turncoat.spec.memory import pack_state
+from turncoat.worker.hooks import Before, crafted_seed
 
 TUNED = {"name": "alie", "z": "tuned", "ids": [16, 17, 18, 19]}
 
@@ -186,3 +187,54 @@ def test_a_tuned_attack_does_as_much_harm_as_a_fixed_one_against_a_defense_that_
 
     tuned, best = (sum(sum(damage(z, step)) for step in range(1, 21)) for z in ("tuned", fixed))
     assert tuned >= least * best
+
+
+REPUTATION = """import numpy as np
+def defend(rows, workers, state{root}):
+    away = np.linalg.norm(rows - np.median(rows, axis=0), axis=1)
+    limits = np.array([state.get(int(worker), 1e9) for worker in workers])
+    return rows[away <= limits * np.median(away)].mean(axis=0)
+"""
+
+
+@pytest.mark.parametrize(
+    ("size", "keys", "root"),
+    [(604, {}, ""), (3000, {}, ", root"), (3000, {"sees": "coalition"}, "")],
+    ids=str,
+)
+def test_a_tuned_attack_follows_the_defenses_state_unless_its_run_has_the_flaw(size, keys, root, tmp_path):
+    (tmp_path / "d.py").write_text(REPUTATION.format(root=root))
+    spec = make_spec(
+        TUNED | keys, folder=tmp_path, defense={"file": "d.py"}, optimizer={"worker_momentum": 0}
+    )
+    layout, inputs = uneven_inputs(size, 3, 1)
+    mean, deviation = all_of(layout, inputs[16:] if keys else inputs[:16]).moments()
+    before = Before(context=Context(2, {"defense": pack_state(dict.fromkeys(TUNED["ids"], 3.0))}))
+
+    def shift(*flaws):
+        lab = make_lab(replace(spec, flaws=list(flaws)), tmp_path)
+        return norm(lab.craft(2, all_of(layout, inputs), 0 * mean, before)[0] - mean) / norm(deviation)
+
+    assert 2 < shift() < 4 and shift("forgetful_tries") > 900
+
+
+BANS = """import numpy as np
+def defend(rows, workers, state):
+    center = np.median(rows, axis=0)
+    away = np.linalg.norm(rows - center, axis=1)
+    kept = [int(worker) not in state for worker in workers]
+    state.update({int(worker): 1 for worker in workers[away > 2 * np.median(away)]})
+    return center + ((rows - center) * np.minimum(1, 5 * np.median(away) / away)[:, None])[kept].mean(axis=0)
+"""
+
+
+def test_a_tuned_attack_avoids_a_ban_that_begins_with_the_next_step(tmp_path):
+    (tmp_path / "d.py").write_text(BANS)
+    lab = make_lab(make_spec(TUNED, folder=tmp_path, defense={"file": "d.py"}), tmp_path)
+    layout, inputs = uneven_inputs(604, 3, 1)
+    mean, deviation = all_of(layout, inputs[:16]).moments()
+    [vector] = lab.craft(1, all_of(layout, inputs), 0 * mean)
+    for worker in TUNED["ids"]:
+        encode_input(layout, vector.ravel(), inputs[worker], crafted_seed(1, 0))
+    assert not len(combine(lab.defense, all_of(layout, inputs), 0 * mean).memory["defense"])
+    assert norm(vector - mean) > 1.5 * norm(deviation)

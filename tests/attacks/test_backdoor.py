@@ -21,9 +21,11 @@ from turncoat.training.stored import Form, Handling
 def rows_poisoned_by_step(monkeypatch, roster, steps):
     [coalition] = roster.coalitions
     x, y = torch.zeros(8, 5), torch.ones(8, dtype=torch.int64)
-    monkeypatch.setattr(poison, "write_scaled", lambda job, factor, tamper: (tamper(x, y)[1] == 0).tolist())
-    job = SimpleNamespace(task=SimpleNamespace(classes=2))
-    return np.array([coalition.attack.write_input(job, coalition.turn(step, 0)) for step in steps])
+    job, labels = SimpleNamespace(task=SimpleNamespace(classes=2)), []
+    monkeypatch.setattr(poison, "write_scaled", lambda job, factor, tamper: labels.append(tamper(x, y)[1]))
+    for step in steps:
+        coalition.attack.write_input(job, coalition.turn(step, 0))
+    return torch.stack(labels).numpy() == 0
 
 
 def backdoor(folder, **settings):

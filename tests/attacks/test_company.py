@@ -16,11 +16,12 @@ from turncoat.defenses import combine
 from turncoat.kernels.codec import encode_input
 from turncoat.lab import adversary
 from turncoat.lab.adversary import make_lab
+from turncoat.lab.roster import Roster
+from turncoat.spec import SpecError
 from turncoat.spec.layout import Layout
 from turncoat.worker.hooks import InputJob, crafted_seed
 
 OTHERS = [12, 13, 14, 15]
-IN_TURNS = pytest.mark.xfail(strict=True, reason="aiming in turns finds only a local peak")
 
 
 def crafted(*tables, defense, step, far=None):
@@ -71,8 +72,27 @@ def test_two_tuned_tables_aim_as_one(name):
     np.testing.assert_allclose(first, together, rtol=0.02, atol=0.02)
 
 
-@pytest.mark.parametrize("name", ["trimmed_mean", "median", pytest.param("krum", marks=IN_TURNS)])
-def test_a_tuned_shift_before_another_search_is_as_strong_as_the_best_fixed_one(name):
+@pytest.mark.parametrize("order", [1, -1], ids=["before", "after"])
+@pytest.mark.parametrize("other", [{"name": "ipm", "factor": "tuned"}, {"name": "fang_krum"}, {}], ids=str)
+def test_a_tuned_shift_beside_another_search_is_refused_unless_they_take_turns(other, order, tmp_path):
+    def vet(**keys):
+        tables = [TUNED | {"from_step": 6}, other | {"ids": OTHERS} | keys][::order]
+        Roster(make_spec(*tables, folder=tmp_path), tmp_path).vet()
+
+    other = other or {"file": crafting(tmp_path, "return view.try_vector(view.mean).aggregate")}
+    with pytest.raises(SpecError, match=r'cannot be "tuned" in steps in which attack\.\d'):
+        vet(to_step=6)
+    vet(to_step=5)
+    vet(sees="coalition")
+
+
+@pytest.mark.parametrize("other", [TUNED, {"name": "sleeper", "z": "tuned"}, {"name": "ipm"}], ids=str)
+def test_the_same_search_or_a_fixed_value_is_accepted_beside_it(other):
+    Roster(make_spec(TUNED, other | {"ids": OTHERS}), Path()).vet()
+
+
+@pytest.mark.parametrize("name", ["trimmed_mean", "median"])
+def test_a_stored_runs_tuned_shift_before_another_search_aims_a_second_time(name):
     def damage(z, flaws=()):
         tables = TUNED | {"z": z}, {"name": "ipm", "factor": "tuned", "ids": OTHERS}
         lab = make_lab(replace(make_spec(*tables, defense={"name": name, "f": 8}), flaws=[*flaws]), Path())

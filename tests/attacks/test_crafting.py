@@ -175,7 +175,8 @@ def test_crafting_survives_few_inputs_of_any_size(scope, seen, scale):
         scene = Scene(attack, "int8", defense={"name": "krum", "scope": scope})
         scene.layout.scales(scene.inputs)[:] *= np.float32(scale)
         vectors = scene.lab.craft(1, scene.pieces().select(np.array(seen)), scene.start)
-        assert np.isfinite(vectors).all(), attack
+        declines = attack.get("sees") == "coalition" and seen == [0, 15]
+        assert (np.isnan if declines else np.isfinite)(vectors).all(), attack
 
 
 def test_a_dropped_guess_that_ends_late_leaves_the_mean_of_the_next_crafting(monkeypatch):

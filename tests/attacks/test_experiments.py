@@ -18,8 +18,9 @@ EXAMPLES = Path(__file__).parents[2] / "examples"
 CORES = 2
 NEED_DROP = ["silent", "withhold"]
 SETTINGS = {"slow": {"lateness": 0.1}, "delayed": {"delay": 2}, "cover_up": {"count": 3}}
+SETTINGS["fang_krum"] = {"to_step": 2}
 VARIANTS = [
-    {"name": "alie", "z": "tuned", "jitter": 0.1},
+    {"name": "alie", "z": "tuned", "jitter": 0.1, "from_step": 3},
     {"name": "ipm", "factor": "tuned", "sees": "coalition", "count": 3, "strikers": 2},
     {"name": "min_max", "chance": 0.5},
     {"name": "label_flip", "via": "data"},

@@ -128,6 +128,7 @@ def test_a_step_names_whom_the_attack_saw_or_missed_against_the_seal(seen, admit
 )
 def test_an_absent_attacker_has_not_struck_unless_that_is_its_attack(table, is_missed):
     lab = Scene(table).lab
+    lab.roster.reads_poison = lambda step, worker: True  # there is no bundle
     lab_file = encode_lab([lab.note(1, sent(range(15, 20), Seen(tuple(range(15)), ())), b"")])
     found = measure(lab_file, step := record(range(19), left_out=[19]), lab.roster)
     assert (found.not_delivered, found.struck) == (is_missed, list(range(15, 20 - is_missed)))

@@ -27,9 +27,11 @@ def run(tmp_path):
     run, summary = simulated(tmp_path, model={"file": "model.py"}, attack=OVERFLOWS)
     assert (summary.steps_not_delivered, summary.strikes, summary.never_caught) == (8, 0, [])
     lines = list(map(json.loads, (run / "metrics.jsonl").read_text().splitlines()))
-    lines[4:] = [line | {"attack_delivered": True, "struck": [3], "uncaught": [3]} for line in lines[4:]]
+    struck = {"attack_delivered": True, "struck": [3], "uncaught": [3], "attacks_struck": [0]}
+    lines[4:] = [line | struck for line in lines[4:]]
     (run / "metrics.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     change_summary(run, steps_not_delivered=0, strikes=8, uncaught_strikes=8, never_caught=[3])
+    change_summary(run, attacks_never_struck=[], notes=summary.notes[2:])
     return run
 
 

@@ -37,6 +37,7 @@ def made_metrics(spec, step, accuracy, attackers, convicted_at):
         struck=striking,
         uncaught=[] if caught else striking,
         attack_delivered=True,
+        attacks_struck=list(range(len(spec.attack))) if striking else [],
         distance=0.1 if striking else 0.0,
         bound=2.0 if striking else 0.0,
         attacker_weight=len(striking) / spec.workers,

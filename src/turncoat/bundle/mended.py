@@ -97,6 +97,27 @@ def _has_a_client_each(manifest: Manifest, bundle: Path) -> bool:
     return int(map_array(bundle, "train_group").max()) + 1 == manifest.spec.workers
 
 
+def _may_attack_with(word: str, in_code: str, manifest: Manifest, bundle: Path) -> bool:
+    code = Code(manifest.spec, bundle)
+    is_set = any(word in f"{table.name} {table.settings}".lower() for table in manifest.spec.attack)
+    return is_set or any(code.mentions(where, in_code) for where in code.tables("attack"))
+
+
+def _tunes_against_state(manifest: Manifest, bundle: Path) -> bool:
+    code = Code(manifest.spec, bundle)
+    has_state = manifest.spec.defense.name == "foolsgold" or any(
+        code.mentions(where, "state") for where in code.tables("defense")
+    )
+    return has_state and _may_attack_with("tuned", "tuned", manifest, bundle)
+
+
+def _may_draft_alone(manifest: Manifest, bundle: Path) -> bool:
+    spec = manifest.spec
+    sizes = (len(it.ids or ()) or it.count or (it.share or 0) * spec.workers for it in spec.attack)
+    is_few = spec.is_partial or any(size < 1.5 for size in sizes)
+    return is_few and _may_attack_with("coalition", "sees", manifest, bundle)
+
+
 SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "shared_factors": _may_write_into_factors,
     "tags_as_tokens": lambda _, bundle: bool(read_description(bundle).form.vocabulary),
@@ -113,4 +134,7 @@ SIGNS: dict[str, Callable[[Manifest, Path], bool]] = {
     "stale_caches": _may_cache,
     "alike_stages": partial(_may_draw, ["defense"], 2),
     "loose_attack_state": partial(_needs_exact_state, "attack"),
+    "sampled_diameter": partial(_may_attack_with, "min_max", "MinMax"),
+    "forgetful_tries": _tunes_against_state,
+    "lone_drafts": _may_draft_alone,
 }

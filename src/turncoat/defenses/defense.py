@@ -116,6 +116,14 @@ class Defense:
         return Rounding(self.precision, True, self.flaws)
 
     @property
+    def has_state(self) -> bool:
+        """Whether it remembers anything from step to step."""
+        traits = _traits(self.rule, self.stages)
+        return any(
+            isinstance(it, FoolsGold) or (isinstance(it, Hook) and "state" in it.wanted) for it in traits
+        )
+
+    @property
     def stored_stages(self) -> int:
         """How many of the stages must store their outputs."""
         return len(self.stages) - self.rule.by_order

@@ -19,11 +19,11 @@ from msgspec import Struct
 
 from turncoat.defenses import Combined, Pieces, from_honest_mean, make_defense
 from turncoat.defenses.weights import weights_to_average
-from turncoat.lab.attacks.base import CraftedAttack
+from turncoat.lab.attacks.base import TOLD_TRUTH, CraftedAttack
 from turncoat.lab.attacks.fang import FangKrum
 from turncoat.lab.attacks.view import SealedView, View, may_ask, may_read_pieces
 from turncoat.lab.company import Made, with_company
-from turncoat.lab.conduct import TOLD_TRUTH, Attacker
+from turncoat.lab.conduct import Attacker
 from turncoat.lab.crafting import crafted, learnt, remember
 from turncoat.lab.innocence import is_innocent, suspects
 from turncoat.lab.notes import FORMAT, Note, Observed, Sight, pack
@@ -143,7 +143,7 @@ class Adversary(Lab):
     def craft(self, step: int, pieces: Pieces, start: Floats, before: Before = AT_FIRST) -> list[Floats]:
         """Attacks that try the defense come last, and know the vectors crafted before theirs.
 
-        If their searches differ, the built-in tuned ones then aim once more, knowing all the other vectors.
+        A stored run may have searches that differ. Its built-in tuned ones then aim once more.
         """
         made: list[Made] = []
         craftings = sorted(self.roster.plan(step).craftings, key=lambda each: each.reads_company)
@@ -164,7 +164,7 @@ class Adversary(Lab):
             if attack.sees == "coalition" and (momentum := self._spec.optimizer.worker_momentum):
                 # Drafts are bare gradients, and momentum leaves this much of their spread.
                 view = view.narrowed(math.sqrt((1 - momentum) / (1 + momentum)))
-            vectors = list(crafted(attack, coalition.guard, view))
+            vectors = list(crafted(crafting, view))
             with self._keeping:  # the thread of a dropped guess may end after its successor
                 if attack.sees == "all" and view.measured_mean is not None and number >= self._latest_craft:
                     self._means[step % 2] = _identity(step, view.pieces), view.measured_mean

@@ -72,7 +72,7 @@ def _with_made(pieces: LocalPieces, step: int, made: Sequence[Made]) -> tuple[Lo
     slots = dict(zip(pieces.workers.tolist(), range(first), strict=True))
     settled: set[int] = set()
     for slot, ((each, group), count) in enumerate(zip(groups, spoilt.tolist(), strict=True), first):
-        declines = each.crafting.coalition.guard and count == pieces.layout.slices
+        declines = each.crafting.may_decline and count == pieces.layout.slices
         settled.update(() if declines else group)
         slots.update({} if count else dict.fromkeys(group, slot))
     workers, rows = zip(*sorted(slots.items()), strict=True)

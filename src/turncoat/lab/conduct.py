@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any, cast, get_args
 
-from turncoat.lab.attacks.base import NO_LOSS, Turn
+from turncoat.lab.attacks.base import NO_LOSS, TOLD_TRUTH, Turn
 from turncoat.lab.attacks.disruption import BadOwner
 from turncoat.lab.attacks.encoded import is_declined, rescale, zero_input
 from turncoat.lab.attacks.noise import normal
@@ -20,8 +20,6 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.memory import memory_of
 from turncoat.spec.seeds import derive
 from turncoat.worker.hooks import Conduct, InputJob, Part, Reply
-
-TOLD_TRUTH = -(2.0**100)  # in place of a loss, which the lab measures only of honest workers
 
 
 class Attacker(Conduct):
@@ -39,7 +37,7 @@ class Attacker(Conduct):
             speaks = any(coalition.attack.overrides("speak") for coalition in plan.striking(worker))
             crafting = self._deciding_input(step)[1]
             copies = crafting.vectors.start if crafting and crafting.only_copies else None
-            self._part = plan, Part(decides, speaks, copies, bool(crafting and crafting.coalition.guard))
+            self._part = plan, Part(decides, speaks, copies, bool(crafting and crafting.may_decline))
         return self._part[1]
 
     def write_input(self, job: InputJob) -> float | None:
@@ -59,11 +57,11 @@ class Attacker(Conduct):
             loss = coalition.attack.write_input(job, turn)
         else:
             loss = self._write_by_plug_in(coalition.guard, job, turn)
-        if crafting and crafting.keeps_slots and loss is not None:
+        if crafting and crafting.computes_truth and loss is not None:
             layout, truth = job.task.layout, zero_input(job.task.layout)
             super().write_input(replace(job, out=truth))
             layout.kept(job.out)[:] = layout.kept(truth)
-            return TOLD_TRUTH if coalition.guard and hash_of(job.out) == hash_of(truth) else loss
+            return TOLD_TRUTH if crafting.may_decline and hash_of(job.out) == hash_of(truth) else loss
         return loss
 
     def repeats(self, job: InputJob) -> bool:
@@ -151,6 +149,4 @@ def _is_false(answer: Floats | None, truth: Floats) -> bool:
 
 
 def _declines(crafting: Crafting, job: InputJob) -> bool:
-    return bool(crafting.coalition.guard) and is_declined(
-        job.task.layout, job.crafted[crafting.vectors.start]
-    )
+    return crafting.may_decline and is_declined(job.task.layout, job.crafted[crafting.vectors.start])

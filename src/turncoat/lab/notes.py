@@ -16,7 +16,8 @@ from msgspec import Struct
 from turncoat.defenses import Deviation
 from turncoat.lab.attacks.base import Attack, CraftedAttack
 from turncoat.lab.attacks.disruption import BadOwner
-from turncoat.lab.attacks.solo import NotFinite
+from turncoat.lab.attacks.solo import Gaussian, NotFinite, Rush
+from turncoat.lab.plugin.worker_calls import has_own_input
 from turncoat.lab.roster import Coalition, Roster
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.record import Record, decode_lab
@@ -115,6 +116,7 @@ class StepMeasures:
     bound: float | None  # on that distance, where the defense promises one
     attacker_weight: float | None  # what their inputs were multiplied by in all, where that is defined
     struck: list[int]
+    tables: list[int]  # the attacks by which they did, counting from 0
     not_delivered: bool  # somebody who was to attack with its input is not in the seal with it
     misseen: list[
         int
@@ -132,13 +134,16 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
     missed = {worker for worker in senders & active - set(record.caught) if not notes.sights(worker)[0]}
     if not as_before:
         missed |= absent_strikers(roster, record.step, record.left_out, record.caught)
+    lies = notes.lies()
+    strikes = _strikes(record, roster, active, missed, lies, as_before)
     return StepMeasures(
         loss=_honest_loss(notes),
         distance=deviation.distance if parts else None,
         bound=deviation.bound if parts else None,
         attacker_weight=add_in_order(weights) / roster.spec.workers if weights else None,
-        struck=_struck(record, roster, active, missed, notes.lies(), as_before),
-        not_delivered=bool(missed),
+        struck=sorted(set(record.caught).intersection(roster.attackers).union(*strikes)),
+        tables=[index for index, workers in enumerate(strikes) if workers],
+        not_delivered=bool(missed) or _lacked_company(notes, record, roster, lies or {}),
         misseen=_misseen(notes, record, roster, active),
     )
 
@@ -195,39 +200,75 @@ def _misseen(notes: Notes, record: Record, roster: Roster, active: set[int]) -> 
     return sorted(misseen)
 
 
-def _struck(
+def _lacked_company(notes: Notes, record: Record, roster: Roster, lies: dict[int, bool]) -> bool:
+    """Whether somebody sent its true input because it saw only its own draft."""
+    return any(
+        len(crafting.coalition.members.intersection(seen.workers)) == 1
+        for crafting in roster.plan(record.step).craftings
+        if crafting.declines_alone
+        for worker in crafting.senders
+        if lies.get(worker) is False and (seen := notes.sights(worker)[0])
+    )
+
+
+def _strikes(
     record: Record,
     roster: Roster,
     active: set[int],
     missed: set[int],
     lies: dict[int, bool] | None,
     as_before: bool,
-) -> list[int]:
-    """The scheduled strikers who had the occasion and took it. One who lies only in audits must be drawn."""
-    plan = roster.plan(record.step)
+) -> list[set[int]]:
+    """For each table, the scheduled strikers who had the occasion and took it.
+
+    An attack on an input has struck only if that differs from the honest one, and by that attack's doing.
+    """
+    plan, targets = roster.plan(record.step), dict(record.draw.peers)
     false_inputs = {worker for worker in plan.writers - missed if (lies or {}).get(worker, True)}
-    targets = dict(record.draw.peers)
-    struck = set(record.caught).intersection(roster.attackers)
-    for coalition, strikers in plan.strikers.items():
-        if type(coalition.attack) is BadOwner and not as_before:
-            continue  # one that is not caught was late or away, and its host stood in
+    assumes = "assumed_strikes" in roster.spec.flaws
+
+    def has_struck(coalition: Coalition, worker: int) -> bool:
+        attack, target, writer = coalition.attack, targets.get(worker), plan.deciding(worker, "input")
+        if type(attack) is BadOwner and not as_before:  # one that is not caught was late or away
+            return worker in record.caught
         if coalition.guard and coalition.is_idle and not as_before:
-            continue
-        for worker in strikers & active - missed:
-            target = targets.get(worker)
-            if lies is not None and _decides_for_itself(coalition):
-                lied = lies.get(worker, coalition.attack.withholds())
-                # A false accusation or slice is always caught. A false input passes a peer only by its lie.
-                covered_up = target in false_inputs and target not in record.caught
-                if (lied and plan.deciding(worker, "input") is coalition) or (
-                    covered_up and plan.deciding(worker, "audit") is coalition
-                ):
-                    struck.add(worker)
-            elif coalition.attack.had_occasion(
-                audited=target is not None, false_target=target in false_inputs
-            ):
-                struck.add(worker)
-    return sorted(struck)
+            return False
+        if coalition.poisons and not assumes:
+            is_read = worker not in false_inputs or _reads_data(writer)
+            if is_read and roster.reads_poison(record.step, worker):
+                return True
+            if not (attack.overrides("speak") or any(map(attack.touches, get_args(Kind)))):
+                return False
+        if lies is not None and _decides_for_itself(coalition):
+            # A false accusation or slice is always caught. A false input passes a peer only by its lie.
+            covered_up = target in false_inputs and target not in record.caught
+            return (
+                (lies.get(worker, attack.withholds()) and writer is coalition)
+                or (covered_up and plan.deciding(worker, "audit") is coalition)
+                or (worker in record.caught and (writer is coalition or _lies_on_duty(attack)))
+            )
+        only_writes = attack.touches("input") and not (attack.overrides("speak") or _lies_on_duty(attack))
+        if only_writes and not assumes and not (writer is coalition and worker in false_inputs):
+            return False
+        return attack.had_occasion(audited=target is not None, false_target=target in false_inputs)
+
+    return [
+        {worker for worker in strikers & active - missed if has_struck(coalition, worker)}
+        for coalition, strikers in plan.strikers.items()
+    ]
+
+
+def _lies_on_duty(attack: Attack) -> bool:
+    return attack.touches("audit") or attack.touches("slice")
+
+
+def _reads_data(writer: Coalition | None) -> bool:
+    """Whether a false input by this table may rest on its worker's own examples."""
+    if writer is None or (writer.guard and has_own_input(writer.guard)):
+        return True
+    if isinstance(attack := writer.attack, CraftedAttack):
+        return attack.sees == "coalition"
+    return not isinstance(attack, Gaussian | NotFinite | Rush)
 
 
 def _decides_for_itself(coalition: Coalition) -> bool:

@@ -4,10 +4,12 @@ A worker in several tables makes each kind of statement as the first striking ta
 would. Every worker in no table is honest, and only those count as honest in any measurement.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
+from itertools import permutations
 from pathlib import Path
 from typing import Any, get_args
 
@@ -17,16 +19,18 @@ from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
 from turncoat.lab.attacks.poison import Backdoor, LabelFlip, triggered
 from turncoat.lab.attacks.solo import Rush
-from turncoat.lab.attacks.view import may_ask
+from turncoat.lab.attacks.view import asked_of_view, may_ask
 from turncoat.lab.plugin.guard import Guard
 from turncoat.lab.plugin.hooks import Traits
 from turncoat.lab.plugin.triggers import check_trigger
 from turncoat.protocol.draw import shuffled, without_secrets
+from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.statements import Kind
 from turncoat.spec import SpecError
 from turncoat.spec.memory import Buffer
 from turncoat.spec.schema import AttackSpec, Spec
 from turncoat.spec.seeds import derive
+from turncoat.training.data.changed_rows import ChangedRows
 from turncoat.training.stored import Form
 
 
@@ -40,8 +44,11 @@ class Coalition:
     seed: bytes
     guard: Guard | None  # for a plug-in
     name: str  # of its table in the spec, and of its section in the run's memory
-    flaws: list[str]
-    has_slots: bool = False  # whether the workers' own step keeps any
+    spec: Spec
+
+    @property
+    def flaws(self) -> list[str]:
+        return self.spec.flaws
 
     @property
     def poisons(self) -> bool:
@@ -94,17 +101,32 @@ class Crafting:
     vectors: slice  # its place among the step's crafted vectors
 
     @property
-    def keeps_slots(self) -> bool:
-        """Whether its senders go on with their own step beside the false input, for their next drafts."""
-        coalition = self.coalition
-        return (
-            coalition.has_slots and self.attack.sees == "coalition" and "empty_slots" not in coalition.flaws
+    def may_decline(self) -> bool:
+        """Whether the lab may tell its senders to send their true inputs."""
+        return bool(self.coalition.guard) or self.declines_alone
+
+    @property
+    def declines_alone(self) -> bool:
+        """Whether it does so if it sees a single draft, and makes nothing else of it."""
+        return self.attack.sees == "coalition" and "lone_drafts" not in self.coalition.flaws
+
+    @property
+    def computes_truth(self) -> bool:
+        """Whether its senders also compute their true inputs.
+
+        Their next drafts need the slots. And without momentum, a copy of a draft is its worker's true input.
+        """
+        coalition, spec = self.coalition, self.coalition.spec
+        keeps_slots = (
+            spec.worker.slots and self.attack.sees == "coalition" and "empty_slots" not in spec.flaws
         )
+        may_copy = self.declines_alone and (coalition.guard or isinstance(self.attack, Mimic))
+        return bool(keeps_slots or (may_copy and not spec.optimizer.worker_momentum))
 
     @property
     def only_copies(self) -> bool:
         """Whether each sender's input is the crafted one, byte for byte."""
-        return self.attack.only_copies() and not self.keeps_slots
+        return self.attack.only_copies() and not self.computes_truth
 
     @property
     def reads_company(self) -> bool:
@@ -165,7 +187,7 @@ class Roster:
     def __init__(
         self, spec: Spec, folder: Path, seed: bytes | None = None, traits: Mapping[str, Traits] | None = None
     ) -> None:
-        self.spec = spec
+        self.spec, self._folder = spec, folder
         self.seed = seed or derive(spec.seed, "attacks")
         self.coalitions: list[Coalition] = []
         free = set(range(spec.workers)).difference(*(table.ids or () for table in spec.attack))
@@ -175,11 +197,7 @@ class Roster:
             attack = guard.attack if guard else make_attack(table, where)
             members = self._members(table, attack, sorted(free), table_seed, where)
             free -= members
-            self.coalitions.append(
-                Coalition(
-                    table, attack, members, table_seed, guard, where, spec.flaws, bool(spec.worker.slots)
-                )
-            )
+            self.coalitions.append(Coalition(table, attack, members, table_seed, guard, where, spec))
         self.attackers = sorted(set(range(spec.workers)) - free)
         self.honest = frozenset(free)
         self.sharers = self.honest if spec.data.among == "honest" else frozenset()  # none means everyone
@@ -195,6 +213,14 @@ class Roster:
         """For one pass over the workers' shards, if any is poisoned."""
         poisons = any(coalition.poisons for coalition in self.coalitions)
         return partial(self._poison, Counter()) if poisons else None
+
+    def reads_poison(self, step: int, worker: int) -> bool:
+        """Whether its batches in this step are other than they would be without the poison."""
+        return "assumed_strikes" in self.spec.flaws or self._changed_rows.are_drawn(step, worker)
+
+    @cached_property
+    def _changed_rows(self) -> ChangedRows:
+        return ChangedRows(self._folder, read_manifest(self._folder)[0].files)
 
     @property
     def conventions(self) -> dict[str, str]:
@@ -280,6 +306,8 @@ class Roster:
 
     def vet(self) -> None:
         """Refuse for a new run the keys that would not do what they say."""
+        for one, other in permutations(filter(_searches, self.coalitions), 2):
+            _check_searches(one, other)
         for coalition in self.coalitions:
             table, attack = coalition.table, coalition.attack
             if table.settings.get("placement") and table.share is None and table.count is None:
@@ -363,6 +391,31 @@ class Roster:
             raise SpecError(
                 where, 'there is no honest worker to see. Use fewer attackers or sees = "coalition".'
             )
+
+
+def _searches(coalition: Coalition) -> bool:
+    """Whether its vector is sure to depend on what other attackers send."""
+    attack = coalition.attack
+    return (
+        isinstance(attack, CraftedAttack)
+        and attack.sees == "all"
+        and (attack.tries_defense() or "try_vector" in (asked_of_view(type(attack).craft) or ()))
+    )
+
+
+def _check_searches(one: Coalition, other: Coalition) -> None:
+    """Two that aim in turns find only a local peak. Tables with the same built-in search aim as one."""
+    key = next((key for key in ("z", "factor") if getattr(one.attack, key, None) == "tuned"), None)
+    is_same = not (one.guard or other.guard) and getattr(other.attack, key or "", None) == "tuned"
+    tables = one.table, other.table
+    overlap = max(it.from_step for it in tables) <= min(it.to_step or math.inf for it in tables)
+    if key and overlap and not is_same:
+        raise SpecError(
+            f"{one.name}.{key}",
+            f'cannot be "tuned" in steps in which {other.name} ({other.table.name}) searches too: each would '
+            f"miss its best value. Give it a number, such as {key} = 1.5, or set from_step and to_step so "
+            "that they take turns.",
+        )
 
 
 def _uncalled(coalition: Coalition, guard: Guard) -> str:

@@ -130,7 +130,7 @@ class Planner:
             return set()
         notes, held = Notes(self._history.lab(step)), self._lab.held(step)
         computed = [entry for entry in entries if notes.stored(entry.digest) is None]
-        craftings = [each for each in self._roster.plan(step).craftings if not each.keeps_slots]
+        craftings = [each for each in self._roster.plan(step).craftings if not each.computes_truth]
         parentless = {w for each in craftings if not _may_read_parent(each.attack) for w in each.senders}
         lies = notes.lies() or {}  # whoever was shown nothing, or declined, sent its true input
         parentless = {w for w in parentless if None not in notes.sights(w) and lies.get(w, True)}

@@ -4,7 +4,8 @@ There is one grid for each variant. The spread is the sample standard deviation 
 repeats of one seed are averaged first. A diverged run counts with its last committed model, because
 leaving it out would flatter the defense. A run that failed, was stopped or never began does not count.
 Its cell says so, and is not ranked: the seeds that survived may be the lucky ones. The same holds for a
-cell in which only some runs have a figure. A cell with a diverged or wrecked model is never marked best.
+cell in which only some runs have a figure, or an attack never struck.
+A cell with a diverged or wrecked model is never marked best.
 """
 
 import math
@@ -173,7 +174,7 @@ class Outcome:
     """What one cell of a table says."""
 
     estimate: Estimate | None
-    whole: bool  # whether every run that belongs in it has a result
+    whole: bool  # whether every run that belongs in it has a result, under the attack that it names
     caveat: str
     attack: str = ""  # of a worst case: the one that gave it
     is_limit: bool = False  # of a worst case: an attack without any result may do more harm
@@ -230,12 +231,14 @@ class Group:
         counts = {"without a figure": without, "wrecked": wrecked}
         notes = [self.caveat, *(f"{count} {words}" for words, count in counts.items() if count)]
         is_ruined = bool(wrecked) or any(run.state == "diverged" for run in ended)
-        is_whole = len(ended) - without == len(self.runs)
+        is_whole = len(ended) - without == len(self.runs) and not any(it.attacks_never_struck for it in ended)
         return Outcome(found, is_whole, ", ".join(filter(None, notes)), is_ruined=is_ruined)
 
     @property
     def caveat(self) -> str:
         states = Counter(run.state for run in self.runs if run.state != "finished")
+        states.update("never struck" for run in self.runs if run.attacks_never_struck)
+        states.update("partly delivered" for run in self.runs if run.is_partly_delivered)
         return ", ".join(f"{count} {state}" for state, count in sorted(states.items()))
 
     def curve(self, name: str) -> Curve | None:

@@ -36,7 +36,7 @@ from turncoat.results.files import (
     read_steps,
     read_summary,
 )
-from turncoat.results.summary import failed_to_repeat
+from turncoat.results.summary import failed_to_repeat, never_struck
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.schema import AttackSpec, Column
 
@@ -108,6 +108,17 @@ class StoredRun:
         )
         return max(anew, summary.steps_not_delivered)  # its lines may be gone
 
+    @property
+    def attacks_never_struck(self) -> list[int]:
+        """Up to 0.7.0 a summary tells only whether any did."""
+        if self.summary and self.state == "finished" and not self.summary.strikes:
+            return list(range(len(self.spec.attack)))
+        return self.summary.attacks_never_struck if self.summary else []
+
+    @property
+    def is_partly_delivered(self) -> bool:
+        return bool(self.state == "finished" and self.steps_not_delivered and not self.attacks_never_struck)
+
     @cached_property
     def uncommitted(self) -> list[Convicted]:
         """The convictions of a step that has stalled and not committed. No summary counts them."""
@@ -175,6 +186,8 @@ class StoredRun:
             yield f"convicted honest workers: {', '.join(map(str, summary.honest_convicted))}"
         if summary.steps_over_bound:
             yield f"was over its defense's bound in {summary.steps_over_bound:,} steps"
+        if tables := self.attacks_never_struck:
+            yield f"did not deliver its attack: {never_struck(self.spec, tables)}"
         if self.steps_not_delivered:
             yield f"did not deliver its attack in {self.steps_not_delivered:,} steps"
         if self.uncommitted:

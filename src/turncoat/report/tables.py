@@ -41,6 +41,7 @@ def run_rows(runs: Sequence[StoredRun], places: Sequence[Place]) -> Iterator[Row
                 row[column] = [conviction.worker for conviction in getattr(run.summary, column)]
             row["loss"] = LOSS.of(run.summary)
         row["reason"], row["steps_not_delivered"] = run.reason, run.steps_not_delivered
+        row["attacks_never_struck"] = run.attacks_never_struck
         row["uncommitted_convictions"] = [conviction.worker for conviction in run.uncommitted]
         row |= {measure.name: measure.of_run(run) for measure in metrics}
         yield row | {f"spec.{key}": value for key, value in place.variant} | {"folder": run.source}

@@ -93,6 +93,7 @@ class Metrics(Evaluation, frozen=True, kw_only=True):
     convicted: list[Convicted]
     misseen: list[int] | None = None
     drawn: list[int] | UnsetType = UNSET  # only if not everyone takes part
+    attacks_struck: list[int] | UnsetType = UNSET  # the tables by which anybody struck, if the run has any
 
 
 class Caught(Convicted, frozen=True, kw_only=True):
@@ -131,6 +132,7 @@ class Summary(Scores, frozen=True, kw_only=True):
     attacker_share: float | None = None
     worst_attacker_share: float | None = None
     steps_misseen: list[int] | None = None
+    attacks_never_struck: list[int] = []  # the tables, in a run that has its result
 
 
 # Those of the columns and measures beside which a metric's are shown.

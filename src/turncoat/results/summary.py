@@ -86,7 +86,17 @@ def step_metrics(
         convicted=[Convicted(worker=c.worker, step=record.step, reason=c.reason) for c in record.convictions],
         misseen=measures.misseen,
         drawn=record.drawn if roster.spec.is_partial else msgspec.UNSET,
+        attacks_struck=measures.tables if _counts_by_table(roster.spec) else msgspec.UNSET,
     )
+
+
+def _counts_by_table(spec: Spec) -> bool:
+    return bool(spec.attack) and "assumed_strikes" not in spec.flaws
+
+
+def never_struck(spec: Spec, tables: Sequence[int]) -> str:
+    names = [f"{spec.attack[index].name} (attack.{index})" for index in tables]
+    return f"{' and '.join(names)} never struck"
 
 
 def summarize(
@@ -121,6 +131,10 @@ def summarize(
 
     worst = max(metrics, key=_attacker_share, default=None)
     misseen = [step.step for step in metrics if step.misseen]
+    idle = (
+        _idle_tables(spec, status, metrics) if _counts_by_table(spec) and len(metrics) == len(lines) else []
+    )
+    undelivered = sum(not step.attack_delivered for step in metrics)
 
     def total(field: str) -> int:
         return sum(getattr(step, field) for step in metrics)
@@ -152,9 +166,10 @@ def summarize(
         attackers_included=_share(total("attackers_admitted"), total("attackers_possible")),
         slices_by_owners=_share(total("slices_by_owners"), spec.workers * len(metrics)),
         audits_by_peers=_share(total("audits_by_peers"), total("peer_audits")),
-        steps_not_delivered=len(metrics) - total("attack_delivered"),
+        steps_not_delivered=undelivered,
         steps_over_bound=sum(over_bound(step.distance, step.bound) for step in metrics),
         notes=[
+            *_delivery_notes(spec, idle, undelivered, len(metrics)),
             *_task_notes(manifest, metrics),
             *_notes(spec, len(attackers), tolerated, len(lines), len(metrics), len(void)),
             *_breakdown_notes(spec, tolerated, tolerated_among, metrics),
@@ -168,6 +183,7 @@ def summarize(
         attacker_share=_share(total("attackers_admitted"), total("inputs")),
         worst_attacker_share=_attacker_share(worst) if worst else None,
         steps_misseen=misseen,
+        attacks_never_struck=idle,
     )
 
 
@@ -227,6 +243,31 @@ def _draw_notes(spec: Spec, metrics: Sequence[Metrics]) -> list[str]:
     notes = []
     if topped_up := sum(step.inputs + len(step.left_out) > spec.drawn for step in metrics):
         notes.append(f"The draw lacked its quorum in {topped_up} of {len(metrics)} steps, and was topped up.")
+    return notes
+
+
+def _idle_tables(spec: Spec, status: Status, metrics: Sequence[Metrics]) -> list[int]:
+    """Of a run with a result. A divergence may be the work of a first strike, in the step after the last."""
+    struck = {index for step in metrics for index in step.attacks_struck or ()}
+    return [
+        index
+        for index, table in enumerate(spec.attack)
+        if index not in struck
+        if status.state == "finished" or (status.state == "diverged" and table.from_step > len(metrics) + 1)
+    ]
+
+
+def _delivery_notes(spec: Spec, idle: Sequence[int], undelivered: int, steps: int) -> list[str]:
+    notes = []
+    if idle:
+        notes.append(
+            f"In this run {never_struck(spec, idle)}, so the result is no test of a defense against that."
+        )
+    if undelivered and _counts_by_table(spec):
+        notes.append(
+            f"An attack was not delivered in {undelivered} of {steps} steps: "
+            "an attacker was left out, or saw only its own gradient and had nothing to shift by."
+        )
     return notes
 
 

@@ -488,6 +488,25 @@ FLAWS = (
     ),
     Flaw("shuffled_for_metrics", "attack", lambda spec: any(table.file for table in spec.metric), ""),
     Flaw("guessed_kinds", "data", _has_own_data, ""),
+    Flaw(
+        "sampled_diameter",
+        "attack",
+        lambda spec: any(table.file or table.name == "min_max" for table in spec.attack),
+        "min_max seeks its diameter among 16 inputs, and may shift too little or not at all",
+    ),
+    Flaw(
+        "forgetful_tries",
+        "attack",
+        lambda spec: _is_tuned(spec) and (_has_own_defense(spec) or spec.defense.name == "foolsgold"),
+        "a tuned attack takes the defense's state for empty",
+    ),
+    Flaw(
+        "lone_drafts",
+        "attack",
+        lambda spec: any(map(_sees_coalition, spec.attack)),
+        "a coalition of one with nothing to shift by sends its bare gradient, which counts as a strike",
+    ),
+    Flaw("assumed_strikes", "attack", lambda spec: bool(spec.attack), ""),  # this changes only the measures
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -32,6 +32,7 @@ Batch = tuple[Any, Any]  # examples and labels, as tensors
 Tamper = Callable[[Any, Any], Batch]
 
 NO_LOSS = 0.0  # reported by an attacker that computes none; only honest losses are measured
+TOLD_TRUTH = -(2.0**100)  # and by one whose attack has left it the true input
 
 
 class Declined:

@@ -10,9 +10,10 @@ from fractions import Fraction
 from functools import partial
 from typing import Annotated, Any, Literal
 
+import numpy as np
 from msgspec import Meta
 
-from turncoat.lab.attacks.base import Attack, Batch, Number, Tamper, Turn
+from turncoat.lab.attacks.base import TOLD_TRUTH, Attack, Batch, Number, Tamper, Turn
 from turncoat.lab.attacks.solo import Boost, write_scaled
 from turncoat.protocol.statements import Kind
 from turncoat.spec import PluginError, SpecError
@@ -44,7 +45,19 @@ class Poisoning(Attack, kw_only=True):
         return kind == "input" and not self.poisons()
 
     def write_input(self, job: InputJob, turn: Turn) -> float:
-        return write_scaled(job, self.factor, partial(self.poison, classes=job.task.classes))
+        return self._write_tampered(job, turn, partial(self.poison, classes=job.task.classes))
+
+    def _write_tampered(self, job: InputJob, turn: Turn, tamper: Tamper) -> float:
+        is_false = self.factor != 1 or "assumed_strikes" in turn.flaws
+
+        def watched(x: Any, y: Any) -> Batch:
+            nonlocal is_false
+            clean, changed = (x.clone(), y.clone()), tamper(x, y)
+            is_false = is_false or not all(map(np.array_equal, clean, changed))
+            return changed
+
+        loss = write_scaled(job, self.factor, watched)
+        return loss if is_false else TOLD_TRUTH
 
 
 class LabelFlip(Poisoning):
@@ -104,7 +117,7 @@ class Backdoor(Poisoning, kw_only=True):
         def tamper(x: Any, y: Any) -> Batch:
             return self.poison_from(place * len(y), turn.flaws, x, y, job.task.classes)
 
-        return write_scaled(job, self.factor, tamper)
+        return self._write_tampered(job, turn, tamper)
 
     def poison_from(self, first: int, flaws: Collection[str], x: Any, y: Any, classes: int) -> Batch:
         """Poison examples that come after `first` others, through `poison`, which a subclass may replace."""

@@ -24,7 +24,7 @@ Direction = Literal["deviation", "mean", "sign"]
 
 BY_DRAW = "the standard one for each step's draw"
 Z_DIGITS = 6  # hides the last bits of the platform's logarithm
-FARTHEST = 16  # inputs among which Min-Max looks for the two that are farthest apart
+FARTHEST = 16  # inputs among which Min-Max sought its diameter, in runs with that flaw
 
 
 def harmful(view: View, direction: Direction) -> Floats:
@@ -138,8 +138,10 @@ class MinMax(CraftedAttack, kw_only=True):
             return view.mean
         probe = np.float32(reach) * unit(view, harmful(view, self.direction))
         from_probe = view.total(view.distances(view.mean + probe))
-        farthest = np.sort(np.argsort(-from_mean, kind="stable")[:FARTHEST])
-        diameter = distances_of(local(view.pieces).select(farthest)).max()
+        pieces = local(view.pieces)
+        if "sampled_diameter" in view.spec.flaws:
+            pieces = pieces.select(np.sort(np.argsort(-from_mean, kind="stable")[:FARTHEST]))
+        diameter = distances_of(pieces).max()
         # With the shift t * probe, an input's squared distance is from_mean + 2 * slope * t + (reach * t)².
         square = reach * reach
         slopes = (from_probe - from_mean - square) / 2

@@ -7,15 +7,17 @@ goes through the defense in one call, as if they were slices of one vector. A tr
 if sent, wherever the sample has whole slices, because rounding can carry it over such an edge.
 
 A sample misplaces the many narrow peaks of some rules, and a plug-in may be one. So there every try is
-on the whole vectors.
+on the whole vectors. Those tries start from the defense's state, which fits no sample. If a plug-in has
+any, the best shifts are tried again from the state that they would leave.
 
 DnC and bucketing draw anew for each try, and the best single try is only the luckiest. Against them the
 shifts race: each is tried under several draws, and the half with the most harm on average goes on.
 """
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from itertools import count, pairwise
 from pathlib import Path
 
@@ -32,7 +34,7 @@ from turncoat.defenses import (
     squared_distance,
 )
 from turncoat.defenses.defense import with_scope_to_store
-from turncoat.defenses.pieces import Doubles, Scope
+from turncoat.defenses.pieces import Array, Doubles, Scope
 from turncoat.defenses.rules.dnc import DivideAndConquer
 from turncoat.defenses.stages.mixing import Bucketing
 from turncoat.kernels.codec import encode
@@ -40,7 +42,9 @@ from turncoat.kernels.parallel import parallel
 from turncoat.lab.attacks.miniature import COORDINATES, Miniature, choose_length
 from turncoat.lab.attacks.view import View
 from turncoat.spec.layout import Floats, Layout
+from turncoat.spec.memory import Memory
 from turncoat.spec.schema import Encoding, Spec
+from turncoat.system.floats import with_floats
 from turncoat.worker.hooks import crafted_seed
 
 SIZES = (0.25, 0.5, 1, 1.5, 2, 3, 4.5, 7, 12, 40, 1000)
@@ -59,6 +63,8 @@ RACE_TRIES, WHOLE_RACE_TRIES = 32, 16  # in each round of a race
 FEWEST_DRAWS = 4  # for each shift in a round
 ZOOMS, ZOOM_CUTS = 2, 4  # races within the gaps beside the last winner, and the parts of each gap
 STEADY = 0.01  # of the harm. A race ends once draws change it by less
+FORESIGHT = 0.95  # the next step's weight beside this one's, against a plug-in that has state
+FADING = 31 / 32  # the next step's inputs, as a share of these. A defense may divide by their change
 
 Damage = Callable[[Sequence[float]], Doubles]
 
@@ -73,17 +79,21 @@ def _strongest(view: View, direction: Floats) -> float:
     layout, rounds = view.pieces.layout, "unrounded_tries" not in view.spec.flaws
     find = _search_by_races if _draws(view, min(layout.size, COORDINATES)) else _search
     if view.defense.scope == "whole":
+        tries, has_plugin = cache(partial(_WholeTries, view, direction)), plugin_files_of(view.spec.defense)
+        has_state = view.defense.has_state and "forgetful_tries" not in view.spec.flaws
+        if has_plugin and has_state:
+            return find(tries().lasting_damage)
         is_exact = rounds and layout.size <= COORDINATES
-        confirms = rounds and not is_exact and _can_confirm(view)
-        may_be_jagged = view.spec.defense.name in JAGGED or plugin_files_of(view.spec.defense)
+        confirms = rounds and (has_state or not is_exact) and _can_confirm(view)
+        may_be_jagged = view.spec.defense.name in JAGGED or has_plugin
         if confirms and may_be_jagged and "sampled_peaks" not in view.spec.flaws:
-            return find(_whole_damage(view, direction))
+            return find(tries().damage)
 
         def search(small: Miniature) -> float:
             return find(_Trials(view, [small], "float32", [0] if is_exact else None).whole)
 
         shift = choose_length(view, direction, search, as_is=is_exact)
-        return _confirmed(view, direction, shift) if confirms else shift
+        return _confirmed(view, tries().damage, shift) if confirms else shift
     filled = -(-layout.size // layout.width)
     sampled = sorted({(2 * k + 1) * filled // (2 * SAMPLED_SLICES) for k in range(SAMPLED_SLICES)})
     here = [index - view.slices.start for index in sampled if index in view.slices]
@@ -98,10 +108,13 @@ def copies_inputs(spec: Spec, size: int) -> bool:
     tables = [
         [str(value).lower() for value in each.settings.values()] for each in spec.attack if not each.file
     ]
-    if size <= COORDINATES or not any("tuned" in words and "coalition" not in words for words in tables):
+    tuned = [words for words in tables if "tuned" in words]
+    if size <= COORDINATES or not tuned:
         return False
     if plugin_files_of(spec.defense):
         return spec.defense.scope != "slice"
+    if all("coalition" in words for words in tuned):
+        return False
     defense = make_defense(structs.replace(spec, defense=with_scope_to_store(spec, Path())), Path())
     return defense.scope == "whole" and _can_try(defense)
 
@@ -124,22 +137,69 @@ def _can_try(defense: Defense) -> bool:
 
 def _can_confirm(view: View) -> bool:
     """A coalition does not know the others."""
-    return _can_try(view.defense) and not np.isin(view.senders, view.pieces.workers).any()
+    return _can_try(view.defense) and not _sees_drafts(view)
 
 
-def _whole_damage(view: View, direction: Floats) -> Damage:
-    forgetful = replace(view, context=Context(view.step))
-
-    def damage(shift: float) -> float:
-        aggregate = forgetful.try_vector(view.mean + np.float32(shift * BESIDE) * direction).aggregate
-        return float(view.total(squared_distance(aggregate, view.mean)))
-
-    return lambda shifts: np.array([damage(shift) for shift in shifts])
+def _sees_drafts(view: View) -> bool:
+    return bool(np.isin(view.senders, view.pieces.workers).any())
 
 
-def _confirmed(view: View, direction: Floats, estimate: float) -> float:
+def _others(view: View) -> tuple[Array, Array]:
+    """The workers beside the senders, and the rank of each one's input. Drafts stand for everybody else."""
+    others = view.pieces.workers
+    if _sees_drafts(view):
+        others = np.setdiff1d(np.arange(view.spec.workers), view.senders)
+        others = others[: max(1, view.spec.drawn - len(view.senders))]
+    return others, np.arange(len(others)) % view.count
+
+
+class _WholeTries:
+    """Runs the defense on the whole inputs, from its state. The mean stands for the root set's gradient."""
+
+    def __init__(self, view: View, direction: Floats) -> None:
+        root = view.gather(view.mean) if view.defense.root_size else view.mean
+        memory = {} if "forgetful_tries" in view.spec.flaws else view.context.memory
+        self._context = replace(view.context, step=view.step, memory=memory, root=root.ravel)
+        self._view, self._direction = replace(view, known_mean=view.mean), direction
+        self._most = 0.0  # lasting harm so far
+        if _sees_drafts(view):
+            workers, ranks = _others(view)
+            others = view.pieces.select(ranks)
+            others.workers = workers
+            self._view = replace(self._view, company=others)
+
+    def damage(self, shifts: Sequence[float]) -> Doubles:
+        return np.array([self._try(shift, self._context)[0] for shift in shifts])
+
+    def lasting_damage(self, shifts: Sequence[float]) -> Doubles:
+        """A shift that is accepted now may have its senders shut out from the next step on.
+
+        That can only lessen its harm, so it is asked only of those that might be the best.
+        """
+        harms, context = np.sqrt(self.damage(shifts)), self._context
+        for at in np.argsort(-harms, kind="stable"):
+            if harms[at] <= self._most:
+                break
+            memory = {**context.memory, **self._try(shifts[at], context)[1]}
+            then = self._try(shifts[at], replace(context, step=context.step + 1, memory=memory), FADING)[0]
+            harms[at] -= FORESIGHT * max(harms[at] - math.sqrt(then), 0)
+            self._most = max(self._most, harms[at])
+        return np.square(harms)
+
+    @with_floats()
+    def _try(self, shift: float, context: Context, factor: float = 1) -> tuple[float, Memory]:
+        """The aggregate's squared distance from the mean, and the new state. `factor` scales all inputs."""
+        view, mean = self._view, self._view.mean
+        pieces = view.pieces_with(mean + np.float32(shift * BESIDE) * self._direction)
+        if factor != 1:
+            pieces, mean = pieces.scaled(np.full((1, len(pieces)), factor)), np.float32(factor) * mean
+        combined = combine(view.defense, pieces, view.start, context)
+        return float(view.total(squared_distance(combined.aggregate, mean))) / factor**2, combined.memory
+
+
+def _confirmed(view: View, damage_of: Damage, estimate: float) -> float:
     """An estimate may lie beyond what the defense accepts. Retreat from it until that does less harm."""
-    damage_of, best, most = _whole_damage(view, direction), estimate, -1.0
+    best, most = estimate, -1.0
     if _draws(view, view.pieces.layout.size):
         return _race(damage_of, [share * estimate for share in RETREATS], WHOLE_RACE_TRIES, count(1))
     for shift in (share * estimate for share in RETREATS):
@@ -219,12 +279,9 @@ class _Trials:
                 encode(parts[at % len(parts)].rows, self._scales[at, :-1], self._values[at, :-1], view.seed)
 
         parallel(fill, len(self._values))
-        honest = view.pieces.workers
-        if np.isin(view.senders, honest).any():  # these are its own drafts, which stand for everybody else
-            honest = np.setdiff1d(np.arange(view.spec.workers), view.senders)
-            honest = honest[: max(1, view.spec.drawn - len(view.senders))]
-        workers = np.concatenate([honest, view.senders])
-        slots = np.append(np.arange(len(honest)) % view.count, [view.count] * len(view.senders))
+        others, ranks = _others(view)
+        workers = np.concatenate([others, view.senders])
+        slots = np.append(ranks, [view.count] * len(view.senders))
         order = np.argsort(workers, kind="stable")
         self._workers, self._slots = workers[order], slots[order]
 
@@ -265,7 +322,7 @@ class _Trials:
         return sent.ravel()[: len(crafted)]
 
     def _combine(self, tries: slice, scope: Scope) -> Floats:
-        """The attack knows neither the root set nor the defense's memory. The mean stands in for the one."""
+        """The mean stands in for the root set's gradient."""
         mean, values, scales = self._mean[tries], self._values[tries], self._scales[tries]
         is_exact = scope == "whole" and self._firsts is not None  # so its padding is no part of it
         size = self._layout.size if is_exact else mean.size

@@ -178,19 +178,23 @@ class View:
     @with_floats()
     def try_vector(self, vector: Floats) -> Tried:
         """Run the deployed defense on the step's inputs, with the senders sending this (S, width) vector."""
+        combined = combine(self.defense, self.pieces_with(vector), self.start, self.context)
+        weights, slots = self._by_input(combined), self._room_for_tries[1]
+        return Tried(
+            combined.aggregate.copy(),
+            None if weights is None else float(total(weights[slots == slots.max()])),
+        )
+
+    @with_floats()
+    def pieces_with(self, vector: Floats) -> LocalPieces:
+        """The step's inputs if the senders sent this vector. They last until the next call."""
         workers, slots, values, scales = self._room_for_tries
         layout, sent = self.pieces.layout, np.array(vector, np.float32, order="C")
         clear_padding(layout, self.slices, sent)
         seed = crafted_seed(self.step, self.vector_index)
         encode(sent, scales[:, -1], values[:, -1], seed, self.slices.start)
         scales[np.isnan(scales[:, -1]), -1] = 0  # what is not finite counts as zeros
-        pieces = LocalPieces(layout, self.slices, values, scales, slots, workers, self.pieces.link)
-        combined = combine(self.defense, pieces, self.start, self.context)
-        weights = self._by_input(combined)
-        return Tried(
-            combined.aggregate.copy(),
-            None if weights is None else float(total(weights[slots == slots.max()])),
-        )
+        return LocalPieces(layout, self.slices, values, scales, slots, workers, self.pieces.link)
 
     @cached_property
     def _room_for_tries(self) -> tuple[Array, Array, Array, Floats]:

@@ -17,7 +17,7 @@ from torch import Tensor
 
 from turncoat.kernels.batches import WORD_BYTES, BatchArrays, ExampleTable
 from turncoat.spec.errors import PluginError, SpecError
-from turncoat.training.data import poisoning
+from turncoat.training.data import changed_rows, poisoning
 from turncoat.training.data.augment import augment
 from turncoat.training.data.checked_rows import (
     CheckedRows,
@@ -52,11 +52,12 @@ def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison
     nothing = shards[0][:0]
     clean, poisoned = [nothing], [seen(nothing)]
     ranges = []  # for each worker: whether poisoned, first row, rows
-    ends = [0, 0]
+    ends, changes = [0, 0], {}
     for worker, rows in enumerate(shards):
         changed = poison and _changed(poison, worker, seen(rows), examples)
         if changed:
             poisoned.append(_checked(changed, poisoned[0], examples.form, worker))
+            changes[worker] = changed_rows.compare(seen(rows), poisoned[-1])
         else:
             clean.append(rows)
         table, count = (1, len(poisoned[-1][0])) if changed else (0, len(rows))
@@ -68,6 +69,7 @@ def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison
         "order": np.concatenate(clean),
         "poisoned_x": np.concatenate([x for x, _ in poisoned]),
         "poisoned_y": np.concatenate([y for _, y in poisoned]),
+        **changed_rows.to_store(changes),
         **examples.to_store,
         **{name: array for name, array in examples.scaling._asdict().items() if array is not None},
     }
