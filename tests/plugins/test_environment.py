@@ -66,12 +66,13 @@ def defend(rows):
 
 def test_a_named_variable_is_recorded_for_replays_resumes_and_reports(tmp_path, monkeypatch):
     unset = finished(tmp_path, SCALED, "1", env=["OWN_K"])
+    finished(tmp_path, SCALED, "0", seed=4)
     monkeypatch.setenv("OWN_K", "2")
     assert "variable OWN_K: is read by a plug-in" in outcome(tmp_path, SCALED, "1", env=["OWN_K"], steps=2)
     assert unset != finished(tmp_path, SCALED, "2", env=["OWN_K"])
     finished(tmp_path, SCALED, "3", env=["OWN_K"], seed=3)
-    one, other, same = places([tmp_path / name for name in "123"])
-    assert one != other == same
+    unnamed, one, other, same = places([tmp_path / name for name in "0123"])
+    assert unnamed == one != other == same and len({*places([tmp_path / "0", tmp_path / "2"])}) == 2
     monkeypatch.setenv("OWN_K", "3")
     assert verdict(tmp_path / "1")[0] and verdict(tmp_path / "2")[0]
 

@@ -23,6 +23,7 @@ from turncoat.replay.inheritance import PARTS, Inheritance
 from turncoat.report.runs import read_run
 from turncoat.simulate.command import simulate
 from turncoat.spec import Spec, SpecError, set_key, spec_from_dict
+from turncoat.spec.schema import DECLARED
 from turncoat.spec.sweep import expand
 
 SEED = 7
@@ -55,6 +56,7 @@ TABLES |= {"attack": [TABLES["attack"] | {"count": 1}], "metric": [TABLES["metri
 NEVER_WRITTEN = ("origin", "flaws")
 REPEATS = ("seed", "audit.key")  # over which a report averages
 WITHOUT_BEARING = ("name", "evaluate_every", "files", "storage.", "metric.0.rank", "exchange.precision")
+WITHOUT_BEARING += DECLARED  # of `env`, only the values count
 # What docs/commands.md lets a branch change while it goes on with that part.
 INHERITED_ACROSS = (
     "optimizer.",
@@ -90,6 +92,8 @@ def values_of(key, kind):
             return [value for value in kind.values if value != "auto"]
         case inspect.ListType():
             return [[value] for value in values_of(key, kind.item_type)]
+        case inspect.StrType() if key == "outputs":
+            return ["logs"]
         case inspect.StrType():
             return [f"{key.partition('.')[0]}/other.py"] if key.endswith(".file") else ["other"]
     by_kind = {"NoneType": [], "BoolType": [False, True], "IntType": [5, 6, 7], "FloatType": [0.5, 0.75]}

@@ -49,4 +49,4 @@ def versions_of(frozen: Frozen, place: str, modules: Iterable[Path]) -> dict[str
     below = (it.relative_to(root) for it in held for root in frozen.searched if it.is_relative_to(root))
     own = {it.parts[0].partition(".")[0] for it in below} | {it.partition(".")[0] for it in frozen.packages}
     providers = packages_distributions() if (others := imports - PLAIN_LIBRARIES - own) else {}
-    return {name: installed_version(name) for each in others for name in providers.get(each, ())}
+    return {name: installed_version(name) for each in others for name in providers.get(each, ()) if name}

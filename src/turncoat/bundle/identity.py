@@ -104,6 +104,10 @@ def parts_of(spec: Spec, bundle: Path) -> dict[str, Part]:
         part = Part(frozenset(by_name(held.get(where, {}))))
         if frozen and (place := plugin_places(frozen).get(where)):
             part = part_of(frozen, partial(stored_in, bundle), place, settings.get(where))
+            if frozen.env is not None:  # so it is known that it has none
+                part = part._replace(
+                    variables=part.variables or _one([]), libraries=part.libraries or _one([])
+                )
         elif frozen:
             part = Part(_one(sorted(part.read_files)))
         parts[where] = part._replace(order=_one(orders[where]) if orders.get(where) else frozenset())
