@@ -92,8 +92,8 @@ def values_of(key, kind):
             return [value for value in kind.values if value != "auto"]
         case inspect.ListType():
             return [[value] for value in values_of(key, kind.item_type)]
-        case inspect.StrType() if key == "outputs":
-            return ["logs"]
+        case inspect.StrType() if key in DECLARED:
+            return [f"own_{key}"]
         case inspect.StrType():
             return [f"{key.partition('.')[0]}/other.py"] if key.endswith(".file") else ["other"]
     by_kind = {"NoneType": [], "BoolType": [False, True], "IntType": [5, 6, 7], "FloatType": [0.5, 0.75]}
