@@ -1,6 +1,8 @@
-"""Prints the median step of the headline with each kind of plug-in, for comparing two installations in turns.
+"""Prints the median step with each kind of plug-in, for comparing two installations in turns.
 
-python bench/plugin_steps.py [--steps 24] [CASE ...]
+python bench/plugin_steps.py [--steps 24] [--machines N] [CASE ...]
+
+The cases whose names begin with "main" change only the main job's defense. The others are on the headline.
 """
 
 import argparse
@@ -18,7 +20,20 @@ from attack_plugins import HEAD, TWINS
 EXAMPLES = Path(__file__).parents[1] / "examples"
 WARM_STEPS = 8
 OWN_ATTACK = "attack=[{file='OWN', share=0.25}]"
+NEAREST_ROWS = """
+import numpy as np
+
+def defend(rows, f):
+    centre = rows.mean(axis=0)
+    distances = np.array([np.linalg.norm(row - centre) for row in rows])
+    return rows[np.sort(np.argsort(distances, kind="stable")[: len(rows) - f])].mean(axis=0)
+"""
 CASES = {  # what each sets, and the source of the file OWN
+    "main": ("name=main", ""),
+    "main-nearest": (f"defense={{file='{EXAMPLES}/nearest_mean.py'}}", ""),
+    "main-clip": (f"defense={{file='{EXAMPLES}/centered_clip.py', iterations=1}}", ""),
+    "main-rows": ("defense={file='OWN'}", NEAREST_ROWS),
+    **{f"main-{name}": (f"defense={{name='{name}'}}", "") for name in ("flame", "fldetector", "rlr")},
     "by coordinate": (f"defense={{file='{EXAMPLES}/winsorized_mean.py'}}", ""),
     "by products": (
         "defense={file='OWN'}",
@@ -30,18 +45,20 @@ CASES = {  # what each sets, and the source of the file OWN
 }
 
 
-def timed(case: str, steps: int) -> str:
+def timed(case: str, steps: int, flags: list[str]) -> str:
     change, source = CASES[case]
     with tempfile.TemporaryDirectory() as scratch:
         (own := Path(scratch, "own.py")).write_text(source)
-        sets = [change.replace("OWN", str(own)), f"steps={steps}", "optimizer.rate=0.02"]
-        sets += ["exchange.late=wait", "exchange.precision=exact"]
+        sets = [change.replace("OWN", str(own)), f"steps={steps}"]
+        if not (is_main := case.startswith("main")):
+            sets += ["optimizer.rate=0.02", "exchange.late=wait", "exchange.precision=exact"]
         command = [
             sys.executable,
             "-m",
             "turncoat",
             "run",
-            EXAMPLES / "headline.toml",
+            EXAMPLES / ("main.toml" if is_main else "headline.toml"),
+            *flags,
             "--out",
             f"{scratch}/run",
         ]
@@ -57,9 +74,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", default=list(CASES))
     parser.add_argument("--steps", type=int, default=24)
+    parser.add_argument("--machines", type=int)
     given = parser.parse_args()
+    flags = [f"--machines={given.machines}"] if given.machines else []
     for case in given.cases:
-        print(timed(case, given.steps), flush=True)
+        print(timed(case, given.steps, flags), flush=True)
 
 
 if __name__ == "__main__":

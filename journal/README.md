@@ -55,6 +55,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [defense-kernels](defense-kernels.md) | How is each rule fast, with the same bits on every processor? |
 | [buffer-ends](buffer-ends.md) | How does each kernel stay within its buffers, and how is that tested? |
 | [defense-plugins](defense-plugins.md) | Which scope does a plug-in mean, and where does a defense's state live? |
+| [defenses-on-inputs](defenses-on-inputs.md) | How does a researcher's defense run about as fast as a built-in one? |
 | [median-and-pairs](median-and-pairs.md) | How near are the median's and Krum's kernels to the processor's limits? |
 | [slow-defenses](slow-defenses.md) | What can mixing, bucketing, Bulyan and the geometric median leave undone? |
 | [bounds](bounds.md) | Which bound can a defense state for a step? |

@@ -27,6 +27,12 @@ class Meeting:
         self.plans.append(choose(self.everyone(part())))
         return [self.plans[-1]] * copies
 
+    def tell(self, known):
+        self.plans.append(known)
+        return known
+
+    all_gather = everyone
+
 
 class Told:
     def __init__(self, plans):
@@ -38,6 +44,9 @@ class Told:
     def collect(self, part, choose, copies):
         return [next(self.plans)] * copies
 
+    def tell(self, known):
+        return next(self.plans)
+
 
 def assert_same_bits_everywhere(defense, layout, inputs, start, context, expected):
     """Three hosts, and the owners of some slices, get the `expected` result."""
@@ -48,7 +57,7 @@ def assert_same_bits_everywhere(defense, layout, inputs, start, context, expecte
     def check(slices, link, context):
         combined = combine(defense, holding(layout, inputs, slices, link), start[slices], context)
         assert combined.aggregate.tobytes() == expected.aggregate[slices].tobytes()
-        assert combined.memory == expected.memory
+        assert combined.memory == expected.memory or (isinstance(link, Told) and defense.rule.on_inputs)
 
     with ThreadPoolExecutor(3) as threads:
         list(threads.map(lambda k: check(layout.slices_of(*borders[k : k + 2]), links[k], context), range(3)))

@@ -22,7 +22,8 @@ def test_any_number_of_columns(size):
 
 @pytest.mark.parametrize("name", [name for name in RULES if not RULES[name].uses_root])
 def test_one_row_is_its_own_aggregate(name):
-    np.testing.assert_allclose(aggregate([[1, -2, 3]], name), [1, -2, 3], rtol=1e-6)
+    given = {"flame": {"noise": 0}, "fldetector": {"model": [0, 0, 0]}}.get(name, {})
+    np.testing.assert_allclose(aggregate([[1, -2, 3]], name, **given), [1, -2, 3], rtol=1e-6)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])

@@ -1,14 +1,18 @@
 """A researcher's own defense."""
 
+import gc
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+import turncoat
 from tests.defenses import plain
 from tests.defenses.hosts import assert_same_bits_everywhere
 from tests.defenses.made import all_of, defense_of, encoded, gaussian_rows, padded, pieces_of
-from turncoat.defenses import Context, combine
+from turncoat.defenses import Context, combine, whole
+from turncoat.kernels.parallel import set_threads
+from turncoat.plugins.process import plugin_at
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.memory import unpack_state
 
@@ -182,3 +186,53 @@ def test_a_new_run_refuses_a_function_that_would_not_be_run_as_it_is_meant(tmp_p
 def test_a_faulty_plugin_is_refused_with_its_reason(tmp_path, source, table, error, words):
     with pytest.raises(error, match=words):
         run(tmp_path, source, **table)
+
+
+def test_whole_rows_are_given_twice_in_a_step_and_a_run_says_what_they_cost(experiment, flag):
+    source = (
+        "def defend(rows, step, log):\n    open(log, 'a').write(f'{step} ')\n    return rows.mean(axis=0)"
+    )
+    (experiment.spec.parent / "mine.py").write_text(source)
+    experiment.add(f'[defense]\nfile = "mine.py"\nlog = "{flag}"\n')
+    experiment.plant("import turncoat.defenses.defense as it\nit.SLOW_ROWS_VALUES = 1")
+    said = experiment.turncoat(
+        "simulate", experiment.spec, "--out", experiment.out, "--cores=2", "--set=steps=5"
+    )
+    assert sorted(flag.read_text().split()) == sorted("12345" * 2)
+    assert (
+        said.count("mine.py takes whole `rows`") == 2 and "`defend(inputs)`" in said
+    )  # first, and as a note
+
+
+def test_the_rows_of_a_process_that_has_ended_are_not_left_to_a_collection_on_the_hosts_loop(tmp_path):
+    def mapped():
+        return Path("/proc/self/maps").read_text().count("turncoat-plugin")
+
+    (tmp_path / "mine.py").write_text("def defend(rows): return rows[0]")
+    gc.collect()
+    gc.disable()
+    try:
+        before = mapped()
+        with plugin_at(tmp_path / "mine.py").server(anew=True) as own:
+            own.lend((100, 100), np.float32)
+            assert mapped() == before + 1
+        assert mapped() == before
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize("size", [64, 4096, 9000])
+def test_the_two_calls_on_many_rows_run_at_once_and_get_every_value(tmp_path, monkeypatch, flag, size):
+    (tmp_path / "mine.py").write_text(f"""
+import os, time
+
+def defend(rows):
+    open("{flag}", "a").write(f"{{os.getpid()}} ")
+    while len(set(open("{flag}").read().split())) < 2:
+        time.sleep(0.01)
+    return rows[0] + 2 * rows[-1]
+""")
+    monkeypatch.setattr(whole, "VALUES_WORTH_A_THREAD", 0)
+    set_threads(2)
+    rows = gaussian_rows(3, size).astype(np.float32)
+    assert turncoat.aggregate(rows, tmp_path / "mine.py").tolist() == (rows[0] + 2 * rows[-1]).tolist()

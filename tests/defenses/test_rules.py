@@ -155,6 +155,7 @@ def test_a_spec_outside_a_defenses_range_is_told_so(table, field, words):
 
 def test_a_stored_spec_without_a_scope_means_what_it_always_did():
     whole = {name for name in RULES if defense_of(20, name=name).scope == "whole"}
+    whole -= {"flame", "fldetector", "rlr"}  # which no spec was stored with
     assert whole == {"krum", "multi_krum", "bulyan"} | {"fltrust", "foolsgold", "dnc", "signguard", "caf"}
     assert defense_of(20, name="median", before=["nnm"]).scope == "whole"
     assert defense_of(20, name="median", before=["arc"]).scope == "slice"

@@ -374,3 +374,48 @@ def test_every_host_finds_a_crafted_vector_that_changes_after_the_notes(rank, in
         [*outcomes("guess", replace(defense_for(CLIP, WORKERS, tmp_path), precision="grid"))][1]
     )
     assert f"slice {index} at step 7" in complaint
+
+
+ON_INPUTS = """
+def defend(inputs, start, workers, fetches):
+    mean = inputs.select(workers > 1).mean()
+    weights = 1 / (inputs.distances(start) + inputs.distances(mean) + abs(inputs.products(mean)))
+    if fetches:
+        weights *= inputs.pair_distances().sum(axis=1) / 1e6
+    return start / 2 + inputs.mean(weights)
+"""
+
+
+def on_inputs(folder, fetches, precision="exact"):
+    (folder / "mine.py").write_text(ON_INPUTS)
+    table = DefenseSpec(file="mine.py", settings={"fetches": fetches})
+    return replace(defense_for(table, WORKERS, folder), precision=precision)
+
+
+@pytest.mark.parametrize("fetches", [False, True])
+@pytest.mark.parametrize("path", ["sums", "twins", "guess", "stripes"])
+def test_hosts_who_run_a_function_of_inputs_get_the_bits_of_one_who_has_all(path, fetches, tmp_path):
+    defense = on_inputs(tmp_path, fetches, "grid")
+    results, complaints = outcomes(path, defense, packs=True, defers=True)
+    assert complaints == (None,) * 3
+    alone = step_on(all_of(LAYOUT, inputs_on(path)), defense, START, twins=twins_on(path))
+    assert np.concatenate(results).tobytes() == alone.tobytes()
+
+
+@pytest.mark.parametrize(
+    ("path", "owner", "name", "call"),
+    [
+        ("sums", summing, "add_up", 1),
+        ("sums", Rows, "distances", 0),
+        ("sums", measures, "products", 0),
+        ("sums", Block, "pair_distances", 0),
+        ("stripes", Rows, "distances", 1),
+        ("stripes", measures, "products", 0),
+    ],
+)
+def test_all_hosts_find_one_hosts_fault_in_an_operation_on_inputs(
+    path, owner, name, call, monkeypatch, tmp_path
+):
+    plant(monkeypatch, owner, name, [call])
+    _, complaints = outcomes(path, on_inputs(tmp_path, True), defers=True)
+    assert all(complaints)

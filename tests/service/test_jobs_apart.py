@@ -48,6 +48,9 @@ SMALL = [
     job(13, "fltrust", "backdoor", named("delayed", delay=2)),
     job(13, "foolsgold", "center", "slow", encoding="float32"),
     job(13, "dnc", "min_max"),
+    job(13, "flame", "alie", steps=3),
+    job(13, named("fldetector", window=1, from_step=3, rule="median"), "sign_flip"),
+    job(13, "rlr", "ipm", steps=3),
     job(13, "signguard", named("ipm", factor="tuned")),
     # No step has its quorum without all who answer, so nobody can be late.
     job(7, "caf", named("silent", ids=[0, 3]), named("withhold", ids=[6]), steps=2, late="drop"),

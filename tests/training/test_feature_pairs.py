@@ -17,6 +17,7 @@ from torch.nn import functional
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
 import turncoat
+from tests.defenses import published
 from tests.lab.small_runs import record_of, simulated, verdict
 from turncoat.replay.rebuild import state_after
 from turncoat.training.state import MODEL_ROW
@@ -35,9 +36,17 @@ ATTACKS = {
 }
 OWN = ("model", "data", "loss", "metric", "optimizer", "worker", "defense", "stage")
 PLAIN = ("batchnorm", "local steps", "sampling", "groups", "ignored label", "momentum", "clip", "device")
-FEATURES = (*PLAIN, *KINDS, *ATTACKS, *OWN)
+RULES = {
+    "own inputs": {"file": "inputs.py"},
+    "flame": {"name": "flame"},
+    "fldetector": {"name": "fldetector", "window": 1, "from_step": 1},
+    "rlr": {"name": "rlr"},
+}
+FEATURES = (*PLAIN, *KINDS, *ATTACKS, *OWN, *RULES)
 REFUSED = [*product(["regression"], [*FLIPS, "ignored label"]), *product(["token file"], ["groups", "data"])]
 APART = {frozenset(pair) for pair in (*combinations(KINDS, 2), *combinations(ATTACKS, 2), *REFUSED)}
+APART |= {frozenset(pair) for pair in combinations(["defense", *RULES], 2)}
+APART.add(frozenset(["rlr", "batchnorm"]))  # the signs of a bias before it are those of rounding errors
 WORKERS, ATTACKERS, STEPS, VOCABULARY, RATE, LOCAL_RATE = 8, [1, 6], 3, 24, 0.2, 0.1
 
 FILES = {
@@ -78,6 +87,12 @@ def send(gradient, slots):
     return slots[0] + abs(gradient).mean()
 """,
     "defense": "def defend(rows): return (rows / (1 + abs(rows).mean(1, keepdims=True))).mean(0)",
+    "inputs": """
+def defend(inputs, start, model, state):
+    state["fade"] = 0.9 * state.get("fade", 1)
+    weights = 1 / (1 + inputs.distances(start) + abs(inputs.products(model, by_layer=True)[:, -1]))
+    return state["fade"] * inputs.mean(weights) + inputs.by_coordinate(lambda rows: rows.max(0)) / 10
+""",
     "stage": "def stage(norms): return 1 / (1 + norms)",
     "attack": """
 from turncoat.lab.attacks import CraftedAttack
@@ -119,6 +134,7 @@ class Plain:
         self.model = self.own["model"]["build"]((6,), self.classes, self.words, self.has("batchnorm"))
         self.sent, self.slots = torch.zeros(2, WORKERS, len(parameters_to_vector(self.model.parameters())))
         self.velocity = np.zeros_like(self.sent[:1].numpy())
+        self.start, self.detector = 0, published.FLDetector(window=1, from_step=1)
 
     def written_labels(self, x):
         if self.is_language:
@@ -159,6 +175,7 @@ class Plain:
         def given(feature, **keys):
             return keys if has(feature) else {}
 
+        mean = {"name": "mean"}
         model = {"file": "model.py", "words": self.words, "has_norm": has("batchnorm")}
         return {
             "workers": WORKERS,
@@ -175,7 +192,7 @@ class Plain:
             | given("sampling", participation=0.5)
             | given("clip", clip=0.3)
             | given("worker", file="worker.py", slots=1),
-            "defense": (given("defense", file="defense.py") or {"name": "mean"})
+            "defense": (given("defense", file="defense.py") or next(map(RULES.get, filter(has, RULES)), mean))
             | given("stage", before=[{"file": "stage.py"}], scope="whole"),
             "attack": [table | {"ids": ATTACKERS} for name, table in ATTACKS.items() if has(name)],
             "compute": given("device", device="cpu-process"),
@@ -209,6 +226,20 @@ class Plain:
             )
         return -gradient if worker in ATTACKERS and has("sign_flip") else gradient, statistics_of(local)
 
+    def defend(self, task, step, workers, rows, model):
+        has = self.has
+        if has("own inputs"):
+            last = [*self.model.parameters()][-1].numel()
+            weights = 1 / (1 + ((rows - self.start) ** 2).sum(1) + abs(rows[:, -last:] @ model[-last:]))
+            return 0.9**step * np.average(rows, 0, weights) + rows.max(0) / 10
+        if has("flame"):
+            return published.flame(rows, task.data_seed, step)
+        if has("fldetector"):
+            return self.detector.step(rows, workers, model, task.data_seed, step)
+        if has("rlr"):
+            return published.rlr(rows, (len(rows) - 1) // 3 + 1)
+        return self.own["defense"]["defend"](rows) if has("defense") else rows.mean(0)
+
     def step(self, task, step, workers):
         """Returns the running statistics of those who have a say in them."""
         has, own = self.has, self.own
@@ -228,8 +259,8 @@ class Plain:
         rows = self.sent[workers].numpy()
         if has("stage"):
             rows *= own["stage"]["stage"](np.linalg.norm(rows, axis=1))[:, None]
-        aggregate = own["defense"]["defend"](rows) if has("defense") else rows.mean(0)
         weights = parameters_to_vector(self.model.parameters()).detach()
+        self.start = aggregate = self.defend(task, step, workers, rows, weights.numpy().copy()).astype("f4")
         if has("optimizer"):
             own["optimizer"]["update"](weights.numpy(), aggregate, self.velocity, RATE)
         else:

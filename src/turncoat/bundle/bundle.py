@@ -52,7 +52,7 @@ from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.index import FOLDER, read_index
 from turncoat.spec.frozen.pinned import pin_as_submitted
-from turncoat.spec.layout import stripes_for
+from turncoat.spec.layout import layout_of, stripes_for
 from turncoat.spec.schema import (
     DECLARED,
     TASK_TABLES,
@@ -373,7 +373,8 @@ def _write_manifest(
     start: BranchStart | None,
     names_encoding: bool,
 ) -> Manifest:
-    root_size = make_defense(spec, folder).root_size
+    root_size = (defense := make_defense(spec, folder)).root_size
+    remarks = task.remarks | defense.remarks(spec.drawn, layout_of(spec, task.size))
     manifest = Manifest(
         run=run_id,
         spec=spec,
@@ -385,7 +386,7 @@ def _write_manifest(
         model=hash_of(initial_state(spec, folder)[1]),
         public_keys=[Signer(key_seed(secret, run_id, worker)).public for worker in range(spec.workers)],
         files=_hash_files(folder),
-        conventions=Roster(spec, folder).conventions | task.remarks,
+        conventions=Roster(spec, folder).conventions | remarks,
         made_with=made_with(read_description(folder).gpu),
         most_stripes=stripes_for(spec.workers),
         edition=EDITION,

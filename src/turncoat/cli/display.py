@@ -69,6 +69,10 @@ class LiveLine:
         pause_s = LIVE_EVERY_S if self._console.is_terminal else LOGGED_EVERY_S
         return time.monotonic() - self._shown_at >= pause_s
 
+    def say(self, text: str) -> None:
+        """A line that stays."""
+        self._console.print(Text(plain(text)), soft_wrap=True)
+
     def write(self, line: Text) -> None:
         self._shown_at = time.monotonic()
         if self._console.is_terminal:

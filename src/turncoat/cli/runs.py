@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -73,10 +74,25 @@ def _fork(text: str | None) -> "Fork | None":
 
 def _conduct(spec: Spec, out: Path, work: Callable[[Callable[[Status, Progress], None]], Summary]) -> None:
     with flags.stoppable(), ProgressDisplay(spec) as display:
-        summary = work(display.show)
+        say_cost = cache(partial(_say_cost, out / BUNDLE, display))
+
+        def show(status: Status, progress: Progress) -> None:
+            if (out / BUNDLE).is_dir():
+                say_cost()
+            display.show(status, progress)
+
+        summary = work(show)
     print(summary_text(summary, out))
     if summary.state != "finished":
         raise typer.Exit(flags.EXIT_FAILED)
+
+
+def _say_cost(bundle: Path, display: ProgressDisplay) -> None:
+    from turncoat.defenses.defense import ROWS_REMARK
+    from turncoat.protocol.manifest import read_manifest
+
+    if remark := read_manifest(bundle)[0].conventions.get(ROWS_REMARK):
+        display.say(f"{remark}.")
 
 
 def status(folder: flags.RunFolder, as_json: flags.AsJson = False) -> None:

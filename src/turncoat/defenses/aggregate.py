@@ -10,9 +10,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec import structs
 
 from turncoat.defenses.context import Context
 from turncoat.defenses.defense import Defense, combine, defense_for
+from turncoat.defenses.hook import OF_ROOT, OF_TASK
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Array
 from turncoat.defenses.tables import plugin_files_of
@@ -40,6 +42,10 @@ def aggregate(
     root: Any = None,
     state: dict[str, bytes] | None = None,
     step: int = 1,
+    model: Any = None,
+    sizes: Any = None,
+    examples: Any = None,
+    root_loss: Any = None,
     **settings: Any,
 ) -> Any:
     """Combine the n rows of an n × d array or tensor, as whole vectors, into one of the same kind.
@@ -49,7 +55,8 @@ def aggregate(
     given). As in a run, a row with a value that is not finite in float32 is left out, as one of the f.
 
     `root` stands for the gradient on the root set. A defense that remembers does so in `state`: give it one
-    dict, empty at first, at every call.
+    dict, empty at first, at every call. `model`, `sizes`, `examples` and `root_loss` are for a defense
+    that asks for them.
     """
     given = _as_array(rows, "rows")
     if given.ndim != 2 or not given.size or len(given) > MAX_WORKERS:
@@ -58,7 +65,7 @@ def aggregate(
         )
     name, size = os.fspath(name), given.shape[1]
     start = _take_start(settings, name.lower(), size)
-    if name.lower() == "foolsgold":
+    if name.lower() in ("foolsgold", "fldetector"):
         settings.setdefault("features", size)
     plain = {
         key: value.item() if isinstance(value, np.generic) else value
@@ -70,11 +77,16 @@ def aggregate(
     for file in plugin_files_of(table).values():
         retire_if_stale(plugin_at(Path(file)))
     defense = defense_for(table, len(given), Path())
-    defense.vet(len(given), size)
-    if bool(defense.root_size) == (root is None):
+    of_task = {"model": model, "sizes": sizes, "examples": examples, "root_loss": root_loss}
+    wanted = defense.wanted
+    if own := {key: value for key, value in of_task.items() if value is not None and key not in wanted}:
+        defense = defense_for(structs.replace(table, settings=table.settings | own), len(given), Path())
+    defense.vet(len(given), size, tries=False)
+    if (defense.rule.uses_root or bool(wanted & OF_ROOT - OF_TASK)) == (root is None):
         raise SpecError("root", "is needed by a defense that uses a root set, and accepted by no other.")
     gradient = None if root is None else _as_vector(root, "root", size)
-    context = Context(step, state or {}, lambda: np.asarray(gradient, np.float32))
+    context = Context(step, state or {}, lambda: np.asarray(gradient, np.float32), sizes=[size].copy)
+    context = _with_task(context, {key: of_task[key] for key in wanted & OF_TASK}, given)
     if common["scope"] != "whole":
         raise SpecError(
             "defense.scope", 'accepts only "whole" here. To work slice by slice, pass each slice.'
@@ -115,6 +127,31 @@ def _aggregate(defense: Defense, rows: Array, start: Array | None, context: Cont
         pieces = LocalPieces.of_rows(moved.clip(-LARGEST, LARGEST, out=moved).astype(np.float32))
     combined = combine(defense, pieces, _by_slice(pieces.layout, start - origin), context)
     return np.add(combined.aggregate.ravel()[:size], origin, dtype=np.float64), combined.memory
+
+
+def _with_task(context: Context, given: dict[str, Any], rows: Array) -> Context:
+    """Without `sizes`, the vector is one layer."""
+    count, size = rows.shape
+    for key, value in given.items():
+        if value is None and key != "sizes":
+            raise SpecError(key, "is needed by this defense.")
+    if "model" in given:
+        context = replace(context, model=_as_vector(given["model"], "model", size).astype(np.float32).copy)
+    if given.get("sizes") is not None:
+        sizes = _as_array(given["sizes"], "sizes")
+        if sizes.ndim != 1 or sizes.dtype.kind == "f" or (sizes < 0).any() or sizes.sum() != size:
+            raise SpecError("sizes", f"accepts lengths that add up to {size}.")
+        context = replace(context, sizes=sizes.tolist)
+    if "examples" in given:
+        examples = _as_array(given["examples"], "examples")
+        if examples.shape != (count,) or examples.dtype.kind == "f" or (examples < 0).any():
+            raise SpecError("examples", f"accepts {count} counts, one for each row.")
+        context = replace(context, examples=examples.astype(np.int64).copy)
+    if "root_loss" in given:
+        if not callable(given["root_loss"]):
+            raise SpecError("root_loss", "accepts a function from a vector of parameters to a number.")
+        context = replace(context, root_loss=lambda vector: float(given["root_loss"](vector.copy())))
+    return context
 
 
 def _by_slice(layout: Layout, vector: Array | None) -> Floats:

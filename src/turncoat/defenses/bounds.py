@@ -59,6 +59,8 @@ def from_honest_mean(
     With that `mean` given, centered clipping needs no pass over the pieces, and other rules one.
     """
     mean = pieces.select(honest).mean(defense.lab_rounding) if mean is None else mean
+    if defense.rule.on_inputs:
+        return Deviation(math.fsum(squared_distance(combined.aggregate, mean)), math.inf)
     facts, step = _facts(defense, pieces, honest, start, combined, mean)
     bound = _chained_bound(defense, facts, combined)
     rounding = _rounding(defense, pieces, facts, step, combined)

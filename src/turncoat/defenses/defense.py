@@ -1,5 +1,6 @@
 """A defense as a spec asks for it: first stages, a rule, a scope and a number of attackers to assume."""
 
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any
@@ -8,15 +9,18 @@ import numpy as np
 from msgspec import Meta, structs
 
 from turncoat.defenses.context import Context
-from turncoat.defenses.hook import ROWS, Hook
+from turncoat.defenses.hook import INPUTS, OF_TASK, ROWS, Hook
 from turncoat.defenses.local import LocalPieces, local
-from turncoat.defenses.pieces import Doubles, Pieces, Scope, add_in_order
-from turncoat.defenses.rounding import ERROR, MOST_ERROR, Rounding, Twins
+from turncoat.defenses.pieces import Doubles, Pieces, Scope
+from turncoat.defenses.refining import grid_for, refined
+from turncoat.defenses.rounding import Rounding
 from turncoat.defenses.rule import Combined, Rule, Stage
 from turncoat.defenses.rules.bulyan import Bulyan
 from turncoat.defenses.rules.caf import CovarianceFilter
 from turncoat.defenses.rules.centered_clip import CenteredClip
 from turncoat.defenses.rules.dnc import DivideAndConquer
+from turncoat.defenses.rules.flame import Flame
+from turncoat.defenses.rules.fldetector import FLDetector
 from turncoat.defenses.rules.fltrust import FLTrust
 from turncoat.defenses.rules.foolsgold import FoolsGold
 from turncoat.defenses.rules.geometric_median import GeometricMedian
@@ -26,15 +30,17 @@ from turncoat.defenses.rules.mean_around_median import MeanAroundMedian
 from turncoat.defenses.rules.median import Median
 from turncoat.defenses.rules.norm_clip import NormClip
 from turncoat.defenses.rules.plugin import Plugin
+from turncoat.defenses.rules.rlr import RobustLearningRate
 from turncoat.defenses.rules.signguard import SignGuard
 from turncoat.defenses.rules.trimmed_mean import TrimmedMean
+from turncoat.defenses.sharded import try_out
 from turncoat.defenses.stages.clipping import AdaptiveClipping, NormClipping
 from turncoat.defenses.stages.mixing import Bucketing, NearestNeighbourMixing
 from turncoat.defenses.stages.plugin import PluginStage
 from turncoat.defenses.store import Store
 from turncoat.defenses.tables import stages_by_key
 from turncoat.spec import Spec, SpecError, build, choose
-from turncoat.spec.layout import Floats
+from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.memory import Buffer
 from turncoat.spec.schema import DefenseSpec, Precision, Table
 from turncoat.spec.seeds import data_seed
@@ -55,6 +61,9 @@ RULES: dict[str, type[Rule]] = {
     "dnc": DivideAndConquer,
     "signguard": SignGuard,
     "caf": CovarianceFilter,
+    "flame": Flame,
+    "fldetector": FLDetector,
+    "rlr": RobustLearningRate,
 }
 STAGES: dict[str, type[Stage]] = {
     "bucketing": Bucketing,
@@ -64,7 +73,7 @@ STAGES: dict[str, type[Stage]] = {
 }
 DEFAULT_SCOPE: Scope = "whole"  # of a new run
 MAX_STAGES = 8
-DIGITS = (0, 1, 4, 16)  # the last spans the range of float32
+ROWS_REMARK, SLOW_ROWS_VALUES, NUMPY_VALUES_PER_S = "exchange.rows", 1 << 26, 1e9
 STORED_AT_ONCE_BYTES = 1 << 25  # by one thread. With fewer, Python's share of the work sets the pace
 
 
@@ -94,16 +103,60 @@ class Defense:
         """Whether it measures lengths within each slice. A rule for each coordinate measures none."""
         return self.scope == "slice" and _has_scopes(self.rule, self.stages)
 
-    def vet(self, workers: int, size: int) -> None:
-        """The checks of a new run's plug-ins that a stored run is spared, for `size` parameters."""
-        for each in _traits(self.rule, self.stages):
-            if isinstance(each, Hook):
-                each.vet(workers, size, self.assumed(workers), self.scope)
+    @property
+    def hooks(self) -> list[Hook]:
+        return [each for each in _traits(self.rule, self.stages) if isinstance(each, Hook)]
+
+    @property
+    def is_run_twice(self) -> bool:
+        """Whether one `combine` calls each of its plug-ins twice. On slices, owners make the second call."""
+        return not self.hooks or (
+            self.scope == "whole" and not any(hook.per_coordinate for hook in self.hooks)
+        )
+
+    @property
+    def wanted(self) -> frozenset[str]:
+        """The names of what its parts ask for. Any function of `Inputs` may measure by layers."""
+        by_layers = {"sizes"} if self.rule.on_inputs else set()
+        return self.rule.wanted.union(by_layers, *(hook.wanted for hook in self.hooks))
+
+    @property
+    def knows_task(self) -> bool:
+        """Then it has no meaning on a sample of the coordinates."""
+        return bool(self.wanted & OF_TASK)
+
+    def vet(self, workers: int, size: int, tries: bool = True) -> None:
+        """The checks of a new run's plug-ins that a stored run is spared, for `size` parameters.
+
+        It `tries` a function of `inputs` unless the first true call follows at once.
+        """
+        for each in self.hooks:
+            each.vet(workers, size, self.assumed(workers), self.scope)
+            if tries and each.first == INPUTS:
+                try_out(each)
+
+    def remarks(self, inputs: int, layout: Layout) -> dict[str, str]:
+        """For the manifest: what a step costs, if a plug-in takes so many whole `rows` that it shows."""
+        values = inputs * layout.size
+        takers = [hook for hook in self.hooks if ROWS in hook.wanted and not hook.per_coordinate]
+        if not takers or self.scope != "whole" or values < SLOW_ROWS_VALUES:
+            return {}
+        decoded, sent = 4e-9 * values, 1e-9 * values * layout.dtype.itemsize
+        return {
+            ROWS_REMARK: f"{takers[0].path.name} takes whole `rows`, so each step decodes {decoded:.1f} GB "
+            f"twice, and NumPy needs about {values / NUMPY_VALUES_PER_S:.1f} s for each pass over them. "
+            f"Several machines first send up to {sent:.1f} GB to each of two. "
+            "`defend(inputs)` leaves them where they lie (docs/plugins.md)"
+        }
 
     @property
     def weighted_mean(self) -> bool:
-        """Whether it can run on the sums exchange."""
         return self.rule.weighted_mean and not self.stages
+
+    @property
+    def may_sum(self) -> bool:
+        """Whether it can run on the sums exchange."""
+        return (self.rule.weighted_mean or self.rule.on_inputs) and not self.stages
 
     @property
     def weighted_sums(self) -> int:
@@ -120,7 +173,8 @@ class Defense:
         """Whether it remembers anything from step to step."""
         traits = _traits(self.rule, self.stages)
         return any(
-            isinstance(it, FoolsGold) or (isinstance(it, Hook) and "state" in it.wanted) for it in traits
+            isinstance(it, FoolsGold | FLDetector) or (isinstance(it, Hook) and "state" in it.wanted)
+            for it in traits
         )
 
     @property
@@ -149,13 +203,13 @@ class Defense:
 
 def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense:
     """The spec's defense. A plug-in's file lies in `folder`. Without its secrets it needs the data `seed`."""
-    defense, exchange = defense_for(spec.defense, spec.drawn, folder), spec.exchange
+    defense, exchange = defense_for(spec.defense, spec.drawn, folder, spec.flaws), spec.exchange
     defense = replace(
         defense, flaws=tuple(spec.flaws), steps_before=spec.origin.defenses_before if spec.origin else 0
     )
     if "unseeded_defense" not in spec.flaws:
         defense = replace(defense, seed=seed or data_seed(spec.seed))
-    if exchange.precision and exchange.encoding != "float32" and defense.weighted_mean:
+    if exchange.precision and exchange.encoding != "float32" and defense.may_sum:
         return replace(defense, precision=exchange.precision)
     return defense
 
@@ -171,7 +225,7 @@ def with_scope_to_store(spec: Spec, folder: Path) -> DefenseSpec:
     return structs.replace(spec.defense, scope=DEFAULT_SCOPE)
 
 
-def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
+def defense_for(table: DefenseSpec, workers: int, folder: Path, flaws: Collection[str] = ()) -> Defense:
     """Unless told, a defense assumes as many attackers as a run can outlive, or as it can itself."""
     settings = dict(table.settings)
     stages = _make_stages(settings.pop("before", []), folder)
@@ -179,7 +233,11 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path) -> Defense:
     if table.file is None:
         rule = build(choose(RULES, table.name, "defense.name"), settings, "defense")
     else:
-        rule = Plugin(hook=Hook.load(folder / table.file, settings, "defense", _plugins_among(stages)))
+        knows_inputs = "rows_named_inputs" not in flaws
+        hook = Hook.load(
+            folder / table.file, settings, "defense", _plugins_among(stages), False, knows_inputs
+        )
+        rule = Plugin(hook=hook)
     uses_root = any(each.uses_root for each in _traits(rule, stages))
     if root and not uses_root:
         raise SpecError("defense.root_size", "is only for a defense that uses a root set, such as fltrust.")
@@ -286,11 +344,8 @@ def combine(defense: Defense, pieces: Pieces, start: Floats, context: Context | 
 
 
 def grid_of(defense: Defense, pieces: Pieces, start: Floats) -> Rounding | None:
-    """How the rule's sums are rounded at first, if on the grid. Few workers gain nothing by it."""
-    if defense.precision != "grid" or pieces.layout.group < 2:
-        return None
-    variances = ERROR**2 / (defense.weighted_sums * pieces.layout.width) * pieces.lengths_of_start(start)
-    return Rounding("grid", False, defense.flaws, variances)
+    """How the rule's sums are rounded at first, if on the grid."""
+    return grid_for(pieces, start, Rounding(defense.precision, False, defense.flaws), defense.weighted_sums)
 
 
 def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: Context) -> Combined:
@@ -302,28 +357,8 @@ def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: C
     layout, plain = pieces.layout, Rounding(defense.precision, False, defense.flaws)
     if not (defense.weighted_mean and layout.encoding == "int8" and layout.group and context.has_true_slices):
         return apply(plain)
-    roundings = [plain._replace(digits=digits) for digits in DIGITS]
-    if grid := grid_of(defense, pieces, start):
-        roundings.insert(0, grid._replace(twins=_as_told(pieces, context.twins)))
-    for rounding in roundings:
-        errors: list[Doubles] = []
-        combined = apply(rounding._replace(errors=errors))
-        measured = pieces.squared_lengths(combined.aggregate), layout.width * add_in_order(errors)
-        length, error = pieces.judge(combined.aggregate, np.column_stack(measured))
-        if not error > MOST_ERROR**2 * length:
-            break
-    return combined
-
-
-def _as_told(pieces: Pieces, twins: Twins) -> Twins:
-    """An owner cannot see from one slice which inputs are equal."""
-    if pieces.link is None:
-        return twins
-    labels = np.zeros(len(pieces), np.int64)
-    for label, each in enumerate(twins, 1):
-        labels.put(each, label)
-    labels = pieces.link.tell(labels)
-    return tuple(tuple(np.flatnonzero(labels == label + 1).tolist()) for label in range(labels.max()))
+    grid = grid_of(defense, pieces, start)
+    return refined(pieces, plain, grid, context.twins, apply, lambda combined: combined.aggregate)
 
 
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context: Context) -> Combined:
@@ -341,6 +376,8 @@ def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context
     weights = combined.weights
     for pull in reversed(pulls):
         weights = None if weights is None or pull is None else pull(weights)
+    if any(isinstance(stage, Bucketing) for stage in defense.stages):  # no bucket is a worker
+        combined = replace(combined, suspicion=None)
     return replace(combined, weights=weights, distances=None, memory={**memory, **combined.memory})
 
 

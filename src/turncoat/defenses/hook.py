@@ -1,9 +1,9 @@
 """A researcher's function as a rule or a first stage: what it asks for by name, and how it gets that.
 
-A function of `rows` gives values, and any other gives one number for each input. On whole vectors the
-hosts measure what it asks for together. Then two of them call it, and tell everyone the answer and the
-new `state`. Owners cannot repeat that call, so the second is what shows a function that wavers
-between machines.
+A function of `inputs` is run by sharded.py. One of `rows` gives values, and any other gives one number for
+each input. On whole vectors the hosts measure what it asks for together. Then two of them call it, and tell
+everyone the answer and the new `state`. Owners cannot repeat that call, so the second is what shows a
+function that wavers between machines.
 """
 
 import inspect
@@ -18,23 +18,30 @@ from numpy.typing import NDArray
 
 from turncoat.defenses import whole
 from turncoat.defenses.context import Context, split_section, with_section
+from turncoat.defenses.inputs import as_vector
 from turncoat.defenses.local import LocalPieces
-from turncoat.defenses.pieces import Array, Scope
+from turncoat.defenses.pieces import Array, Doubles, Pieces, Scope
+from turncoat.defenses.suspicion import Report, Suspicion, suspicion_of
+from turncoat.plugins import server
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import suggestion
 from turncoat.spec.layout import Floats
-from turncoat.spec.memory import Buffer, Memory, Take, pack_state, unpack_state
+from turncoat.spec.memory import Buffer, Memory, pack_state, unpack_state
 from turncoat.spec.seeds import derive
 from turncoat.training.repeating import Function, PluginCall
 
-ROWS, DISTANCES = "rows", "distances"
-OF_ROOT = frozenset({"root", "root_products", "root_norm"})
+ROWS, INPUTS, DISTANCES = "rows", "inputs", "distances"
+OF_ROOT = frozenset({"root", "root_products", "root_norm", "root_loss"})
 MEASURED = frozenset({DISTANCES, "products", "norms", "root_products", "sample"})  # as a first parameter
 IN_A_SLICE = frozenset({"f", "step", "workers"})
-OFFERED = MEASURED | OF_ROOT | IN_A_SLICE | {ROWS, "start", "state"}
+OF_TASK = frozenset({"model", "sizes", "examples", "root_loss"})
+BESIDE_INPUTS = IN_A_SLICE | OF_TASK | {"root", "start", "state", "report"}
+OFFERED = MEASURED | OF_ROOT | BESIDE_INPUTS | {ROWS}
+MADE_THERE = frozenset({"state", "report", "root_loss"})  # in the plug-in's process
 MAX_WHOLE_VALUES = 1 << 30  # of the `rows` that one host gathers
 TRIAL_COLUMNS = 128
 CALLS = 2
+NAME_IT_ROWS = "`inputs` is no array. To get the inputs as one, name the first parameter `rows`."
 
 
 @dataclass(frozen=True)
@@ -52,15 +59,23 @@ class Hook:
 
     @classmethod
     def load(
-        cls, path: Path, settings: dict[str, Any], where: str, follows: int, is_stage: bool = False
+        cls,
+        path: Path,
+        settings: dict[str, Any],
+        where: str,
+        follows: int,
+        is_stage: bool = False,
+        knows_inputs: bool = False,
     ) -> "Hook":
+        """Unless it `knows_inputs`, that is a name like any other."""
         name = "stage" if is_stage else "defend"
         own = _function(path, name)
         if not (parameters := own.signature.parameters):
             raise PluginError(f'"{name}" in {path} must be a function of `{ROWS}` or of `{DISTANCES}`.')
         head, *others = parameters.values()
-        first = head.name if head.name in MEASURED else ROWS
-        if head.name in OFFERED - MEASURED - {ROWS}:
+        first = head.name if head.name in MEASURED or (head.name == INPUTS and knows_inputs) else ROWS
+        offered = BESIDE_INPUTS if first == INPUTS else OFFERED - ({"report"} if is_stage else set())
+        if head.name in OFFERED - MEASURED - OF_TASK - {ROWS, "report"}:
             leads = ", ".join(f"`{each}`" for each in (ROWS, *sorted(MEASURED)))
             raise PluginError(f'The first parameter of "{name}" in {path} must be one of {leads}.')
         always = {"f", "start"} if first == ROWS else {"f"}
@@ -68,12 +83,14 @@ class Hook:
             one.name
             for one in others
             if one.name in always
-            or (one.name in OFFERED and one.name not in settings and one.default is one.empty)
+            or (one.name in offered and one.name not in settings and one.default is one.empty)
         )
-        _check_settings([one for one in others if one.name not in named], settings, path, where)
+        _check_settings([one for one in others if one.name not in named], settings, path, where, offered)
         per_coordinate = own.is_set("PER_COORDINATE")
         columns = _function(path, "columns") if "sample" in {first, *named} and not per_coordinate else None
         hook = cls(where, path, own, columns, settings, first, named, per_coordinate, is_stage, follows)
+        if per_coordinate and first == INPUTS:
+            raise PluginError(f"{path} sets PER_COORDINATE, but takes `inputs`. {NAME_IT_ROWS}")
         if per_coordinate and (first != ROWS or hook.whole_only):
             raise PluginError(f"{path} sets PER_COORDINATE, but asks for more than its own coordinates.")
         return hook
@@ -94,12 +111,18 @@ class Hook:
 
     @property
     def by_worker(self) -> bool:
-        return "workers" in self.wanted
+        return bool(self.wanted & {"workers", "examples"})
 
     def vet(self, workers: int, size: int, f: int, scope: Scope) -> None:
         """Refuse for a new run what would not be run as its author means it."""
-        for one in self.own.signature.parameters.values():
-            if one.name in OFFERED - self.wanted and one.name not in self.settings:
+        parameters = self.own.signature.parameters
+        if self.is_stage and next(iter(parameters)) == INPUTS:
+            raise PluginError(
+                f'"stage" in {self.path.name} cannot take `inputs`. Name its first parameter `rows`.'
+            )
+        unclear = BESIDE_INPUTS if self.first == INPUTS else OFFERED - OF_TASK - {"report"}
+        for one in parameters.values():
+            if one.name in unclear - self.wanted and one.name not in self.settings:
                 raise SpecError(
                     f"{self.where}.{one.name}",
                     f"has a default in {self.path.name}, so it may be a setting or Turncoat's "
@@ -132,10 +155,9 @@ class Hook:
 
     def run(
         self, pieces: LocalPieces, start: Floats, f: int, scope: Scope, context: Context
-    ) -> tuple[Array, Memory]:
+    ) -> tuple[Array, Memory, Suspicion | None]:
         """The slices here of its values, (S, ..., width), or its (S or 1, m) numbers. And its new section."""
-        if self.follows and "alike_stages" not in context.flaws:
-            context = replace(context, seed=derive(context.seed, "follows", self.follows))
+        context = self.seeded(context)
         known = {"f": f, "step": context.step, "workers": pieces.workers}
         if scope == "whole" and not self.per_coordinate:
             return self._on_whole(pieces, start, known, context)
@@ -147,7 +169,7 @@ class Hook:
             seeds = [
                 context.seed if draws_alike else derive(context.seed, "slice", at) for at in pieces.slices
             ]
-            return np.stack(self.own.call_each(on_slice, context.step, seeds)), {}
+            return np.stack(self.own.call_each(on_slice, context.step, seeds)), {}, None
 
         def on_pairs(pairs: Array) -> Array:
             given = {**known, DISTANCES: pairs}
@@ -155,7 +177,23 @@ class Hook:
                 lambda call: self._call(call, given, len(pairs))[0], context.step, context.seed
             )
 
-        return pieces.decide_on_pairs(scope, on_pairs, context.fine_pairs), {}
+        return pieces.decide_on_pairs(scope, on_pairs, context.fine_pairs), {}, None
+
+    def seeded(self, context: Context) -> Context:
+        if self.follows and "alike_stages" not in context.flaws:
+            return replace(context, seed=derive(context.seed, "follows", self.follows))
+        return context
+
+    def of_task(self, pieces: Pieces, context: Context) -> dict[str, Any]:
+        """What it wants that every holder knows without an exchange."""
+        size = pieces.layout.size
+        offered: dict[str, Callable[[], object]] = {
+            "root": lambda: context.root()[:size],
+            "model": lambda: context.model()[:size],
+            "sizes": lambda: list(context.sizes()),
+            "examples": lambda: context.examples()[pieces.workers],
+        }
+        return {name: give() for name, give in offered.items() if name in self.wanted}
 
     def _on_slice(
         self, pieces: LocalPieces, start: Floats, known: dict[str, Any], index: int, call: PluginCall
@@ -165,40 +203,45 @@ class Hook:
         size = min(width, pieces.layout.size - pieces.slices[index] * width)
         result = np.zeros(self._shape(len(pieces), width), np.float32)
         if size > 0:
-            rows = pieces.block.decode(index, call.lend) if size == width else pieces.decode(index)[:, :size]
+            rows = pieces.unpadded(index, call.lend)
             given = {**known, ROWS: rows, "start": start[index, :size]}
             result[..., :size] = self._call(call, given, len(rows))[0]
         return result
 
     def _on_whole(
         self, pieces: LocalPieces, start: Floats, known: dict[str, Any], context: Context
-    ) -> tuple[Array, Memory]:
+    ) -> tuple[Array, Memory, Suspicion | None]:
         layout, wanted, step = pieces.layout, self.wanted, context.step
         known = known | self._measure(pieces, start, context)
 
-        def decide(values: Callable[[Take], Floats], call: PluginCall) -> Array:
+        def decide(values: whole.Decode, call: PluginCall) -> Array:
             given = {**known, ROWS if ROWS in wanted else "sample": values(call.lend)}
             if ROWS in wanted and "sample" in wanted:
                 given["sample"] = given[ROWS][:, self._columns(layout.size, context)]
-            if "root" in wanted:
-                given["root"] = context.root()[: layout.size]
+            call.offers = {"root_loss": lambda vector: context.root_loss(as_vector(vector, layout.size))}
             section, is_loose = context.memory.get(self.where, b""), "loose_defense_state" in context.flaws
-            return with_section(*self._call(call, given, len(pieces), section, is_loose))
+            given |= self.of_task(pieces, context)
+            result, kept, figures = self._call(call, given, len(pieces), section, is_loose)
+            return with_section(figures, result, section=kept)
 
-        def choose(values: Callable[[Take], Floats]) -> Array:
-            return self.own.call(partial(decide, values), step, context.seed)
+        def on_rows(values: whole.Decode, is_second: bool) -> Array:
+            return self.own.call_beside(partial(decide, values), step, context.seed, is_second)
+
+        def on_sample(sample: Floats) -> Array:
+            return self.own.call(partial(decide, lambda *_: sample), step, context.seed)
 
         if ROWS in wanted:
-            decision, again = whole.decide_on_rows(pieces, choose, CALLS)
+            decision, again = whole.decide_on_rows(pieces, on_rows)
         else:
             columns = partial(self._columns, layout.size, context)
-            decision, again = whole.decide_on_columns(pieces, columns, lambda v: choose(lambda *_: v), CALLS)
+            decision, again = whole.decide_on_columns(pieces, columns, on_sample, CALLS)
         if again is not decision and not np.array_equal(decision, again):
             raise self.own.wavers(step)
         shape = self._shape(len(pieces), layout.size)
-        answer, section = split_section(decision, int(np.prod(shape)), self._dtype)
-        answer = answer.reshape(shape)
-        return pieces.slices_of(answer) if self.first == ROWS else answer[None], {self.where: section}
+        figures = np.frombuffer(decision, np.float64, 2 * len(pieces))
+        answer, section = split_section(decision[figures.nbytes :], int(np.prod(shape)), self._dtype)
+        answer = pieces.slices_of(answer.reshape(shape)) if self.first == ROWS else answer[None]
+        return answer, {self.where: section}, suspicion_of(pieces.workers, figures)
 
     def _measure(self, pieces: LocalPieces, start: Floats, context: Context) -> dict[str, Any]:
         """What takes all hosts. Each makes the same calls."""
@@ -244,20 +287,20 @@ class Hook:
         inputs: int,
         section: Buffer = b"",
         is_loose: bool = False,
-    ) -> tuple[Array, bytes]:
-        """Its result, and its new section."""
-        given = {name: offered[name] for name in self.wanted - {"state"}}
+    ) -> tuple[Array, bytes, Doubles]:
+        """Its result, its new section, and the figures of its report."""
+        given = {name: offered[name] for name in self.wanted - MADE_THERE}
         shape = self._shape(inputs, given[self.first].shape[-1])
         first, dtype = given.pop(self.first), np.dtype(self._dtype).str
-        result, kept = call(
-            _ask, first, given | self.settings, section, "state" in self.wanted, dtype, is_loose
+        result, kept, figures = call(
+            _ask, first, given | self.settings, section, sorted(self.wanted & MADE_THERE), dtype, is_loose
         )
         what = f'"{self.own.name}" in {self.path.name}'
         if result.shape != shape:
             raise PluginError(f"{what} must return an array of shape {shape}, not {result.shape}.")
         if not np.isfinite(result).all():
             raise PluginError(f"{what} returned a value that is not finite, from finite inputs.")
-        return result, kept
+        return result, kept, figures
 
 
 def _function(path: Path, name: str) -> Function:
@@ -270,14 +313,19 @@ def _ask(
     first: Array,
     given: dict[str, Any],
     section: bytes,
-    has_state: bool,
+    wanted: list[str],
     dtype: str,
     is_loose: bool,
-) -> tuple[Array, bytes]:
+) -> tuple[Array, bytes, Doubles]:
     """This and the next run in the plug-in's process."""
-    state = unpack_state(section)
-    answer = function(first, **given, **({"state": state} if has_state else {}))
-    return np.atleast_1d(np.asarray(answer, dtype)), pack_state(state, is_loose)
+    state, report = unpack_state(section), Report(len(first))
+    made = {"state": state, "report": report, "root_loss": _root_loss}
+    answer = function(first, **given, **{name: made[name] for name in wanted})
+    return np.atleast_1d(np.asarray(answer, dtype)), pack_state(state, is_loose), report.figures
+
+
+def _root_loss(parameters: Any) -> float:
+    return float(server.ask("root_loss", np.asarray(parameters, np.float32)))
 
 
 def _ask_columns(function: Callable[..., Any], given: dict[str, Any]) -> Array:
@@ -286,7 +334,11 @@ def _ask_columns(function: Callable[..., Any], given: dict[str, Any]) -> Array:
 
 
 def _check_settings(
-    parameters: list[inspect.Parameter], settings: dict[str, Any], path: Path, where: str
+    parameters: list[inspect.Parameter],
+    settings: dict[str, Any],
+    path: Path,
+    where: str,
+    offered: frozenset[str],
 ) -> None:
     named = {one.name: one for one in parameters if one.kind in (one.POSITIONAL_OR_KEYWORD, one.KEYWORD_ONLY)}
     takes_any = any(one.kind is one.VAR_KEYWORD for one in parameters)
@@ -299,5 +351,5 @@ def _check_settings(
             )
     for name, parameter in named.items():
         if parameter.default is parameter.empty and name not in settings:
-            advice = suggestion(name, OFFERED)
+            advice = f"{suggestion(name, offered)} Turncoat offers it: {', '.join(sorted(offered))}."
             raise SpecError(f"{where}.{name}", f"is missing. {path.name} has no default for it.{advice}")

@@ -20,6 +20,7 @@ from turncoat.kernels.combine import Block, add_runs, unfold
 from turncoat.kernels.parallel import parallel
 from turncoat.kernels.sums import Adding, Rows, add_up
 from turncoat.spec.layout import Bytes, Floats, Layout
+from turncoat.spec.memory import Take
 
 T = TypeVar("T")
 Item = TypeVar("Item")
@@ -129,6 +130,11 @@ class LocalPieces(Pieces):
         """(m, width): a copy of the values of the slice at this position."""
         return self._block.decode(index)
 
+    def unpadded(self, index: int, take: Take = np.empty) -> Floats:
+        """As `decode`, without the zeros that pad the vector. Only a full slice uses `take`."""
+        size = self.layout.size - self.slices[index] * self.layout.width
+        return self._block.decode(index, take) if size >= self.layout.width else self.decode(index)[:, :size]
+
     def copy_with_spare_slots(self, spare: int) -> tuple[Array, Floats]:
         """The (S, m + spare, width) encoded values and (S, m + spare) scales."""
         block = self._block
@@ -216,6 +222,12 @@ class LocalPieces(Pieces):
     def decide_on_totals(self, measure: Callable[[], Doubles], choose: Callable[[Doubles], Array]) -> Array:
         """`choose` of the whole vector's total of (S, ...) measurements, which only holders make."""
         return self.agree(lambda: list(add_runs(measure(), self.stripes())), choose)
+
+    def totals(self, measure: Callable[[Block, range], Doubles]) -> Doubles:
+        def of_stripe(run: range) -> Doubles:
+            return measure(self._block.part(run.start, len(run)), self.slices[run.start : run.stop])
+
+        return self.agree(lambda: each_of(of_stripe, self.stripes()), np.asarray)
 
     def decide_on_pairs(self, scope: Scope, choose: Callable[[Doubles], Array], fine: bool) -> Array:
         """(S or 1, ...): `choose` of the (m, m) squared distances between inputs, as in `decide`."""

@@ -73,6 +73,9 @@ class Link(Protocol):
     def tell(self, known: Array) -> Array:
         """Return what every holder knows alike. Only an owner gets another answer: theirs."""
 
+    def all_gather(self, array: Array) -> list[Array]:
+        """Every holder's array, in the order of their slices. Owners are not told, and never ask."""
+
 
 class Pieces(ABC):
     """The two abstract measurements are all that the sums exchange can answer."""
@@ -95,6 +98,32 @@ class Pieces(ABC):
 
     @abstractmethod
     def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summed: ...
+
+    def totals(self, measure: Callable[[kernels.Block, range], Doubles]) -> Doubles:
+        """(m, ...) figures of the whole inputs, added from what `measure` finds in each stripe's slices."""
+        self.lack_values()
+
+    def fetched(self) -> "Pieces":
+        """The same inputs, with the pieces themselves here."""
+        return self
+
+    def whole_of(self, part: Floats) -> Floats:
+        """All slices of a vector, of which each holder has its own."""
+        if self.link is None or len(self.slices) == self.layout.slices:
+            return part
+        return np.concatenate(self.link.all_gather(part))
+
+    def point_of(self, whole: Floats) -> Floats:
+        """For `distances`, the slices here of a vector that every holder has."""
+        return whole[self.slices.start : self.slices.stop]
+
+    def conclude(self, aggregate: Floats, made_by: "Pieces | None") -> Floats:
+        """Return the defense's result, if that need not be the last sum. A selection may have made it."""
+        return aggregate
+
+    def check(self, work: Callable[[], None]) -> None:
+        """Do this before the step commits. It may make no exchange."""
+        work()
 
     def pieces_of(self, rows: Sequence[int]) -> tuple[Array, Floats]:
         """The (rows, S, width) values and (rows, S) scales of the few inputs at these positions."""

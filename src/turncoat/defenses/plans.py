@@ -30,6 +30,9 @@ class Planning:
         self.plans.append(known)
         return known
 
+    def all_gather(self, array: Array) -> list[Array]:
+        return [array]
+
 
 class _Agreed:
     def __init__(self, plans: Iterable[Array]) -> None:
@@ -43,6 +46,9 @@ class _Agreed:
 
     def tell(self, known: Array) -> Array:
         return next(self._plans)
+
+    def all_gather(self, array: Array) -> list[Array]:
+        raise TypeError("an owner has only its own slices")
 
 
 def redo_slice(

@@ -16,6 +16,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.local import LocalPieces
 from turncoat.defenses.pieces import Doubles, Pieces, Scope, over, total
 from turncoat.defenses.store import Store
+from turncoat.defenses.suspicion import Suspicion
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory
 
@@ -32,6 +33,8 @@ class Combined:
     radius: Doubles | None = None  # (S or 1,)
     distances: Doubles | None = None  # (S or 1, m): squared, from the start, if the rule measured them
     memory: Memory = field(default_factory=dict)  # the sections that it has changed
+    suspicion: Suspicion | None = None
+    whole: Floats | None = None  # all slices of the aggregate, if they have been joined already
 
 
 @dataclass(frozen=True)
@@ -72,10 +75,16 @@ class Rule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     whole_only: ClassVar[bool] = False  # it has no meaning slice by slice
     uses_root: ClassVar[bool] = False  # it asks its context for the gradient on the root set
     by_worker: ClassVar[bool] = False  # it tells the inputs apart by their workers
+    wanted: ClassVar[frozenset[str]] = frozenset()  # of the task, by the names that a plug-in would use
     follows_shift: ClassVar[bool] = True  # moving all inputs and the start moves the result alike
 
     @property
     def uses_start(self) -> bool:
+        return False
+
+    @property
+    def on_inputs(self) -> bool:
+        """Whether it works through `Inputs`. It then has no bound, and fetches any pieces that it needs."""
         return False
 
     def tolerated(self, inputs: int) -> int:

@@ -6,7 +6,7 @@ rounds of messages. journal/exchanges.md has the measurements behind the constan
 
 from typing import Any
 
-from turncoat.defenses import Defense, plugin_files_of
+from turncoat.defenses import Defense
 from turncoat.exchange.foresight import NEAR
 from turncoat.exchange.group import Group
 from turncoat.exchange.in_place import InPlace
@@ -37,7 +37,7 @@ class Exchanges:
         """`most_slices` is what this host may have to hold when another is lost, or 0 for a lone one."""
         self._spec, self._layout, self._defense, self._lab, self._arena = spec, layout, defense, lab, arena
         self._may_sum = may_use_sums(spec, defense, lab)
-        self._has_plugin = bool(spec.optimizer.file or plugin_files_of(spec.defense))
+        self._has_plugin = bool(spec.optimizer.file or (defense.hooks and not defense.may_sum))
         self._latest: tuple[tuple[Attempt, bytes], Exchange[Any]] | None = None
         self._pages = Pages(layout, arena.slots)
         self._notebooks: dict[tuple[int, bytes], Notebook] = {}  # by step and basis. A step may be made again
@@ -74,7 +74,7 @@ class Exchanges:
         return self._latest[1]
 
     def may_guess(self, version: Version, group: Group) -> bool:
-        """A plug-in would notice a call that comes to nothing, and so would the stripes' matrix."""
+        """Most plug-ins would notice a call that comes to nothing, and so would the stripes' matrix."""
         return not self._has_plugin and (group.size == 1 or self._takes_sums(version, group))
 
     @property
@@ -104,7 +104,7 @@ class Exchanges:
 def may_use_sums(spec: Spec, defense: Defense, lab: Lab) -> bool:
     obstacles = {
         "float32 inputs have no exact sums": spec.exchange.encoding == "float32",
-        "the defense is not a weighted mean": not defense.weighted_mean,
+        "the defense is not a weighted mean": not defense.may_sum,
         "an attack reads single pieces": lab.needs_stripes,
     }
     reasons = [reason for reason, applies in obstacles.items() if applies]

@@ -52,6 +52,11 @@ class GrowingFile:
             self._memory = mmap.mmap(self.file.fileno(), 0)
         return np.frombuffer(self._memory, dtype, math.prod(shape), offset).reshape(shape)
 
+    def close(self) -> None:
+        """Its memory goes now, or with the last array. A later collection would stall some other thread."""
+        self.file.close()
+        self._memory = b""
+
     def take(self, shape: tuple[int, ...], dtype: DTypeLike) -> tuple[int, NDArray[Any]]:
         offset = aligned(self.used)
         self.used = offset + math.prod(shape) * np.dtype(dtype).itemsize
@@ -112,7 +117,9 @@ class Channel:
             self._answer(offers[name], value)
 
     def close(self) -> None:
-        for each in (self.socket, self._outgoing.file, self._incoming.file):
+        self._kept.clear()
+        self._placed.clear()
+        for each in (self._outgoing, self._incoming, self.socket):
             each.close()
 
     def _answer(self, offer: Callable[..., Any], arguments: list[Any]) -> None:

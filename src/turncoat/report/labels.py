@@ -25,6 +25,8 @@ from turncoat.bundle.identity import (
 )
 from turncoat.bundle.mended import mended_in
 from turncoat.defenses.defense import DEFAULT_SCOPE, RULES, with_scope_to_store
+from turncoat.defenses.rule import Rule
+from turncoat.defenses.rules.on_inputs import OnInputs
 from turncoat.defenses.tables import plugin_files_of
 from turncoat.lab.attacks import ATTACKS
 from turncoat.protocol.statements import hash_of
@@ -67,7 +69,9 @@ def place_runs(runs: Sequence[StoredRun]) -> list[Place]:
         for other in others:  # since they follow from the dtype
             del other["compute.instructions"]
     precisions = [other.pop("exchange.precision") for other in others]
-    adding = [index for index, run in enumerate(runs) if adds_integers(run.spec)]
+    adding = [
+        index for index, run in enumerate(runs) if adds_integers(run.spec) or _may_take_inputs(run.spec)
+    ]
     for index in adding if len({precisions[index] for index in adding}) > 1 else ():
         defenses[index]["exchange.precision"] = precisions[index]
     _tell_data_apart(runs, others)
@@ -293,6 +297,17 @@ def _joined(by_table: Mapping[str, frozenset[str]]) -> frozenset[str]:
 
 def _has_usual_instructions(table: ComputeSpec) -> bool:
     return table.instructions == ComputeSpec(dtype=table.dtype).instructions
+
+
+def _may_take_inputs(spec: Spec) -> bool:
+    """Then `exchange.precision` rounds its sums. Of a plug-in, only the code could tell."""
+    table = spec.defense
+    may = (
+        "rows_named_inputs" not in spec.flaws
+        if table.file
+        else issubclass(RULES.get(table.name, Rule), OnInputs)
+    )
+    return may and not table.settings.get("before") and spec.exchange.encoding != "float32"
 
 
 def _scope_is_an_axis(defenses: Sequence[Settings]) -> bool:

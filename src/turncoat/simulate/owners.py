@@ -7,7 +7,6 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from turncoat.defenses import plugin_files_of
 from turncoat.defenses.pieces import Array
 from turncoat.defenses.plans import redo_slice
 from turncoat.protocol.statements import Signed, Statement, hash_of
@@ -25,7 +24,7 @@ class _Batch(Struct, array_like=True):
 class Owners:
     def __init__(self, engine: Engine, say: Callable[[Statement], Signed | None]) -> None:
         self._engine, self._say = engine, say
-        self._joins = not plugin_files_of(engine.spec.defense)  # a plug-in must show that one slice will do
+        self._joins = engine.defense.is_run_twice  # a plug-in on slices must show that one will do
 
     def begin(
         self, workers: Sequence[int], plans: Sequence[Array], claims: Sequence[Statement]

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from turncoat.defenses import plugin_files_of
 from turncoat.defenses.plans import Planning
 from turncoat.host.aggregation.step import hash_slices
 from turncoat.process.clean_process import watched
@@ -56,7 +55,7 @@ class SealWork:
         for claim, signed in zip(self.slices, finish_owners(), strict=True):
             self._expect_truth(signed, built)
             host_seal.on_owner(claim.signer, claim.subject, signed)
-        if self.disputed or self.ownerless or plugin_files_of(engine.spec.defense):
+        if self.disputed or self.ownerless or not engine.defense.is_run_twice:
             self._combine_again(built, host_seal.on_slice_rechecked)
         for slices in self.ownerless:
             host_seal.on_stood_in(slices, len(slices))

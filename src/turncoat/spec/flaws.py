@@ -507,6 +507,7 @@ FLAWS = (
         "a coalition of one with nothing to shift by sends its bare gradient, which counts as a strike",
     ),
     Flaw("assumed_strikes", "attack", lambda spec: bool(spec.attack), ""),  # this changes only the measures
+    Flaw("rows_named_inputs", "defense", lambda spec: bool(spec.defense.file), ""),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

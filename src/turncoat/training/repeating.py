@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from turncoat.kernels.parallel import parallel
 from turncoat.plugins import server
+from turncoat.plugins.channel import Offers
 from turncoat.plugins.process import PluginServer, plugin_at
 from turncoat.spec.errors import PluginError, Wavers
 from turncoat.spec.seeds import derive
@@ -42,10 +43,14 @@ class PluginCall:
         self.lend, self._server, self._how = own.lend, own, (name, seed, is_watched)
         self.kept: list[str] = []  # the names of what has changed since the file was loaded
         self.was_unseeded = False
+        self.offers: Offers = {}  # what the handler may ask meanwhile
+        self.ask = own.ask  # for those, to call what the handler offers in turn
 
     def __call__(self, handler: Callable[..., Any], *arguments: object) -> Any:
         named = handler.__module__, handler.__name__
-        result, self.kept, self.was_unseeded = self._server.call(_call, *self._how, *named, *arguments)
+        result, self.kept, self.was_unseeded = self._server.call(
+            _call, *self._how, *named, *arguments, offers=self.offers
+        )
         return result
 
 
@@ -71,6 +76,20 @@ class Function:
         """The result of `make`. `twice` is for one that nobody else may compute before it commits."""
         return self._checked(make, step, seed, self._is_due(), twice)
 
+    def call_beside(
+        self, make: Callable[[PluginCall], Array], step: int, seed: Seed, is_second: bool
+    ) -> Array:
+        """One of two calls whose results the caller compares, so that no third is needed.
+
+        The second is made anew whenever a check is due. Its process so has another past than the first's.
+        """
+        if is_second and (self._is_due() or self._kept):
+            return self.once(make, step, seed, anew=True)
+        was_clean, result = not self._kept, self.once(make, step, seed, is_watched=True)
+        if was_clean and self._kept and self.once(make, step, seed).tobytes() != result.tobytes():
+            raise self.wavers(step)
+        return result
+
     def call_each(
         self, make: Callable[[int, PluginCall], Array], step: int, seeds: Sequence[Seed]
     ) -> list[Array]:
@@ -78,7 +97,7 @@ class Function:
         is_due = self._is_due()
 
         def run(first: int, end: int) -> list[Array]:
-            results = [self._once(partial(make, at), step, seeds[at]) for at in range(first + 1, end)]
+            results = [self.once(partial(make, at), step, seeds[at]) for at in range(first + 1, end)]
             return [self._checked(partial(make, first), step, seeds[first], is_due and not first), *results]
 
         return [result for results in parallel(run, len(seeds)) for result in results]
@@ -97,13 +116,13 @@ class Function:
     def _checked(
         self, make: Callable[[PluginCall], Array], step: int, seed: Seed, is_due: bool, twice: bool = False
     ) -> Array:
-        result = self._once(make, step, seed, is_watched=True)
+        result = self.once(make, step, seed, is_watched=True)
         for anew in (False, True) if is_due or self._kept else (False,) * twice:
-            if self._once(make, step, seed, anew=anew).tobytes() != result.tobytes():
+            if self.once(make, step, seed, anew=anew).tobytes() != result.tobytes():
                 raise self.wavers(step)
         return result
 
-    def _once(
+    def once(
         self,
         make: Callable[[PluginCall], Array],
         step: int,
@@ -111,6 +130,8 @@ class Function:
         is_watched: bool = False,
         anew: bool = False,
     ) -> Array:
+        """The result of `make`, for a caller who compares it with another."""
+
         def work(own: PluginServer) -> Array:
             result = make(call := PluginCall(own, self.name, derive(seed, self.name, step), is_watched))
             self._kept = self._kept or call.kept

@@ -26,7 +26,7 @@ ACTS = os.environ.get(
     "join:4 replace:0 dead:3 partial:1 undo:3 promote:2 rotate:0 join:5 move:1 waver:5 replace:1 remove:3",
 )
 KEEPERS = int(os.environ.get("KEEPERS", "3"))
-PLUGIN = "def defend(inputs):\n    return inputs.mean(0)\n"
+PLUGIN = "def defend(rows):\n    return rows.mean(0)\n"
 nodes, breaches, done, quiet = {}, [], threading.Event(), threading.Lock()
 accepted, hashes, endings, deleted, copies, tokens = {}, {}, {}, {}, [], {}
 

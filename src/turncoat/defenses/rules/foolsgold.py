@@ -51,7 +51,7 @@ class FoolsGold(Rule, frozen=True):
             with np.errstate(over="ignore"):
                 history[workers] = sums = np.clip(history[workers] + sample, -LARGEST, LARGEST)
             weights = self._weigh(cosines_of(LocalPieces.of_rows(sums)))
-            return with_section(weights, pack_state({"history": history}))
+            return with_section(weights, section=pack_state({"history": history}))
 
         (decision,) = decide_on_columns(local(pieces), lambda: np.arange(size - features, size), choose)
         weights, section = split_section(decision, len(pieces), np.float64)

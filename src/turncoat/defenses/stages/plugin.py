@@ -24,7 +24,7 @@ class PluginStage(Stage, frozen=True):
     def apply(
         self, pieces: LocalPieces, start: Floats, f: int, scope: Scope, context: Context, store: Store | None
     ) -> Staged:
-        answer, memory = self.hook.run(pieces, start, f, scope, context)
+        answer, memory, _ = self.hook.run(pieces, start, f, scope, context)
         if self.hook.first == ROWS:
             return Staged(pieces.replaced(answer), None, memory)
         kept = np.flatnonzero(answer[0])

@@ -1,11 +1,13 @@
-"""The gradient on the root set, which some defenses compare the inputs with.
+"""The gradient and the loss on the root set, by which some defenses judge the inputs.
 
 A built-in model on portable instructions is computed in this process, and any other in one of its own.
 """
 
+import math
 import threading
+from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import numpy as np
 
@@ -17,6 +19,8 @@ from turncoat.system import floats
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task
+
+T = TypeVar("T")
 
 
 class Root:
@@ -34,22 +38,32 @@ class Root:
             with self._turn:
                 gradient = self._task.root_gradient(model, step, self._size)
         else:
-            gradient = np.frombuffer(self._ask(model, step), np.float32).copy()
+            gradient = np.frombuffer(self._ask(_gradient, model, step), np.float32).copy()
         # That of a model which has diverged gives no direction.
         return gradient if np.isfinite(gradient).all() else np.zeros_like(gradient)
+
+    def loss(self, model: Floats, parameters: Floats) -> float:
+        """With the running statistics of `model`. It is infinite where it is not finite."""
+        changed = np.concatenate([parameters, model[len(parameters) :]])
+        if self._task is not None:
+            with self._turn:
+                loss = self._task.root_loss(changed, self._size)
+        else:
+            loss = self._ask(_loss, changed)
+        return loss if math.isfinite(loss) else math.inf
 
     def close(self) -> None:
         self._process.close()
 
-    def _ask(self, model: Floats, step: int) -> bytes:
+    def _ask(self, work: Callable[..., T], model: Floats, *step: int) -> T:
         try:
             return self._process.call(
-                _gradient, self._bundle, self._digests, floats.usual, model.data, step, self._size
+                work, self._bundle, self._digests, floats.usual, model.data, *step, self._size
             )
         except Killed:
             raise
         except Crashed as error:
-            raise PluginError(f"The model's gradient on the root set failed: {error}") from error
+            raise PluginError(f"The model's pass on the root set failed: {error}") from error
 
 
 def _new_task(bundle: Path, digests: dict[str, bytes]) -> "Task":
@@ -74,3 +88,9 @@ def _gradient(
     _load(bundle, digests, mode)
     with watched():
         return _tasks[bundle].root_gradient(np.frombuffer(model, np.float32), step, size).tobytes()
+
+
+def _loss(bundle: Path, digests: dict[str, bytes], mode: bytes, model: bytes, size: int) -> float:
+    _load(bundle, digests, mode)
+    with watched():
+        return _tasks[bundle].root_loss(np.frombuffer(model, np.float32), size)

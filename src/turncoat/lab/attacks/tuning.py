@@ -83,6 +83,8 @@ def _strongest(view: View, direction: Floats) -> float:
         has_state = view.defense.has_state and "forgetful_tries" not in view.spec.flaws
         if has_plugin and has_state:
             return find(tries().lasting_damage)
+        if view.defense.knows_task:
+            return find(tries().damage)
         is_exact = rounds and layout.size <= COORDINATES
         confirms = rounds and (has_state or not is_exact) and _can_confirm(view)
         may_be_jagged = view.spec.defense.name in JAGGED or has_plugin
@@ -159,7 +161,7 @@ class _WholeTries:
     def __init__(self, view: View, direction: Floats) -> None:
         root = view.gather(view.mean) if view.defense.root_size else view.mean
         memory = {} if "forgetful_tries" in view.spec.flaws else view.context.memory
-        self._context = replace(view.context, step=view.step, memory=memory, root=root.ravel)
+        self._context = replace(view.context, step=view.step, memory=memory).with_root(root.ravel)
         self._view, self._direction = replace(view, known_mean=view.mean), direction
         self._most = 0.0  # lasting harm so far
         if _sees_drafts(view):
@@ -193,6 +195,7 @@ class _WholeTries:
         pieces = view.pieces_with(mean + np.float32(shift * BESIDE) * self._direction)
         if factor != 1:
             pieces, mean = pieces.scaled(np.full((1, len(pieces)), factor)), np.float32(factor) * mean
+            context = replace(context, model=lambda: np.float32(factor) * view.context.model())
         combined = combine(view.defense, pieces, view.start, context)
         return float(view.total(squared_distance(combined.aggregate, mean))) / factor**2, combined.memory
 

@@ -108,7 +108,8 @@ def shown(told: dict[str, Any]) -> View:
         set_threads(told["threads"])
         given["pieces"] = _pieces(layout, 0, workers, *told["pieces"])
         given["company"] = told["company"] and _pieces(layout, 0, *told["company"])
-        given["context"] = Context(given["step"], told["memory"], lambda: told["root"])
+        task = {name: value.copy for name, value in told["task"].items()}
+        given["context"] = Context(given["step"], told["memory"], lambda: told["root"], **task)
     else:
         given["pieces"] = _Elsewhere(layout, workers, np.arange(len(workers)))
         given["context"] = _Absent()

@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 
 from turncoat.defenses import LocalPieces, Pieces
+from turncoat.defenses.hook import OF_TASK
 from turncoat.defenses.pieces import Array
 from turncoat.kernels.parallel import thread_count
 from turncoat.lab.attacks.view import SealedView, View, may_ask
@@ -152,6 +153,9 @@ class Whole:
         context = {
             "memory": view.context.memory,
             "root": view.context.root() if view.defense.root_size else None,
+            "task": {
+                name: getattr(view.context, name)() for name in view.defense.wanted & OF_TASK - {"root_loss"}
+            },
         }
         return lambda take: (
             context

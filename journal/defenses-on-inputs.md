@@ -1,0 +1,60 @@
+# How does a researcher's defense run about as fast as a built-in one?
+
+A `defend(rows)` of three lines took about 5 s a step in the main job, and made no step in 80 s on 16 machines. It needs 4 GB of float32 in one process, and the built-in rules
+never bring the inputs together. `defend(inputs)` gives a plug-in their operations.
+
+## Who runs the function
+
+| Option | Between machines, for each vector | Chosen |
+| --- | --- | --- |
+| Two hosts run it, and tell the others each request | A point of 8 MB goes from one host to all others | No |
+| Every host runs it on whole vectors | The join that a built-in's result needs anyway, and one small round for each request | Yes |
+| Every host runs it on its own slices | Nothing more than a built-in | No: `np.linalg.norm(vector)` would silently depend on the machines |
+
+The small round compares a hash of the request. Without it, hosts that disagree would wait for each other's frames, and not fail with a reason.
+
+Every answer is kept for the step. That one list serves four ends: a process that is killed or paused is replaced with no exchange, a lone host's second call costs no pass over the
+inputs, the check against a fresh process costs none either, and `by_coordinate` reaches other processes without pickling a closure. Each of those replays `defend` up to that request.
+Threads in one process would have been simpler, but they share the GIL and the global generators.
+
+## Which exchange
+
+The plan was to learn from a trial whether a function needs only sums. A function that takes the median at step 500 would then have to fail the run, or make the hosts agree on a switch.
+Instead every step begins on `sums`, and the first request that needs pieces gathers them by `stripes`, there and then. Both exchanges leave the same plans for the owners, so nothing is redone.
+A function that always needs pieces pays for the lab's moments as sums, about 4d bytes beside 25d.
+
+The trial remains only to tell that an old function takes `inputs` for an array. It ignores any other error, since its step is made up.
+
+## What is checked
+
+| | By the hosts | By the owners |
+| --- | --- | --- |
+| Sums, medians and trimmed means | As for a built-in | Each remakes its slice of every one, against the checksum of what the function got. On `sums` that is the drawn slices' owners, and the others finish the last sum |
+| Distances, products and samples | Twice, as for a built-in | No, as for a built-in |
+| `by_coordinate` | Twice, the second time in reverse order | No: they lack the closure, and the vectors that it may hold |
+| The function's own arithmetic | On every host, or twice on a lone one | No |
+
+## Figures
+
+The median step of examples/main.toml in ms, on 32 virtual EPYC cores that were short of real ones, in three turns of 50 steps (`bench/plugin_steps.py`):
+
+| Built-in | examples/nearest_mean.py | examples/centered_clip.py |
+| --- | --- | --- |
+| 279, 281, 279 | 278, 338, 307 | 292, 321, 278 |
+
+These came together, and were not timed apart: sums on the grid, steps begun on a guess, the second call beside the next inputs, distances from `start` taken from the intake's notes,
+and no pass for a bound that is infinite anyway.
+
+## Whole rows
+
+With four hosts, the leader or another host was lost right after steps 1 and 2. Those steps compare a fresh process, whose 4 GB of shared memory stayed mapped in a cycle of references.
+The collector then freed it on whichever thread allocated next, such as the loop's. That took about 1 s for 2 GB, and a host is evicted after 0.5 s. Its successor began with the same checks.
+The first guess had been the limit of 10 s on a sealed step. The mapping now goes when the channel closes.
+
+The second of a step's two calls is now the one in a fresh process, so no third is made, and `simulate` no longer combines everything again. A lone host makes both at once,
+and decodes each input from where it lies into the plug-in's memory. Between machines, equal inputs travel once.
+
+## The published rules
+
+- FLAME's HDBSCAN comes down to single linkage. On 300 random cases it gave the same members as scikit-learn's, so the project needs no such library, whose last bits might differ between hosts.
+- FLDetector at first also predicted the inputs of workers who had missed steps, from their last. Their errors were larger, and in a test with no attacker three of them were dropped. Only consecutive steps count now.

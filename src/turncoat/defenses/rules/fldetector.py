@@ -1,0 +1,130 @@
+"""FLDetector (Zhang, Cao, Jia and Gong, 2022): drop the workers whose inputs do not follow from their last.
+
+An honest input changes by about the Hessian times the model's move, and L-BFGS estimates that product from
+the latest models and aggregates. A worker's score is its recent share of all the errors of that prediction.
+Once the gap statistic finds more than one cluster of scores, the higher of two is dropped for good.
+
+Every worker's last input is part of each step's committed state, so of a large model it keeps only some
+coordinates, evenly spaced.
+"""
+
+import math
+from decimal import Context as Decimals
+from decimal import Decimal
+from typing import Annotated, Any, ClassVar, Literal
+
+import numpy as np
+from msgspec import Meta
+
+from turncoat.defenses.inputs import Inputs
+from turncoat.defenses.pieces import Doubles, over, total
+from turncoat.defenses.rule import shares_of
+from turncoat.defenses.rules.foolsgold import AUTO_VALUES
+from turncoat.defenses.rules.on_inputs import Given, OnInputs
+from turncoat.kernels.measures import multiply
+from turncoat.spec.layout import Floats
+from turncoat.spec.schema import Positive
+from turncoat.spec.seeds import generator
+
+REFERENCES = 10  # uniform samples that the gap statistic compares the scores with
+FEWEST_SCORES = 4
+
+Pair = tuple[Doubles, Doubles]  # a move of the model, and the change of the aggregate with it
+
+
+class FLDetector(OnInputs, frozen=True):
+    by_worker: ClassVar[bool] = True
+    wanted: ClassVar[frozenset[str]] = frozenset({"model"})
+
+    window: Annotated[int, Meta(ge=1, le=100)] = 10
+    from_step: Positive = 50
+    rule: Literal["mean", "median", "trimmed_mean"] = "mean"
+    features: Positive | Literal["auto"] = "auto"
+
+    def defend(self, inputs: Inputs, given: Given) -> Floats:
+        state, workers, step, size = (
+            given.state,
+            given.workers.tolist(),
+            given.context.step,
+            given.layout.size,
+        )
+        count = min(size, AUTO_VALUES // given.layout.slices if self.features == "auto" else self.features)
+        columns = np.arange(count) * size // count
+        model = given.context.model()[columns]
+        scores = self._scores(state, workers, model, inputs.sample(columns))
+
+        has_score = np.array([worker in state["shares"] for worker in workers])
+        if step >= self.from_step and "dropped" not in state:
+            uniform = generator(given.context.seed, "fldetector", step).random((REFERENCES, has_score.sum()))
+            if (least := least_suspect_score(scores[has_score], uniform)) is not None:
+                state["dropped"] = given.workers[has_score & (scores >= least)]
+        flagged = np.isin(workers, state.get("dropped", []))
+        given.report(scores if has_score.any() else None, flagged)
+
+        kept = inputs.select(~flagged)
+        most = max(0, len(kept) - 1) // 2
+        trim = most if self.rule == "median" else min(most, max(0, given.f - int(flagged.sum())))
+        aggregate = kept.mean() if self.rule == "mean" else kept.trimmed_mean(trim)
+        self._remember(state, model, aggregate[columns])
+        return aggregate
+
+    def _scores(self, state: dict[str, Any], workers: list[int], model: Floats, rows: Floats) -> Doubles:
+        """0 for a worker that has none yet. Only those of the step before can be predicted."""
+        shares, pairs = state.setdefault("shares", {}), state.get("pairs", [])
+        known, now, then = np.intersect1d(workers, state.get("workers", []), return_indices=True)
+        if len(known) and len(pairs) == self.window:
+            change = hessian_times(pairs, model - state["before"][0])
+            errors = [math.sqrt(_dot(each, each)) for each in state["rows"][then] + change - rows[now]]
+            for worker, share in zip(known.tolist(), shares_of(np.array(errors)).tolist(), strict=True):
+                shares[worker] = [*shares.get(worker, []), share][-self.window :]
+        state.update(workers=workers, rows=rows)
+        return np.array([math.fsum(recent := shares.get(worker, [0.0])) / len(recent) for worker in workers])
+
+    def _remember(self, state: dict[str, Any], model: Floats, aggregate: Floats) -> None:
+        now = np.array([model, aggregate], np.float64)
+        move, change = now - state.get("before", now)
+        if _dot(move, change):
+            state["pairs"] = [*state.get("pairs", []), (move, change)][-self.window :]
+        state["before"] = now
+
+
+def hessian_times(pairs: list[Pair], vector: Doubles) -> Doubles:
+    """The vector times the BFGS matrix of these pairs, which begins as the last one's curvature."""
+    moves = np.array([*(move for move, _ in pairs), vector])
+    with np.errstate(all="ignore"):
+        products = _dot(*pairs[-1]) / np.float64(_dot(pairs[-1][0], pairs[-1][0])) * moves
+        for at, (move, change) in enumerate(pairs):
+            bent, later = products[at], moves[at + 1 :]
+            products[at + 1 :] += np.outer(over(multiply(later, change), _dot(change, move)), change)
+            products[at + 1 :] -= np.outer(over(multiply(later, bent), _dot(bent, move)), bent)
+    return np.where(abs(products[-1]) < np.finfo(np.float32).max, products[-1], 0)
+
+
+def least_suspect_score(scores: Doubles, uniform: Doubles) -> float | None:
+    """Where the higher of two clusters begins, unless the gap statistic is content with one."""
+    if len(scores) < FEWEST_SCORES or not (extent := np.ptp(scores)):
+        return None
+    one, two, cut = _spreads((scores - scores.min()) / extent)
+    if two > 0:
+        expected = np.array([[_log(each) for each in _spreads(row)[:2]] for row in uniform]).T
+        means = total(expected) / len(uniform)
+        gaps, offsets = means - [_log(one), _log(two)], expected[1] - means[1]
+        if gaps[0] >= gaps[1] - math.sqrt(_dot(offsets, offsets) / len(uniform) * (1 + 1 / len(uniform))):
+            return None
+    return float(np.sort(scores)[cut])
+
+
+def _spreads(values: Doubles) -> tuple[float, float, int]:
+    """The sum of squared offsets within one cluster and within the best two, and the size of the lower."""
+    offsets = np.sort(values) - total(values) / len(values)
+    lower, one = np.arange(1, len(values)), _dot(offsets, offsets)
+    explained = offsets.cumsum()[:-1] ** 2 * len(values) / (lower * (len(values) - lower))
+    return one, one - float(explained.max()), 1 + int(explained.argmax())
+
+
+def _dot(one: Doubles, other: Doubles) -> float:
+    return float(multiply(one[None], other)[0])
+
+
+def _log(value: float) -> float:
+    return float(Decimal(value).ln(Decimals(prec=17)))

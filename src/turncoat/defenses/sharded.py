@@ -1,0 +1,175 @@
+"""Runs a plug-in's `defend(inputs)` in its own process, and answers its requests from `Operations`.
+
+The function that it gives `by_coordinate` exists only within its call. So further processes each run
+`defend` on the answers so far, and when they come to that request they work on a share of the slices.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import cache, partial
+from itertools import count
+from typing import Any
+
+import numpy as np
+
+from turncoat.defenses.context import Context
+from turncoat.defenses.hook import INPUTS, MADE_THERE, NAME_IT_ROWS, TRIAL_COLUMNS, Hook
+from turncoat.defenses.inputs import (
+    NOBODY,
+    NONE,
+    ByCoordinate,
+    Inputs,
+    Request,
+    applied,
+    as_vector,
+    is_taken_for_array,
+)
+from turncoat.defenses.local import LocalPieces
+from turncoat.defenses.operations import Operations
+from turncoat.defenses.pieces import Array, Doubles, Pieces
+from turncoat.defenses.rule import Combined
+from turncoat.defenses.suspicion import Report
+from turncoat.kernels.parallel import parallel
+from turncoat.plugins import server
+from turncoat.spec import PluginError
+from turncoat.spec.layout import Floats
+from turncoat.spec.memory import pack_state, unpack_state
+from turncoat.spec.seeds import derive
+from turncoat.training.randomness import seed_globals
+from turncoat.training.repeating import PluginCall
+
+TRIAL_INPUTS = 16
+
+
+def run_on_inputs(hook: Hook, pieces: Pieces, start: Floats, f: int, context: Context) -> Combined:
+    calls = _Calls(hook, pieces, start, f, hook.seeded(context))
+    return calls.operations.run(calls.first, calls.again)
+
+
+def try_out(hook: Hook) -> None:
+    """Refuse a function that takes `inputs` for an array. Any other error may come of the made-up step."""
+    rows = np.random.default_rng(0).normal(size=(TRIAL_INPUTS, TRIAL_COLUMNS)).astype(np.float32)
+    context = Context(root=rows[0].copy).with_stand_ins(TRIAL_COLUMNS)
+    calls = _Calls(hook, LocalPieces.of_rows(rows), np.zeros_like(rows[:1]), TRIAL_INPUTS // 4, context)
+    try:
+        calls.again()
+    except PluginError as error:
+        if NAME_IT_ROWS in str(error):
+            raise
+
+
+class _Calls:
+    """Of one step."""
+
+    def __init__(self, hook: Hook, pieces: Pieces, start: Floats, f: int, context: Context) -> None:
+        self._hook, self._pieces, self._context = hook, pieces, context
+        self.operations = Operations(pieces, start, context, partial(hook.own.wavers, context.step))
+
+        @cache
+        def given() -> dict[str, Any]:
+            known = {"f": f, "step": context.step, "workers": pieces.workers}
+            known |= {"start": self.operations.whole_start()} if "start" in hook.wanted else {}
+            known |= hook.of_task(pieces, context)
+            return {name: known[name] for name in hook.wanted - MADE_THERE - {INPUTS}} | hook.settings
+
+        self._given = given
+
+    def first(self) -> None:
+        self._hook.own.call(self._converse, self._context.step, self._context.seed)
+
+    def again(self) -> None:
+        self._hook.own.once(self._converse, self._context.step, self._context.seed)
+
+    def _converse(self, call: PluginCall, share: "_Share | None" = None) -> Array:
+        """`Operations` compares each call with the first, so there is no result to compare."""
+        hook, turns = self._hook, count()
+
+        def on_request(*fields: Any) -> Array | None:
+            turn = next(turns)
+            if share and turn == share.turn:
+                share.work(call)
+                return None
+            return self.operations.answer(turn, Request(*fields), partial(self._apply, turn))
+
+        call.offers = {"request": on_request}
+        section, wanted = self._context.memory.get(hook.where, b""), sorted(hook.wanted & MADE_THERE)
+        shape = len(self._pieces), self._pieces.layout.size
+        if ended := call(_defend, shape, self._given(), section, wanted):
+            aggregate, section, figures = ended
+            if aggregate.shape != shape[1:]:
+                raise PluginError(
+                    f'"defend" in {hook.path.name} must return the aggregate, an array of shape '
+                    f"{shape[1:]}, not {aggregate.shape}."
+                )
+            self.operations.end(next(turns), aggregate, {hook.where: section}, figures)
+        return NONE
+
+    def _apply(self, turn: int, pieces: LocalPieces, order: Sequence[int]) -> list[Floats]:
+        step, seed = self._context.step, self._context.seed
+
+        def run(first: int, end: int) -> list[Floats]:
+            share = _Share(turn, pieces, order[first:end], derive(seed, "by_coordinate", step, turn))
+            if first < end:
+                self._hook.own.once(partial(self._converse, share=share), step, seed)
+            return share.results
+
+        return [result for results in parallel(run, len(order)) for result in results]
+
+
+class _Share:
+    """One process's slices in the `by_coordinate` of this `turn`."""
+
+    def __init__(self, turn: int, pieces: LocalPieces, positions: Sequence[int], seed: bytes) -> None:
+        self.turn, self._pieces, self._positions, self._seed = turn, pieces, positions, seed
+        self.results: list[Floats] = []
+
+    def work(self, call: PluginCall) -> None:
+        """A process that takes over from a dead one begins again."""
+        self.results = []
+        for position in self._positions:
+            seed = derive(self._seed, self._pieces.slices[position])
+            self.results.append(call.ask("apply", self._pieces.unpadded(position, call.lend), seed))
+
+
+# The rest runs in the plug-in's process.
+
+
+class _ShareDone(BaseException):
+    """Not an Exception, so that it unwinds the researcher's code."""
+
+
+def _defend(
+    function: Callable[..., Any],
+    shape: tuple[int, int],
+    given: dict[str, Any],
+    section: bytes,
+    wanted: list[str],
+) -> tuple[Floats, bytes, Doubles] | None:
+    (inputs, size), state = shape, unpack_state(section)
+
+    def root_loss(parameters: Any) -> float:
+        return float(_ask(Request("root_loss", NOBODY, vector=as_vector(parameters, size)), None))
+
+    made = {"state": state, "report": (report := Report(inputs)), "root_loss": root_loss}
+    try:
+        answer = function(
+            Inputs(_ask, np.arange(inputs), size), **given, **{name: made[name] for name in wanted}
+        )
+        with np.errstate(over="ignore"):
+            return np.asarray(answer, np.float32), pack_state(state), report.figures
+    except _ShareDone:
+        return None
+    except Exception as error:
+        if is_taken_for_array(error):
+            raise type(error)(f"{error}. {NAME_IT_ROWS}").with_traceback(error.__traceback__) from None
+        raise
+
+
+def _ask(request: Request, function: ByCoordinate | None) -> Any:
+    def apply(rows: Floats, seed: bytes) -> Floats:
+        assert function is not None
+        seed_globals(seed)
+        return applied(function, rows)
+
+    if (answer := server.ask("request", *request, offers={"apply": apply})) is None:
+        raise _ShareDone
+    return answer

@@ -1,0 +1,39 @@
+"""What a defense says of the workers whom it suspects. It decides nothing."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from turncoat.defenses.pieces import Doubles
+
+
+class Suspicion(NamedTuple):
+    workers: NDArray[np.int64]  # those whose inputs reached the rule
+    scores: Doubles | None  # higher is more suspect
+    flagged: NDArray[np.bool_] | None
+
+
+class Report:
+    """A defense's `report`. Its `figures` are the scores and the flags, each all NaN until it is given."""
+
+    def __init__(self, inputs: int) -> None:
+        self.figures = np.full((2, inputs), np.nan)
+
+    def __call__(self, scores: Any = None, flagged: Any = None) -> None:
+        shape = self.figures.shape[1:]
+        if scores is not None:
+            if (given := np.asarray(scores, np.float64)).shape != shape or np.isnan(given).any():
+                raise ValueError(f"`scores` are {shape[0]} numbers, none of them NaN")
+            self.figures[0] = given
+        if flagged is not None:
+            if (marks := np.asarray(flagged)).shape != shape or marks.dtype != np.bool_:
+                raise ValueError(f"`flagged` is a mask of {shape[0]} booleans")
+            self.figures[1] = marks
+
+
+def suspicion_of(workers: NDArray[np.int64], figures: Doubles) -> Suspicion | None:
+    scores, flags = (None if np.isnan(each).any() else each for each in figures.reshape(2, -1))
+    if scores is None and flags is None:
+        return None
+    return Suspicion(workers, scores, None if flags is None else flags != 0)
