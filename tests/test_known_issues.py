@@ -98,15 +98,6 @@ def test_a_jobs_process_cannot_signal_one_outside_its_sandbox(tmp_path):
 
 
 @pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
-@known("jobs share the temporary folders")
-def test_a_job_cannot_delete_anothers_temporary_file(tmp_path, flag):
-    (folder := tmp_path / "disk" / "job").mkdir(parents=True), flag.touch()
-    limits = for_a_job(tmp_path / "lab" / "cluster.toml", folder.parent, folder)
-    start_program(["rm", str(flag)], cold=True, sandbox=limits).wait()
-    holds(flag.exists())
-
-
-@pytest.mark.skipif(not landlock_version(), reason="needs Landlock")
 @known("Landlock can only allow, so each entry beside the way to a hidden folder needs a rule")
 def test_a_jobs_start_does_no_work_for_each_entry_of_a_folder_above_its_node(tmp_path, monkeypatch):
     crowd, allowed, disk = {tmp_path.resolve() / str(k) for k in range(100)}, set(), tmp_path / "lab" / "disk"

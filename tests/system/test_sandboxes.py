@@ -1,16 +1,18 @@
 """What the sandboxes of jobs make of the folders around a cluster."""
 
 import os
+import signal
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
 from tests.support import PATIENCE_S
 from turncoat.launch import sandboxes
 from turncoat.launch.machine import copy_bundle
-from turncoat.launch.sandboxes import LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job
+from turncoat.launch.sandboxes import LAST_SHARING_EDITION, LAST_UNBOUND_EDITION, MARKER_FILE, for_a_job
 from turncoat.system import glance
 from turncoat.system.processes.programs import start_program
 from turncoat.system.sandbox import landlock_version
@@ -142,3 +144,17 @@ def test_a_home_that_hung_at_a_jobs_start_keeps_its_secrets_once_it_is_back(tmp_
 def test_a_mount_that_a_job_needs_is_not_hidden_for_being_slow(tmp_path, monkeypatch):
     monkeypatch.setattr(sandboxes, "hung_mounts", lambda _: {tmp_path})
     assert opens(job_in(tmp_path), make(tmp_path / "data/x"))
+
+
+def test_a_job_changes_only_its_own_temporary_files_which_go_when_it_ends(tmp_path):
+    heard, told = os.pipe()
+    make_one = "import signal, tempfile; print(tempfile.mkstemp()[1], flush=True); signal.pause()"
+    owner = start_program([sys.executable, "-c", make_one], (told, 2), cold=True, sandbox=job_in(tmp_path))
+    with os.fdopen(heard) as said:
+        owned, anyones = Path(said.readline().strip()), make(tmp_path / "data" / "x")
+    for path in (owned, anyones):
+        assert start_program(["rm", str(path)], cold=True, sandbox=job_in(tmp_path)).wait()
+        assert path.exists() and not opens(job_in(tmp_path), path, "w")
+    assert opens(job_in(tmp_path, edition=LAST_SHARING_EDITION), anyones, "w")
+    owner.send_signal(signal.SIGKILL), owner.wait(), os.close(told)
+    assert not owned.exists()

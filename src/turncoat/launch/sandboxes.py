@@ -26,13 +26,14 @@ from turncoat.system.installation import (
     secrets_folders,
     users_folders,
 )
-from turncoat.system.sandbox import Sandbox, temporary_folders
+from turncoat.system.sandbox import SHARED_MEMORY, Sandbox, temporary_folders
 
 MARKER_FILE = "machine.json"
 SHOWN_FOLDER = "for-hosts"  # in a machine's folder
 DEVICES = Path("/dev")  # where root could read whole disks
 MOST_NAMED = 200
 LAST_UNBOUND_EDITION = 13  # such a job may write anywhere, as its plug-ins did when it was taken
+LAST_SHARING_EDITION = 69  # and such a one in all temporary folders
 
 
 def for_a_job(
@@ -54,7 +55,8 @@ def for_a_job(
     readable = [*installed, disk / SHOWN_FOLDER, *blobs]
     if edition <= LAST_UNBOUND_EDITION:
         return Sandbox(hidden, [*own, *readable, *temporary_folders()], labelled=[folder])
-    return Sandbox(hidden, readable, own, [*installed, *clusters], hung=hung)
+    temporary = [SHARED_MEMORY] if edition > LAST_SHARING_EDITION else None
+    return Sandbox(hidden, readable, own, [*installed, *clusters], hung=hung, temporary=temporary)
 
 
 def knowing(sandbox: Sandbox, named: Iterable[Path]) -> Sandbox:

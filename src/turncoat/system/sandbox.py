@@ -14,18 +14,19 @@ import stat
 import struct
 import tempfile
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
 from turncoat.system.hung_mounts import variables_around
 from turncoat.system.labels import LIBRARY
-from turncoat.system.scratch import OWNER_VARIABLE, TEMPORARY_NAME
+from turncoat.system.scratch import OWNER_VARIABLE, TEMPORARY_NAME, new_scratch, remove_tree, temporary_root
 from turncoat.system.truncation import refuse_truncation
 
 ROOT, PROCESSES = Path("/"), Path("/proc")
-TEMPORARY = (Path("/tmp"), Path("/var/tmp"), Path("/dev/shm"))
+SHARED_MEMORY = Path("/dev/shm")  # every job needs it, since the C library keeps semaphores there
+TEMPORARY = (Path("/tmp"), Path("/var/tmp"), SHARED_MEMORY)
 MARK = "TURNCOAT_IN_SANDBOX"  # in the environment
 # Likewise, a path in each line: what may be written besides its own, and the exceptions there.
 SHARED_VARIABLE, BARRED_VARIABLE = "TURNCOAT_SHARED", "TURNCOAT_BARRED"
@@ -90,18 +91,33 @@ class Sandbox:
     labelled: Collection[Path] = ()  # its folders inside something hidden, if it may write anything
     hung: Collection[Path] = ()  # mounts among the hidden, into which nothing is to look
     known: Collection[Path] = ()  # entries of folders that cannot be listed. They open nothing hidden
+    temporary: Collection[Path] | None = None  # the temporary folders that it may write. None: the system's
     name: str = field(default_factory=lambda: secrets.token_hex(3), compare=False)  # of its scratch folders
+
+    @contextmanager
+    def for_a_process(self) -> Iterator["Sandbox"]:
+        """With a new temporary folder of its own, unless it has the system's or their disk is full."""
+        with ExitStack() as kept:
+            own = []
+            if self.temporary is not None:
+                with suppress(OSError):
+                    folder, descriptor = new_scratch(temporary_root(), self.name)
+                    kept.callback(os.close, descriptor)
+                    kept.callback(remove_tree, folder)
+                    own = [folder]
+            yield replace(self, temporary=[*own, *(self.temporary or ())]) if own else self
 
     def environment(self) -> dict[str, str]:
         """Has the `MARK`, and names a temporary folder in which new files can be made and read."""
-        shut, marks = _resolved([*self.hidden, *self.fixed]), {MARK: "1", OWNER_VARIABLE: self.name}
-        shared = self._places[1]
+        shut = _resolved([*self.hidden, *self.fixed])
+        marks = {MARK: "1", OWNER_VARIABLE: self.name if self.temporary is None else ""}
+        shared = _resolved([*temporary_folders(), *([ROOT] if self.own is None else [])])
         barred = {it for it in shut if any(map(it.is_relative_to, shared))}
         barred -= {above for root in shared for above in root.parents}
         for name, paths in ((SHARED_VARIABLE, shared), (BARRED_VARIABLE, sorted(barred))):
             marks[name] = "\n".join(map(str, paths))
         marks |= variables_around(self.hung)
-        for folder in _resolved([*temporary_folders(), *(self.own or self.readable)]):
+        for folder in _resolved([*self._temporary, *(self.own or self.readable)]):
             if os.access(folder, os.W_OK) and not any(path.is_relative_to(folder) for path in shut):
                 return marks | {"TMPDIR": str(folder)}
         return marks
@@ -127,10 +143,14 @@ class Sandbox:
         """Those whose entries each have a rule."""
         return {folder for path in self._places[2] for folder in path.parents}
 
+    @property
+    def _temporary(self) -> Collection[Path]:
+        return temporary_folders() if self.temporary is None else self.temporary
+
     @cached_property
     def _places(self) -> tuple[list[Path], ...]:
         own = self.labelled if self.own is None else self.own
-        shared = [*temporary_folders(), *([ROOT] if self.own is None else [])]
+        shared = [*self._temporary, *([ROOT] if self.own is None else [])]
         return tuple(map(_resolved, (own, shared, [*self.hidden, *self.fixed])))
 
     @contextmanager
@@ -159,7 +179,7 @@ class Sandbox:
         in_own = _OF_A_FILE | _MAKE_OR_REMOVE_PLAIN | _REFER | _MAKE_DISK
         yield from ((path, in_own) for path in _resolved(self.own))
         shut = [*hidden, *_resolved(self.fixed)]
-        for root in _resolved(temporary_folders()):
+        for root in _resolved(self._temporary):
             yield from ((path, _READ | _CHANGE & ~_MAKE_DISK) for path in _all_but(shut, root, self.known))
 
 

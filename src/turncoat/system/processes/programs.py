@@ -214,6 +214,7 @@ def start_program(
     with contextlib.ExitStack() as held, contextlib.ExitStack() as serving:
         rules, stdin, env = None, None, {**(env or os.environ), **PRINTS_ANYTHING}
         if sandbox and landlock_version():
+            sandbox = serving.enter_context(sandbox.for_a_process())
             rules = held.enter_context(sandbox.rules(outputs))
             labeller = serving.enter_context(contextlib.closing(Labeller(sandbox.may_label)))
             env = with_library(env) | sandbox.environment() | {ADDRESS_VARIABLE: labeller.address}
