@@ -111,7 +111,7 @@ def test_each_way_of_running_gives_the_simulations_model(
     if way == "job":
         with lasting_cluster(tmp_path, "--machines", 3) as place:
             write_spec(place, defense, kinds)
-            job = place.on("submit", place.spec).split()[-1]
+            job = place.on("submit", place.spec, "--machines", 3).split()[-1]
             assert place.admin.wait(job).state == "finished"
             place.on("fetch", job, "--out", run)
     else:

@@ -63,7 +63,7 @@ def test_the_dashboard_shows_a_conviction_and_a_stall_to_whoever_has_a_token(pag
     [job] = (
         turncoat.Experiment.load(cluster.spec)
         .set(changes, attack=attacks)
-        .submit(turncoat.Client(url, token))
+        .submit(turncoat.Client(url, token), machines=3)
     )
     for path in (
         f"jobs/{job}/view",

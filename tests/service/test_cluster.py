@@ -59,7 +59,7 @@ def test_a_job_with_a_plugin_runs_beside_one_that_fails(tmp_path):
         cluster.spec.with_name("broken.py").write_text(RAISES_LATER)
         plugin = ("--set", "defense.file=winsorized_mean.py")
         [broken] = cluster.admin.submit(cluster.spec, ["defense.file=broken.py", "steps=100"])
-        job = cluster.on("submit", cluster.spec, *plugin).splitlines()[-1]
+        job = cluster.on("submit", cluster.spec, *plugin, "--machines", 3).splitlines()[-1]
         lines = [json.loads(line) for line in cluster.on("follow", job, "--json").splitlines()]
         summary, steps = fetched(cluster, job)
         assert [line for line in lines if "state" not in line] == steps
@@ -103,7 +103,7 @@ def test_a_job_survives_the_loss_of_its_scheduler_its_disk_and_every_process(tmp
     steps = ("--set", "steps=600")
     with with_cores(tmp_path, 3, cores=1) as cluster, ThreadPoolExecutor(1) as pool:
         client = cluster.researcher("ann", cluster.scheduler())
-        [job], [waiting] = client.submit(cluster.spec, steps[1:]), client.submit(cluster.spec)
+        [job], [waiting] = client.submit(cluster.spec, steps[1:], machines=3), client.submit(cluster.spec)
         following = pool.submit(lambda: [line for update in client.follow(job) for line in update.steps])
 
         seen = cluster.await_job(job, lambda view: view.step).step
@@ -136,7 +136,7 @@ def test_nodes_with_addresses_of_their_own_speak_https_and_a_token_names_its_clu
         token = cluster.admin.add_token("ann")
         assert cluster.url(1).startswith("https://")
         client = Client(cluster.url(1).removeprefix("https://"), token, patience_s=120)
-        [job] = client.submit(cluster.spec)
+        [job] = client.submit(cluster.spec, machines=2)
         assert client.wait(job).state == "finished"
         assert (client.fetch(job, tmp_path / "out") / "summary.json").exists()
         with pytest.raises(NoToken, match="not issued by"):

@@ -31,10 +31,27 @@ def cluster_of(cores):
     return Cluster(Path(), [Machine(cores=each, keeper=k < 3) for k, each in enumerate(cores)], b"")
 
 
+def long_spec(workers):
+    return replace(make_spec(workers), steps=20_000)
+
+
+def test_a_small_job_gets_one_machine_unless_it_plays_faults():
+    pool, cell = cluster_of([2] * 4), replace(make_spec(40), steps=300)
+    fault = {"action": "kill", "target": "leader", "step": 5}
+    faulty = spec_from_dict({"workers": 40, "steps": 300, "fault": [fault]}, Path())
+    assert [demand_of(spec, 25_000, 1e-4, pool).width for spec in (cell, faulty, long_spec(40))] == [1, 4, 4]
+
+
+def test_a_job_whose_start_was_slow_runs_five_times_that_before_it_pauses():
+    job, experience = replace(ended_job(1), phase="running", outcome=None, steps=10**5), Experience({}, 0, {})
+    paces = [Pace(9, "running", "", 10.0, 9 + worked_s, 0.0, worked_s) for worked_s in (44, 45)]
+    assert [task_of(job, pace, 4, experience).may_pause for pace in paces] == [False, True]
+
+
 @pytest.mark.parametrize("cores", [[8] * 16, [16, *[8] * 15]])
 @pytest.mark.parametrize("workers", [8, 9, 16, 33, 100, 512])
 def test_a_job_spans_enough_machines_that_losing_any_one_leaves_a_quorum(cores, workers):
-    spec = make_spec(workers)
+    spec = long_spec(workers)
     width = demand_of(spec, *COST, cluster_of(cores)).width
     placement = place_workers(Setting(spec, workers, cores, [0, 1, 2], range(width)))
     assert width <= 8
@@ -43,7 +60,7 @@ def test_a_job_spans_enough_machines_that_losing_any_one_leaves_a_quorum(cores, 
 
 def test_a_job_gets_more_machines_the_more_it_computes_or_as_many_as_its_owner_chose():
     pool = cluster_of([8] * 64)
-    assert [demand_of(make_spec(n), *COST, pool).width for n in (16, 512)] == [4, 4]
+    assert [demand_of(long_spec(n), *COST, pool).width for n in (16, 512)] == [4, 4]
     assert 30 < demand_of(make_spec(8192), *COST, pool).width < 64
     assert [demand_of(make_spec(512), *COST, pool, machines).width for machines in (1, 16)] == [1, 16]
 

@@ -42,9 +42,9 @@ class World:
     usage: dict = field(default_factory=dict)
     pauses: int = 0
 
-    def submit(self, owner, cores, length_s, width=1):
+    def submit(self, owner, cores, length_s, width=1, **more):
         id = str(len(self.jobs))
-        self.jobs[id], self.left[id] = task(id, owner, cores, width=width), length_s
+        self.jobs[id], self.left[id] = task(id, owner, cores, width=width, **more), length_s
         return id
 
     def tasks(self):
@@ -93,7 +93,8 @@ class World:
         for other in self.since:
             loads.update(dict.fromkeys(self.jobs[other].machines, load_of(self.jobs[other])))
         is_light, is_brief = self.usage.get(job.owner, 0) < heaviest / 2, self.left[id] <= 60
-        limit = 1.5 if is_light and (is_brief or load_of(job) <= 0.25) else 1.25 if is_brief else 1
+        is_little = is_brief or job.is_small or load_of(job) <= 0.25
+        limit = 1.5 if is_light and is_little else 1.25 if is_brief else 1
         assert max(loads[machine] for machine in machines) + load_of(job) <= limit
 
 
@@ -177,6 +178,21 @@ def test_a_large_job_is_not_starved_by_a_stream_of_small_ones():
             world.submit(f"small{chance.randrange(5)}", 1, chance.randrange(3, 30))
         world.run(1)
     assert large in world.ended
+
+
+@pytest.mark.parametrize("has_large", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_forty_sweeps_at_once_pause_nothing_and_each_begins_before_any_goes_on(seed, has_large):
+    world, chance = World(), random.Random(seed)
+    if has_large:
+        world.submit("ann", 8, 10**6)
+        world.run(60)
+    lengths_s = [[chance.randrange(20, 60) for _ in range(3)] for _ in range(40)]
+    sweeps = [[world.submit(f"r{k}", 1, s, is_small=True) for s in own] for k, own in enumerate(lengths_s)]
+    world.run(2500)
+    assert (len(world.ended), world.pauses) == (120, 0)
+    firsts, seconds = ([world.first_start[sweep[k]] for sweep in sweeps] for k in (0, 1))
+    assert max(firsts) <= min(seconds)
 
 
 def test_two_long_runs_share_equally_and_seldom_swap():

@@ -93,7 +93,7 @@ def drawn(folder, kind):
 def test_a_run_that_loses_a_host_a_job_a_simulation_and_a_branch_give_one_result(tmp_path, kind):
     with lasting_cluster(tmp_path, "--machines", 3) as cluster:
         cluster.spec.write_text(tomli_w.dumps(drawn(cluster.spec.parent, kind)))
-        job = cluster.on("submit", cluster.spec).split()[-1]
+        job = cluster.on("submit", cluster.spec, "--machines", 3).split()[-1]
         ended = cluster.admin.wait(job)
         assert ended.state == "finished", ended.reason
         fetched = turncoat.Run(cluster.admin.fetch(job, tmp_path / "job"))

@@ -85,7 +85,7 @@ def test_a_job_and_a_sweep_give_one_model_with_all_of_them(experiment, tmp_path_
     audit = {"peers": 1, "spot": 1, "expel": False, "key": "the same"}
     write_spec(experiment, 0, FEATURES.keys() - {"no_momentum"}, attack=attack, audit=audit)
     with lasting_cluster(tmp_path_factory.mktemp("cluster"), "--machines", 3) as cluster:
-        job = cluster.on("submit", experiment.spec).split()[-1]
+        job = cluster.on("submit", experiment.spec, "--machines", 3).split()[-1]
         assert cluster.admin.wait(job).state == "finished"
         cluster.on("fetch", job, "--out", experiment.out)
     experiment.turncoat("verify", experiment.out, "--steps", f"1-{STEPS}", "--cores", 2)

@@ -2,7 +2,8 @@
 
 A step computes, which more machines shorten, and waits for messages and the keepers' fsync, which they do
 not. So a job gets machines until it computes no longer than it waits, and asks only for the cores that it
-keeps busy on average: another job can compute while it waits.
+keeps busy on average: another job can compute while it waits. A small job gets one machine, since each
+further one costs it more than its steps do, and losing that one costs it only seconds.
 """
 
 import math
@@ -18,7 +19,15 @@ from turncoat.ledger.cluster import Cluster
 from turncoat.protocol.record import quorum
 from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
 from turncoat.queue.job import Health, Job, Pace
-from turncoat.queue.policy.pool import STUCK_S, Capacity, Resources, ScheduledJob, memory_of
+from turncoat.queue.policy.pool import (
+    SMALL_OVERRUN_S,
+    SMALL_S,
+    STUCK_S,
+    Capacity,
+    Resources,
+    ScheduledJob,
+    memory_of,
+)
 from turncoat.spec import Spec
 from turncoat.spec.layout import stripes_for
 
@@ -32,6 +41,7 @@ START_S = 2.0
 START_STEPS = 5  # the time of so many is lost to a start, when all memory is touched for the first time
 RESTART_BYTES_PER_S = 4e9  # of a job's memory, for saving and loading its parents
 SLOW_START_S = 15.0  # a start on busy machines; until then a short job is still expected to end soon
+LONGEST_START_S = 12.0  # that counts as a restart's cost, so that a newcomer waits a minute at most
 UNSETTLED_S = 60.0  # a job that is silent for longer has troubles of its own, and holds up no start
 REPORTED_S = 3.0  # after a job's first commit, by when its machines have reported the memory that it took
 REMEMBERED_JOBS = 200
@@ -62,7 +72,9 @@ def demand_of(
     work_s = spec.drawn * (INPUT_S + size * PARAMETER_S + (0.0 if gpus else gradient_s))
     wait_s = SHORTEST_STEP_S + size * PARAMETER_WAIT_S + gpus * spec.drawn * gradient_s / GPU_CORES
     most = (widths := widths_for(spec, cluster))[-1]
-    if machines or gpus:
+    alone_s = wait_s + (work_s + HOST_STEP_S) / mean_cores
+    is_small = work_s <= max(1.0, mean_cores) * wait_s and spec.steps * alone_s <= SMALL_S and not spec.fault
+    if machines or gpus or is_small:
         width = min(machines or 1, most)
     else:
         width = min(max(math.ceil(work_s / (mean_cores * wait_s)), widths[0]), most)
@@ -202,6 +214,8 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
         0.0 if pace.state == "stalled" else pace.worked_s,  # then it gives way only once it is stuck
         silent_s,
         job.setbacks if is_resuming else 0,
+        start_s=min(pace.ran_s - pace.worked_s, LONGEST_START_S) if pace.worked_s else 0.0,
+        is_small=job.steps * job.step_s <= SMALL_S and remaining_s + silent_s <= SMALL_OVERRUN_S,
     )
 
 

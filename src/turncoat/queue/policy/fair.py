@@ -8,7 +8,8 @@ researcher's own jobs go in order.
 Sharing a machine costs its jobs nothing but their turns on its cores, and a pause costs a restart. So a
 brief job may overbook its machines, and further if its owner is a light user. A job that
 still does not fit may *claim* the room of jobs that end soon, and of researchers who used over twice as
-much: nothing else starts in that room, and those jobs are paused once that pays. The factor makes turns
+much: nothing else starts in that room, and those jobs are paused once that pays. A small job is left to
+finish, and pauses nothing while another small one runs, whose room it will soon have. The factor makes turns
 grow longer as rivals run longer, so two long runs swap about every 40 minutes. A large job is not
 starved, because its owner's usage falls while it waits and everyone else's does not.
 """
@@ -157,6 +158,7 @@ class _Round:
         self._later = MachinePool(capacity, running)  # once the jobs that are leaving or claimed have gone
         self._rivals = list(running)
         self._heaviest = max((usage.get(task.owner, 0.0) for task in running), default=0.0)
+        self._has_small = any(task.is_small and not task.stuck for task in running)
         self._claimed: set[int] = set()  # machines, which later jobs may not overbook
         self._hopeless: set[Hashable] = set()  # claims that have failed
 
@@ -164,6 +166,7 @@ class _Round:
         if isinstance(placed := self._now.place(task, self._limits(task)), ScheduledJob):
             self._now.add(placed)
             self._later.add(placed)
+            self._has_small |= task.is_small
         return placed
 
     def claim(self, task: ScheduledJob, rank: float) -> list[ScheduledJob] | None:
@@ -173,6 +176,8 @@ class _Round:
         """
         threshold, limits, pool = max(self._threshold(task), rank), self._limits(task), self._later
         rivals = [r for r in self._rivals if r.stuck or r.ends_soon or self._used(r) > threshold]
+        if task.is_small and self._has_small:
+            rivals = [rival for rival in rivals if rival.stuck or rival.ends_soon or rival.is_small]
         if (key := (_shape(task), len(rivals), *limits.values())) in self._hopeless:
             return None
         rivals.sort(
@@ -203,7 +208,7 @@ class _Round:
         cores, brief = self._capacity.cores, task.remaining_s <= BRIEF_S
         small = task.need.cores <= SMALL_LOAD * task.width * sum(cores) / len(cores)
         light = self._heaviest > self._threshold(task)
-        limit = LIGHT_LIMIT if light and (brief or small) else BRIEF_LIMIT if brief else 1.0
+        limit = LIGHT_LIMIT if light and (brief or small or task.is_small) else BRIEF_LIMIT if brief else 1.0
         return {
             machine: 1.0 if machine in self._claimed else limit for machine in self._capacity.memory_bytes
         }

@@ -16,6 +16,8 @@ MAX_HOSTS = 24  # on one machine, which has 32 ports for them
 LONG_S = 600.0  # a job with this much to do also takes machines that are down, if too few are up
 STUCK_S = 300.0  # a job that commits nothing for this long gives way to any other
 PAYBACK = 5.0  # a job is paused only with this many times its restart's cost behind it, and ahead of it
+SMALL_S = 60.0  # a job is small if it was estimated to take no longer in all
+SMALL_OVERRUN_S = 300.0  # and counts so until it is seen to have more than this left
 
 
 class Resources(Struct, frozen=True, array_like=True):
@@ -45,6 +47,8 @@ class ScheduledJob:
     worked_s: float = 0.0  # since its first commit after it was last started
     silent_s: float = 0.0  # since its last commit or start
     setbacks: int = 0  # how often it was paused for being stuck, if it is still starting or recovering
+    start_s: float = 0.0  # what its last start has really taken
+    is_small: bool = False
 
     @property
     def stuck(self) -> bool:
@@ -53,11 +57,15 @@ class ScheduledJob:
 
     @property
     def ends_soon(self) -> bool:
-        return self.remaining_s + self.silent_s < PAYBACK * self.restart_s
+        return self.remaining_s + self.silent_s < self._least_turn_s
 
     @property
     def may_pause(self) -> bool:
-        return self.stuck or (self.worked_s >= PAYBACK * self.restart_s and not self.ends_soon)
+        return self.stuck or (self.worked_s >= self._least_turn_s and not (self.ends_soon or self.is_small))
+
+    @property
+    def _least_turn_s(self) -> float:
+        return PAYBACK * max(self.restart_s, self.start_s)
 
 
 @dataclass(frozen=True)
