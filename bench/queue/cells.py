@@ -81,9 +81,8 @@ def queued_an_hour(count: int, researchers: int) -> float:
                 time.sleep(1)
         took_s, cells = time.time() - began, list(submitted)
         print(f"  {Counter(job.state for job in jobs)}, {len(paused)} paused", end=", ")
-        print(
-            f"widths {Counter(len(job.machines) for job in jobs)}, {(busy_s() - busy_before_s) / took_s:.1f} cores busy"
-        )
+        busy = (busy_s() - busy_before_s) / took_s
+        print(f"widths {Counter(len(job.machines) for job in jobs)}, {busy:.1f} cores busy")
         by_id = {job.id: job for job in jobs}
         firsts = {key: next(u.steps[0].time for u in admin.follow(key) if u.steps) for key in by_id}
         starts_s = [firsts[job.id] - (job.started or 0) for job in jobs]
