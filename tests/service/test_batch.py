@@ -12,7 +12,9 @@ from tests.support import eventually
 from turncoat.report.contents import gather
 from turncoat.simulate import batch
 from turncoat.spec import Spec, SpecError
+from turncoat.spec.sweep import load_sweep
 from turncoat.system.files import lock_folder
+from turncoat.training.checked_task import CheckedTask
 
 FAILS_LATE = """
 import torch
@@ -96,10 +98,30 @@ def test_a_dry_run_refuses_a_folder_that_the_real_one_could_not_use(experiment):
     assert f"{experiment.spec} is a file" in sweep(experiment, "--dry-run", code=2)
 
 
+FINE_TUNED = """
+import pathlib, torch
+
+def build(shape, classes):
+    model = torch.nn.Linear(shape[0], classes)
+    pathlib.Path(__file__).with_name("base.bin").read_bytes()
+    model.register_buffer("frozen", torch.randn(5_000_000))
+    return model
+"""
+
+
+def test_the_disk_that_a_sweep_needs_counts_frozen_weights_and_their_files(experiment):
+    base = experiment.spec.parent
+    (base / "net.py").write_text(FINE_TUNED), (base / "base.bin").write_bytes(bytes(30_000_000))
+    experiment.add("[sweep]\nseed = [1, 2]\n")
+    cells = load_sweep(experiment.spec, ["model={file='net.py'}"])
+    assert 70e6 < batch.check_sweep(cells, base, experiment.out).kept_bytes < 75e6
+
+
 def test_fewer_cells_run_at_once_on_a_small_disk_and_a_sweep_that_cannot_fit_is_refused(
     tmp_path, monkeypatch
 ):
-    cells = [(Spec(workers=8, steps=1000, seed=seed), 100_000, 50_000_000) for seed in range(40)]
+    task = CheckedTask(100_000, None, 50_000_000, 0)
+    cells = [(Spec(workers=8, steps=1000, seed=seed), task) for seed in range(40)]
     for free, at_once in ((10e9, 8), (2e9, 2)):
         monkeypatch.setattr(batch, "free_disk_bytes", lambda _, free=free: free)
         needs = batch._within_disk(cells, 8, tmp_path)

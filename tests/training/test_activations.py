@@ -39,7 +39,7 @@ def test_parameters_constants_views_and_frozen_layers_do_not_count():
 def test_a_run_counts_a_plugins_activations_for_each_worker(tmp_path, monkeypatch):
     (tmp_path / "own.py").write_text(OWN)
     spec = small_spec(tmp_path, **WIDE | {"model": {"file": "own.py"}})
-    size, _, _, saved = check_spec(spec, tmp_path)
+    size, _, _, saved, *_ = check_spec(spec, tmp_path)
     assert saved == pytest.approx(LAYER_BYTES, rel=0.01)
     free = needs.estimate(spec, size, 1).memory_bytes + 4 * saved
     monkeypatch.setattr(needs, "free_memory_bytes", lambda: free)

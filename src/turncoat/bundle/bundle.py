@@ -127,10 +127,11 @@ def check_here(spec: Spec, base: Path, tasks: dict[bytes, CheckedTask] | None = 
 
 def check_task_here(spec: Spec, base: Path) -> CheckedTask:
     """The slow checks, the model's and the data's, for a process that is clean already."""
-    with watched(PREPARE_PATIENCE), watching_files([spec], base):
+    with watched(PREPARE_PATIENCE), watching_files([spec], base) as watcher:
         from turncoat.training.prepare import check_task  # loads PyTorch
 
-        return check_task(spec, base, TAKEN_NAMES)
+        task = check_task(spec, base, TAKEN_NAMES)
+        return task._replace(files_bytes=watcher.needed_bytes() if watcher else 0)
 
 
 def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:

@@ -87,6 +87,11 @@ class Watcher:
         places -= {each for each in self._once_loaded if not self._source(each).is_file()}
         return {place: self._source(place) for place in sorted(places)}
 
+    def needed_bytes(self) -> int:
+        self.learn()
+        files = self.sources(self.frozen.plugins.values()).values()
+        return sum(file.stat().st_size for file in files if file.is_file())
+
     def _source(self, place: str) -> Path:
         if place not in self.frozen.files and (cached := in_hubs_cache(place)):
             return cached

@@ -113,7 +113,7 @@ def _begin(
     _check_new(spec, out, machines)
     standing = standing_by(spec.flaws) if hosts < machines else nullcontext()
     with CleanProcess(flaws=spec.flaws) as preparer, standing as standby:
-        size, _, _, saved = check_spec(spec, base, preparer)
+        size, _, _, saved, *_ = check_spec(spec, base, preparer)
         check = partial(
             check_room,
             size=size,

@@ -41,6 +41,7 @@ from turncoat.spec.sweep import Cell
 from turncoat.spec.task import task_of
 from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
 from turncoat.system.room import free_disk_bytes, free_memory_bytes, usable_cores
+from turncoat.training.checked_task import CheckedTask
 
 RUNS = "runs"
 MEMORY_SHARE = 0.8  # of what is free
@@ -178,7 +179,7 @@ def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None
                     tasks[task] = process.call(check_task_here, cell.spec, base)
                 process.call(check_with_task_here, cell.spec, base, *tasks[task][:2])
                 sizes[cell.key] = process.call(with_encoding, cell.spec, base), tasks[task][0]
-                new.append((*sizes[cell.key], tasks[task][2]))
+                new.append((sizes[cell.key][0], tasks[task]))
     memory_bytes = max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
     memory_bytes += max((task.activation_bytes for task in tasks.values()), default=0)
     pending = sum(not (_folder_of(cell, out) / SUMMARY_FILE).exists() for cell in cells)
@@ -186,14 +187,18 @@ def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None
     return _within_disk(new, max(1, at_once), out)
 
 
-def _within_disk(new: Sequence[tuple[Spec, int, int]], most_at_once: int, out: Path) -> SweepNeeds:
-    """Each new cell comes with its parameters and its data's bytes. It shares its data once it has ended."""
+def _within_disk(new: Sequence[tuple[Spec, CheckedTask]], most_at_once: int, out: Path) -> SweepNeeds:
+    """A cell that has ended shares its data, files and fixed tensors with those that have the same."""
     shared, kept, passing, free = {}, 0, [], free_disk_bytes(out)
-    for spec, size, data_bytes in new:
+    for spec, task in new:
+        size, data_bytes = task.size, task.data_bytes
         disk = disk_of(with_storage_that_fits(spec, size), size)
         shared[msgspec.json.encode([spec.data, spec.data.file and spec.seed])] = data_bytes
+        shared[msgspec.json.encode([spec.model, spec.seed, "fixed"])] = task.fixed_bytes
+        shared[msgspec.json.encode([spec.model, spec.data, "files"])] = task.files_bytes
         kept += disk.kept + 4 * size
-        passing.append(max(0, disk.keeper - disk.kept) + (spec.data.name != "tokens") * data_bytes)
+        copied = (spec.data.name != "tokens") * data_bytes + task.fixed_bytes + task.files_bytes
+        passing.append(max(0, disk.keeper - disk.kept) + copied)
     kept += sum(shared.values())
     for at_once in range(most_at_once, 0, -1):
         if (most := kept + sum(sorted(passing)[-at_once:])) <= free:

@@ -130,7 +130,7 @@ def _simulate(spec: Spec, base: Path, out: Path, cores: int, source: Path | None
     stops: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: stops.append(number))
     if not (out / BUNDLE).exists():
-        size, _, _, saved = check_here(spec, base)
+        size, _, _, saved, *_ = check_here(spec, base)
         check = partial(check_simulation_room, size=size, cores=cores, out=out, activation_bytes=saved)
         check_new_run(check, spec, size, partial(with_encoding, spec, base))
     from turncoat.simulate.loop import Simulation  # loads PyTorch, which the caller need not

@@ -10,3 +10,5 @@ class CheckedTask(NamedTuple):
     form: Form
     data_bytes: int
     activation_bytes: int  # of one gradient, at least
+    fixed_bytes: int = 0  # of frozen parameters and buffers, which may differ by the seed
+    files_bytes: int = 0  # of what its plug-ins read

@@ -119,10 +119,10 @@ class TaskInfo(NamedTuple):
 def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTask:
     """Refuse a model or data that cannot run. No metric may have a name that is `taken`."""
     examples = _checked_examples(spec, base, base, loading_seed(spec))
-    size = _built_in_size(spec, examples)
+    size, fixed_bytes = _built_in_size(spec, examples), 0
     if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file or spec.worker.file:
         trial = partial(_vetted_model, spec, base, examples, derive(spec.seed, "model"), weighs=True)
-        model, sizes, saved = _own(spec, trial, tuple[Floats, list[int], int])
+        model, sizes, saved, fixed_bytes = _own(spec, trial, tuple[Floats, list[int], int, int])
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
@@ -135,7 +135,7 @@ def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTa
     _columns(spec, base, examples, taken)
     shards_bytes = 8 * len(examples.train_x)
     data_bytes = shards_bytes + sum(array.nbytes for array in examples.to_store.values())
-    return CheckedTask(size, examples.form, data_bytes, saved)
+    return CheckedTask(size, examples.form, data_bytes, saved, fixed_bytes)
 
 
 def prepare_task(
@@ -457,15 +457,16 @@ def _built_in_size(spec: Spec, examples: Examples) -> int:
 
 def _vetted_model(
     spec: Spec, plugins: Path, examples: Examples, model_seed: bytes, weighs: bool = False
-) -> tuple[Floats, list[int], int]:
-    """The initial vector, the sizes of its parameters, and if it `weighs` the bytes of its activations."""
+) -> tuple[Floats, list[int], int, int]:
+    """The initial vector, its parameters' sizes, and bytes: of activations if it `weighs`, and fixed."""
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples, model_seed)
     _vet(spec, plugins, examples, network)
     x = _trial_batch(spec, examples)[0]
     with running():
         saved = _weighed(spec, partial(saved_bytes, partial(network.logits, x))) if weighs else 0
-    return network.vector(network.size), [each.numel() for each in network.parameters], saved
+    fixed_bytes = sum(each.nbytes for each in network.fixed_tensors().values())
+    return network.vector(network.size), [each.numel() for each in network.parameters], saved, fixed_bytes
 
 
 def _weighed(spec: Spec, in_float32: Callable[[], int]) -> int:

@@ -263,10 +263,11 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
                 raise SpecError("outputs", "a job keeps no such folder. Print instead: its logs are kept.")
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
-            size, _, data_bytes, saved_bytes = check_here(spec, base, tasks)
+            task = check_here(spec, base, tasks)
+            size, data_bytes = task.size, task.data_bytes + task.fixed_bytes
             if (kind := msgspec.json.encode([spec.model, spec.data, spec.compute.device, size])) not in known:
                 with watched(PREPARE_PATIENCE):
-                    known[kind] = cost_of(spec, base, size, saved_bytes)
+                    known[kind] = cost_of(spec, base, size, task.activation_bytes)
             input_s = known[kind].gradient_s * spec.worker.local_steps
             costs.append((with_encoding(spec, base), size, input_s, data_bytes, known[kind].activation_bytes))
         except SpecError as error:
