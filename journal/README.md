@@ -16,6 +16,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [exchanges](exchanges.md) | Should pieces travel, or only their sums? |
 | [short-sums](short-sums.md) | Where do the bytes between machines go, and how few can they be? |
 | [probes](probes.md) | What must a machine reproduce before it computes for a run? |
+| [checks-made-once](checks-made-once.md) | Why did a language model wait minutes for step 1, and what may be kept of its check? |
 | [models-state](models-state.md) | How are late state, kept views and a model's threads ruled out? |
 | [repeaters](repeaters.md) | How is an input caught that depends on its process? |
 | [stalls-that-remain](stalls-that-remain.md) | Which stalls and gaps were left, and why? |

@@ -64,10 +64,11 @@ def test_more_seeds_of_a_submission_load_its_model_no_more_often(tmp_path, capfd
     assert loads[0] == loads[1] > 0
 
 
-def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path, capfd):
+def test_no_process_builds_a_model_twice_and_scores_build_none(tmp_path, capfd, monkeypatch):
     source = MODEL.replace("    return", "    os.write(1, b'%d\\n' % os.getpid())\n    return")
     model, builders = {"file": write(tmp_path, "m", source)}, []
     for steps in (1, 4):
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / f".state {steps}"))  # so each makes its trial
         simulated(tmp_path, f"run {steps}", 1, workers=4, steps=steps, evaluate_every=1, model=model)
         builders.append(capfd.readouterr().out.split())
     assert len(builders[0]) == len(builders[1]) == len(set(builders[1])) > 0

@@ -37,7 +37,7 @@ from turncoat.faults.script import vet_faults
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.delays import check_delays, check_exact_delays, with_delays_that_fit
 from turncoat.lab.roster import Roster
-from turncoat.process.clean_process import CleanProcess, run_apart, watched
+from turncoat.process.clean_process import CleanProcess, busy_with, run_apart, watched
 from turncoat.protocol.manifest import (
     EXTENSIONS_FILE,
     FILE_NAME,
@@ -76,6 +76,7 @@ from turncoat.training.forked import in_fork
 from turncoat.training.probes import parts_to_probe, probe_parts
 from turncoat.training.state import initial_state, make_optimizer
 from turncoat.training.stored import TRAINING_SET, BranchStart, Form, read_description
+from turncoat.training.trial import Trials
 
 if TYPE_CHECKING:
     from turncoat.training.prepare import TaskInfo
@@ -116,22 +117,29 @@ def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> C
 def check_here(spec: Spec, base: Path, tasks: dict[bytes, CheckedTask] | None = None) -> CheckedTask:
     """`check_spec`, for a process that is clean already. Specs that share `tasks` have each tried once."""
     tasks = {} if tasks is None else tasks
-    with watching_files([spec], base):
+    with watching_files([spec], base) as watcher:
         with watched():
             check_settings(spec, base)
         if (task := task_of(spec, with_steps=True)) not in tasks:
-            tasks[task] = check_task_here(spec, base)
+            tasks[task] = _check_task(spec, base, watcher)
         check_with_task_here(spec, base, *tasks[task][:2])
     return tasks[task]
 
 
 def check_task_here(spec: Spec, base: Path) -> CheckedTask:
     """The slow checks, the model's and the data's, for a process that is clean already."""
-    with watched(PREPARE_PATIENCE), watching_files([spec], base) as watcher:
-        from turncoat.training.prepare import check_task  # loads PyTorch
+    with watching_files([spec], base) as watcher:
+        return _check_task(spec, base, watcher)
 
-        task = check_task(spec, base, TAKEN_NAMES)
-        return task._replace(files_bytes=watcher.needed_bytes() if watcher else 0)
+
+def _check_task(spec: Spec, base: Path, watcher: Watcher | None) -> CheckedTask:
+    with watched(PREPARE_PATIENCE), busy_with("checking the data and the model"):
+        from turncoat.bundle.trials import trials_of  # loads PyTorch
+        from turncoat.training.prepare import check_task
+
+        task = check_task(spec, base, TAKEN_NAMES, trials := trials_of(spec, base, watcher))
+        files_bytes = max(watcher.needed_bytes() if watcher else 0, trials.files_bytes if trials else 0)
+        return task._replace(files_bytes=files_bytes)
 
 
 def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
@@ -147,10 +155,11 @@ def check_with_task_here(spec: Spec, base: Path, size: int, form: Form) -> None:
 
 def with_encoding(spec: Spec, base: Path) -> Spec:
     """A checked spec with the encoding that its bundle will have, for a process that is clean already."""
-    with watched(PREPARE_PATIENCE), watching_files([spec], base):
-        from turncoat.training.prepare import encoding_of  # loads PyTorch
+    with watched(PREPARE_PATIENCE), watching_files([spec], base) as watcher:
+        from turncoat.bundle.trials import trials_of  # loads PyTorch
+        from turncoat.training.prepare import encoding_of
 
-        return spec.or_encoding(encoding_of(spec, base))
+        return spec.or_encoding(encoding_of(spec, base, trials_of(spec, base, watcher)))
 
 
 def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
@@ -216,7 +225,7 @@ def check_sources_here(spec: Spec, base: Path, folder: Path) -> None:
     manifest, _ = read_manifest(folder)
     spec = replace(spec, flaws=manifest.spec.flaws)
     since = f"than when the run in {folder.parent} began. For a new experiment, name another folder."
-    with watched(PREPARE_PATIENCE):
+    with watched(PREPARE_PATIENCE), busy_with("comparing the data and the model with the run's"):
         with watching(base, {base / file: file for file in filter(None, [spec.data.file])}, ()):
             if data_has_changed(spec, base, folder):
                 advice = "To go on with the data that the run holds, restore the file or move it away."
@@ -275,7 +284,7 @@ def build_bundle(
     shutil.rmtree(draft, ignore_errors=True)
     make_folder(draft)
     try:
-        with watched(PREPARE_PATIENCE):
+        with watched(PREPARE_PATIENCE), busy_with("storing the data and the model, and probing the gradient"):
             files = {_place(where, file): file for where, file in plugin_files(spec).items()}
             spec = _copy_plugins(draft, given := spec, base)
             pin_as_submitted(base, draft)
@@ -283,9 +292,11 @@ def build_bundle(
             with watching(base, paths, [given], [start.bundle] if start else []) as watcher:
                 if whole_by_default and "defense.scope" not in unset:
                     spec = replace(spec, defense=with_scope_to_store(spec, draft))
-                spec, task = _fill(
-                    draft, _able_to_begin(as_of(edition, spec)), base, start, not defaults_of_0_4
-                )
+                from turncoat.bundle.trials import trials_of  # loads PyTorch
+
+                trials = trials_of(as_of(edition, given), base, watcher)
+                spec = _able_to_begin(as_of(edition, spec))
+                spec, task = _fill(draft, spec, base, start, not defaults_of_0_4, trials)
                 if watcher and (of_steps := {name: files[name] for name in files if name != spec.data.file}):
                     watcher.learn()
                     watcher.freeze(draft, of_steps, given)
@@ -296,7 +307,7 @@ def build_bundle(
                 shadow_of_checks.cache_clear()  # so that it finds what the run's own call has left
                 with watching_files([given], base):
                     task = with_settled_source(replace(spec, data=given.data), base, task, has_written)
-            if watcher and spec.has_own_gradient:
+            if spec.has_own_gradient:
                 _try_frozen(draft, task.probe)
             if task.device:
                 from turncoat.training.prepare import move_to_device
@@ -345,12 +356,12 @@ def _copy_plugins(folder: Path, given: Spec, base: Path) -> Spec:
 
 
 def _fill(
-    folder: Path, spec: Spec, base: Path, start: BranchStart | None, before_0_4: bool
+    folder: Path, spec: Spec, base: Path, start: BranchStart | None, before_0_4: bool, trials: Trials | None
 ) -> tuple[Spec, "TaskInfo"]:
     from turncoat.training.prepare import prepare_task, refuse_read_statistics  # loads PyTorch
 
     roster = Roster(spec, folder)
-    task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4)
+    task = prepare_task(spec, folder, roster.poison, base, roster.sharers, start, before_0_4, trials)
     description = read_description(folder)
     spec = spec.or_encoding(description.encoding)
     roster.check_backdoors(description.form, description.handling.ignored_class)
@@ -406,7 +417,7 @@ def _write_manifest(
 
 
 def _try_frozen(folder: Path, probe: bytes) -> None:
-    """As a machine will, which has none of the researcher's files."""
+    """As a machine will, which has none of the researcher's files, and runs their top level anew."""
     from turncoat.training.task import WAVERS, Task  # loads PyTorch
 
     if in_fork(lambda: Task(folder).probe(), bytes) != probe:

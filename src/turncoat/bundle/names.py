@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Collection, Mapping
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +22,8 @@ from turncoat.training.models import MODELS
 from turncoat.training.optimizers import OPTIMIZERS
 from turncoat.training.own_optimizer import keys_of_schedule
 from turncoat.training.repeating import Function
+
+known_names: dict[tuple[Path, str], list[str]] = {}  # or each check would wait for the file's imports
 
 
 def check_names(spec: Spec, base: Path) -> None:
@@ -76,9 +78,10 @@ def _check_settings(where: str, table: Any, names: Collection[str], ours: Collec
             raise shadowed(where, name, table.file)
 
 
-@cache  # or each cell of a sweep would wait for the file's imports
 def _names_in_fork(path: Path, function: str, arguments: int) -> list[str]:
-    return in_fork(partial(_names, path, function, arguments), list[str])
+    if (path, function) not in known_names:
+        known_names[path, function] = in_fork(partial(_names, path, function, arguments), list[str])
+    return known_names[path, function]
 
 
 def _names(path: Path, function: str, arguments: int) -> list[str]:

@@ -220,6 +220,22 @@ class Watcher:
         of_hubs = {it for each in self.frozen.seen.values() for it in each if it.startswith(f"{HUBS}/")}
         return sorted(of_hubs.difference(self.frozen.files).union(*opened))
 
+    @property
+    def is_uploaded(self) -> bool:
+        return bool(self._store)
+
+    def asked_by(self, plugins: Sequence[str]) -> tuple[set[str], set[str]]:
+        """All paths that the plug-ins at these places may have read or sought, and those that they listed."""
+        frozen, read = self.frozen, [each for each in self.files_read() if not each.startswith(f"{HUBS}/")]
+        far = (each for each in (*frozen.others, *frozen.folders) if not each.startswith(f"{frozen.folder}/"))
+        asked = {*map(str, self.sources(plugins).values()), *read, *frozen.absent, *far}
+        asked.update(*(frozen.sought.get(each, ()) for each in plugins))
+        return asked, set[str]().union(*(frozen.listed.get(each, ()) for each in plugins))
+
+    def is_newer(self, path: str) -> bool:
+        """Whether it has changed since this watch began."""
+        return os.path.exists(path) and os.stat(path).st_ctime_ns >= self._began
+
     def emptied(self) -> list[str]:
         """The folders that a job's `load` has walked into, and whose entries its copy lacks."""
         places = {each[1:] for read in self._notes() for each in read if each.startswith(EMPTIED)}

@@ -11,11 +11,13 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
+from turncoat.process.clean_process import hearers_of_waits
 from turncoat.protocol.lead import Status
 from turncoat.results.files import Progress, Scores, Summary
 from turncoat.spec import Spec
 
 LIVE_EVERY_S = 0.2
+UNSAID_S = 3.0  # of a command's start
 LOGGED_EVERY_S = 5.0  # when the output is a file or a pipe
 MAX_FIGURES_SHOWN = 12
 MAX_IDS_SHOWN = 12
@@ -81,7 +83,25 @@ class LiveLine:
             self._console.print(line, soft_wrap=True)
 
 
-class ProgressDisplay(LiveLine):
+class WaitDisplay(LiveLine):
+    """Says what the command waits for, once it has taken a while."""
+
+    def __enter__(self) -> Self:
+        self._began, self._has_said = time.monotonic(), False
+        hearers_of_waits.append(self._show_wait)
+        return super().__enter__()
+
+    def __exit__(self, *_: object) -> None:
+        hearers_of_waits.remove(self._show_wait)
+        super().__exit__()
+
+    def _show_wait(self, task: str) -> None:
+        if (took_s := time.monotonic() - self._began) >= UNSAID_S and (self.is_due or not self._has_said):
+            self._has_said = True
+            self.write(Text(f"{task} ({duration(took_s)})"))
+
+
+class ProgressDisplay(WaitDisplay):
     def __init__(self, spec: Spec) -> None:
         super().__init__()
         self._spec = spec

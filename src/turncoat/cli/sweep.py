@@ -10,7 +10,7 @@ from typing import Annotated
 import typer
 
 from turncoat.cli import flags
-from turncoat.cli.display import duration, plain
+from turncoat.cli.display import WaitDisplay, duration, plain
 from turncoat.cli.report import REPORT_FILE
 from turncoat.spec.sweep import load_sweep
 
@@ -51,7 +51,7 @@ def sweep(
         reason = textwrap.indent(ending.reason, "    ")
         print(plain(f"{line}  {ending.cell.spec.name}\n{reason}".rstrip()), file=sys.stderr)
 
-    with flags.stoppable():
+    with flags.stoppable(), WaitDisplay():
         endings = simulate_all(cells, base, out, cores, show, tell)
 
     from turncoat.bundle.planned import PLANNED_FILE

@@ -15,7 +15,7 @@ import os
 import signal
 import socket
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -41,9 +41,12 @@ KILLED_TRIES = 3
 MAX_LAST_WORDS_BYTES = 16_000
 COLLECTION_THRESHOLDS = 700, 10, 100  # full ones would take a sixth of the time to import PyTorch
 
+_NEWS = "message", "wait"  # what may come before an answer
+
 _caller: Connection | None = None  # these two are set in a clean process
 _last_words: int | None = None
 _watching = True
+hearers_of_waits: list[Callable[[str], None]] = []  # each is told again and again, for as long as one lasts
 
 
 @carried("machine")
@@ -88,6 +91,21 @@ def tell(message: object) -> None:
         _caller.send_bytes(_encode(("message", message)))
 
 
+@contextlib.contextmanager
+def busy_with(task: str) -> Iterator[None]:
+    """In a clean process: say what its caller waits for."""
+
+    def say(words: str) -> None:
+        if _caller is not None and not _caller.closed:
+            _caller.send_bytes(_encode(("wait", words)))
+
+    say(task)
+    try:
+        yield
+    finally:
+        say("")
+
+
 def death(code: int, last_words: int | None = None, verdict: str = "") -> Crashed:
     """The end of a clean process, or in one of those the end of a fork, with the traceback that it left."""
     if code == -signal.SIGALRM:
@@ -116,7 +134,7 @@ class CleanProcess:
         must_end: Callable[[], bool] = lambda: False,
         flaws: Collection[str] = (),
     ) -> None:
-        self._must_end = must_end
+        self._must_end, self._task = must_end, ""
         mine, theirs = socket.socketpair()
         self._last_words = os.fdopen(linux.memory_file("turncoat-last-words"), "rb")
         self._outputs = [Output(partial(_pass_on, number)) for number in (1, 2)]
@@ -146,13 +164,15 @@ class CleanProcess:
         try:
             with contextlib.suppress(ConnectionError):  # reading then tells how it died
                 self._connection.send_bytes(_encode((function.__module__, function.__name__, arguments)))
-            while (answer := self._receive())[0] == "message":
-                if hear is not None:
+            while (answer := self._receive())[0] in _NEWS:
+                if answer[0] == "wait":
+                    self._task = answer[1]
+                elif hear is not None:
                     hear(answer[1])
         except KeyboardInterrupt:
             self._process.send_signal(signal.SIGTERM)
             with contextlib.suppress(Crashed):
-                while self._connection.poll(STOP_GRACE_S) and self._receive()[0] == "message":
+                while self._connection.poll(STOP_GRACE_S) and self._receive()[0] in _NEWS:
                     pass
             raise
         finally:
@@ -184,6 +204,8 @@ class CleanProcess:
             self._vigil.look(self._process.pid)
             if self._vigil.is_held_up:
                 raise held_up(self._vigil)
+            for hear in hearers_of_waits if self._task else ():
+                hear(self._task)
             if self._must_end():
                 self.kill()
         try:

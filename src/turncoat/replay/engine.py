@@ -28,7 +28,7 @@ from turncoat.kernels.parallel import set_threads
 from turncoat.lab.adversary import make_conduct, make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.ledger.errors import Damaged
-from turncoat.process.clean_process import CannotReproduce, watch_only_if, watched
+from turncoat.process.clean_process import CannotReproduce, busy_with, watch_only_if, watched
 from turncoat.process.fork_pool import Done, ForkPool, shared
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.manifest import SIMULATION, Manifest
@@ -145,7 +145,10 @@ class Engine:
         self.set_state(0, initial_state(spec, bundle, manifest.files))
 
         self.cores = cores
-        self.pool = ForkPool([self.compute, *extra(self)], cores, lambda: self.task, spec.has_own_gradient)
+        with busy_with("loading the model, and probing its gradient"):
+            self.pool = ForkPool(
+                [self.compute, *extra(self)], cores, lambda: self.task, spec.has_own_gradient
+            )
         make_usual(floats)
         set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
 

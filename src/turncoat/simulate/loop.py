@@ -17,7 +17,7 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.items import StepFiles
 from turncoat.ledger.files.store import Store, store_folder
 from turncoat.ledger.files.versions import stored_version
-from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, tell
+from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, busy_with, tell
 from turncoat.protocol.audit import NotRepeatable
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import planned_ends, read_manifest
@@ -79,7 +79,8 @@ class Simulation:
         scorer.catch_up(self._history)
         for conviction in status.convictions:
             log_event(self._out, conviction_event(conviction))
-        summary = conclude(self._out, scorer, status.state, status.reason)
+        with busy_with("scoring the last steps"):
+            summary = conclude(self._out, scorer, status.state, status.reason)
         self._store.thin(self._store.logged, scorer.measured, ended=summary.state != "stopped")
         self._store.close()
         tell(scorer.latest)
@@ -87,7 +88,8 @@ class Simulation:
 
     def _attempt(self, engine: Engine, voices: Voices, scorer: Scorer) -> Status:
         try:
-            head = self._resume(engine)
+            with busy_with("replaying the last steps, to resume"):
+                head = self._resume(engine)
             announce(self._out, "running", self._head)
             return self._play(engine, voices, head, scorer)
         except Killed:

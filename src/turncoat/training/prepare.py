@@ -7,9 +7,11 @@ A researcher's model is tried in forks. One runs the file's top level, and each 
 model once, as every process of a run does.
 """
 
+import inspect
 import shutil
+import sys
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import pairwise
@@ -26,7 +28,7 @@ from torch import Tensor
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.frozen.boundary import only_trying
 from turncoat.spec.layout import Floats
-from turncoat.spec.plugins import running
+from turncoat.spec.plugins import load_plugin, running
 from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.spec.task import task_of
@@ -86,6 +88,7 @@ from turncoat.training.stray_state import (
     what_outlasts_weights,
 )
 from turncoat.training.task import WAVERS, Task
+from turncoat.training.trial import Trial, Trials
 from turncoat.training.unchanged import are_stored, values_of
 from turncoat.training.vetting import vet_forward, vet_layers, vet_loss, vet_vocabulary
 from turncoat.training.views import refusing_views
@@ -116,18 +119,25 @@ class TaskInfo(NamedTuple):
     device: str  # its kind, if the task is yet to be given to `move_to_device`
 
 
-def check_task(spec: Spec, base: Path, taken: Collection[str] = ()) -> CheckedTask:
+def check_task(
+    spec: Spec, base: Path, taken: Collection[str] = (), trials: Trials | None = None
+) -> CheckedTask:
     """Refuse a model or data that cannot run. No metric may have a name that is `taken`."""
     examples = _checked_examples(spec, base, base, loading_seed(spec))
     size, fixed_bytes = _built_in_size(spec, examples), 0
-    if spec.model.file or spec.loss != LossSpec() or spec.optimizer.file or spec.worker.file:
-        trial = partial(_vetted_model, spec, base, examples, derive(spec.seed, "model"), weighs=True)
-        model, sizes, saved, fixed_bytes = _own(spec, trial, tuple[Floats, list[int], int, int])
+    needs_values = spec.optimizer.file or spec.worker.file
+    if not needs_values and (trial := _kept_trial(spec, examples, trials)):
+        size, saved, fixed_bytes = trial.size, trial.activation_bytes, trial.fixed_bytes
+    elif spec.model.file or spec.loss != LossSpec() or needs_values:
+        work = partial(_tried_model, spec, base, examples, is_kept=bool(trials))
+        model, sizes, trial = _own(spec, work, tuple[Floats, list[int], Trial])
+        if trials:
+            trials.keep(_hash_of_tried(spec, examples), trial)
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
             in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes), None)
-        size = len(model)
+        size, saved, fixed_bytes = trial.size, trial.activation_bytes, trial.fixed_bytes
     else:
         saved = _weighed(
             spec, partial(built_in_activation_bytes, spec.model, examples.form, size, spec.data.batch)
@@ -146,6 +156,7 @@ def prepare_task(
     sharers: Collection[int] = (),
     start: BranchStart | None = None,
     before_0_4: bool = False,
+    trials: Trials | None = None,
 ) -> TaskInfo:
     """Write the task into `folder`, which already holds its plug-ins. `data.path` lies relative to `base`.
 
@@ -162,7 +173,7 @@ def prepare_task(
         examples = _checked_examples(spec, folder, base or folder, NO_SEED if spec.data.file else drawn_from)
     source = _hash_of(examples) if spec.data.file else b""
     _built_in_size(spec, examples)
-    encoding, remarks = _encoding(spec, folder, examples)
+    encoding, remarks = _encoding(spec, folder, examples, trials)
     before = None
     if start is not None:
         del examples
@@ -205,9 +216,8 @@ def prepare_task(
         sends_from=spec.origin.sends_from if spec.origin else 0,
         has_parents=bool(start and start.parents),
     )
-    probe = _own(spec, partial(_write_model, spec, folder, examples, description, start), bytes)
-    if spec.has_own_gradient and in_fork(lambda: Task(folder).probe(), bytes) != probe:
-        raise PluginError(WAVERS)  # as when its top level draws from a generator of its own
+    is_tried = bool(_kept_trial(spec, examples, trials))
+    probe = _own(spec, partial(_write_model, spec, folder, examples, description, start, is_tried), bytes)
     stored = read_description(folder)
     vet_optimizer(spec, folder, map_array(folder, INITIAL_MODEL)[: stored.size], stored.sizes)
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
@@ -255,14 +265,23 @@ def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
 
 
 def _write_model(
-    spec: Spec, folder: Path, examples: Examples, draft: Description, start: BranchStart | None
+    spec: Spec,
+    folder: Path,
+    examples: Examples,
+    draft: Description,
+    start: BranchStart | None,
+    is_tried: bool,
 ) -> bytes:
     """Write the initial model, and `draft` with the model's part filled in. Returns the probe."""
     bar_threads(spec.has_own_gradient)
     with seeded(draft.model_seed):
         load_model(spec.model, folder)
-    if spec.model.file or spec.loss != LossSpec():
-        _own(spec, partial(_vetted_model, spec, folder, examples, draft.model_seed), Any)
+    if not is_tried and (spec.model.file or spec.loss != LossSpec()):
+        _own(
+            spec,
+            lambda: _vet(spec, folder, examples, _new_network(spec, folder, examples, draft.model_seed)),
+            None,
+        )
     description = _own(spec, partial(_stored_model, spec, folder, examples, draft), Description)
     if start is not None:
         _take_over(start, folder, examples.form, description.size)
@@ -358,21 +377,28 @@ def _checked_examples(
     return examples
 
 
-def encoding_of(spec: Spec, base: Path) -> Encoding:
+def encoding_of(spec: Spec, base: Path, trials: Trials | None = None) -> Encoding:
     """What `prepare_task` will choose. Specs that differ in nothing that bears on it share one trial."""
     if spec.exchange.encoding != "auto":
         return spec.exchange.encoding
     if (key := (task_of(spec), base)) not in _chosen:
-        _chosen[key] = _encoding(spec, base, _checked_examples(spec, base, base, NO_SEED))[0]
+        _chosen[key] = _encoding(spec, base, _checked_examples(spec, base, base, NO_SEED), trials)[0]
     return _chosen[key]
 
 
-def _encoding(spec: Spec, plugins: Path, examples: Examples) -> tuple[Encoding, dict[str, str]]:
+def _encoding(
+    spec: Spec, plugins: Path, examples: Examples, trials: Trials | None
+) -> tuple[Encoding, dict[str, str]]:
     """With a remark if the choice is not the usual one."""
     if spec.exchange.encoding != "auto":
         return spec.exchange.encoding, {}
-    reason = "the workers' own step may leave values of any size" if spec.worker.file else ""
-    if not (reason := reason or _own(spec, partial(_why_not_int8, spec, plugins, examples), str)):
+    if spec.worker.file:
+        reason = "the workers' own step may leave values of any size"
+    elif (trial := _kept_trial(spec, examples, trials)) and trial.why_not_int8 is not None:
+        reason = trial.why_not_int8
+    else:
+        reason = _own(spec, partial(_why_not_int8, spec, plugins, examples), str)
+    if not reason:
         return "int8", {}
     if spec.exchange.path == "sums":
         advice = 'Leave it out, or insist with exchange.encoding = "int8".'
@@ -383,14 +409,22 @@ def _encoding(spec: Spec, plugins: Path, examples: Examples) -> tuple[Encoding, 
 def _why_not_int8(spec: Spec, plugins: Path, examples: Examples) -> str:
     torch.set_num_threads(1)
     network = _new_network(spec, plugins, examples, NO_SEED)
-    drawn = generator(NO_SEED).integers(len(examples.train_x), size=(TRIALS, spec.data.batch))
-    batches = (_seen(examples, examples.train_x[rows], examples.train_y[rows]) for rows in drawn)
     try:
-        with seeded(NO_SEED), running():
-            return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
+        return _tried_in_8_bits(spec, examples, network)
     except PluginError:
         _vet(spec, plugins, examples, network)  # so that it is refused in the usual words
         raise
+
+
+def _tried_in_8_bits(spec: Spec, examples: Examples, network: Network) -> str:
+    with seeded(NO_SEED), running():
+        batches = _drawn_batches(spec, examples)
+        return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
+
+
+def _drawn_batches(spec: Spec, examples: Examples) -> Iterator[tuple[Tensor, Tensor]]:
+    drawn = generator(NO_SEED).integers(len(examples.train_x), size=(TRIALS, spec.data.batch))
+    return (_seen(examples, examples.train_x[rows], examples.train_y[rows]) for rows in drawn)
 
 
 def hash_of_source(spec: Spec, base: Path) -> bytes:
@@ -455,18 +489,46 @@ def _built_in_size(spec: Spec, examples: Examples) -> int:
     return 0 if spec.model.file else built_in_size(spec.model, examples.form, labels)
 
 
-def _vetted_model(
-    spec: Spec, plugins: Path, examples: Examples, model_seed: bytes, weighs: bool = False
-) -> tuple[Floats, list[int], int, int]:
-    """The initial vector, its parameters' sizes, and bytes: of activations if it `weighs`, and fixed."""
+def _tried_model(
+    spec: Spec, plugins: Path, examples: Examples, is_kept: bool
+) -> tuple[Floats, list[int], Trial]:
+    """With an initial vector and the sizes of its parameters. One that `is_kept` answers later checks too."""
     torch.set_num_threads(1)
-    network = _new_network(spec, plugins, examples, model_seed)
+    network, reason, settings = _new_network(spec, plugins, examples, NO_SEED), None, []
+    if is_kept and spec.exchange.encoding == "auto" and not spec.worker.file:
+        with suppress(PluginError):  # the model is then refused in the usual words
+            reason = in_fork(partial(_tried_in_8_bits, spec, examples, network), str)
     _vet(spec, plugins, examples, network)
     x = _trial_batch(spec, examples)[0]
     with running():
-        saved = _weighed(spec, partial(saved_bytes, partial(network.logits, x))) if weighs else 0
+        saved = _weighed(spec, partial(saved_bytes, partial(network.logits, x)))
+        if is_kept:
+            named = inspect.signature(load_plugin(plugins / str(spec.model.file), "build")).parameters
+            settings = [each.name for each in [*named.values()][2:] if each.kind != each.VAR_KEYWORD]
+    files = [inspect.getattr_static(each, "__file__", None) for each in [*sys.modules.values()] * is_kept]
+    modules = [file for file in files if isinstance(file, str) and file.isprintable()]
     fixed_bytes = sum(each.nbytes for each in network.fixed_tensors().values())
-    return network.vector(network.size), [each.numel() for each in network.parameters], saved, fixed_bytes
+    trial = Trial(network.size, saved, fixed_bytes, reason, settings, modules)
+    return network.vector(network.size), [each.numel() for each in network.parameters], trial
+
+
+def _kept_trial(spec: Spec, examples: Examples, trials: Trials | None) -> Trial | None:
+    return trials.find(_hash_of_tried(spec, examples)) if trials else None
+
+
+def _hash_of_tried(spec: Spec, examples: Examples) -> bytes:
+    """Of all that a trial sees of the examples."""
+    batches = [
+        *_drawn_batches(spec, examples),
+        *(_trial_batch(spec, examples, k * spec.data.batch) for k in (0, 1)),
+    ]
+    arrays = [each.numpy() for batch in batches for each in batch]
+    if spec.loss.file:
+        arrays += [examples.train_y if examples.windows is None else examples.test_y]
+    digest = blake3(repr((examples.form, examples.labels is not None and examples.labels.tolist())).encode())
+    for array in arrays:
+        digest.update(repr((array.shape, array.dtype)).encode() + array.tobytes())
+    return digest.digest()
 
 
 def _weighed(spec: Spec, in_float32: Callable[[], int]) -> int:
@@ -477,9 +539,10 @@ def _weighed(spec: Spec, in_float32: Callable[[], int]) -> int:
 
 
 def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> None:
+    torch.set_num_threads(1)
     x, y = _trial_batch(spec, examples)
     expected = tuple(y.shape) if examples.form.regression else (*y.shape, examples.form.classes)
-    with seeded(derive(spec.seed, "trial")), refusing_views(network.module, network.criterion):
+    with seeded(derive(NO_SEED, "trial")), refusing_views(network.module, network.criterion):
         if examples.form.vocabulary > examples.form.classes:
             in_fork(partial(vet_vocabulary, network, x, examples.form.vocabulary), None)  # leaves no trace
         other = _trial_batch(spec, examples, len(x))
