@@ -18,6 +18,10 @@ A worker watches the repeater that took its order, and asks another if that is k
 **Cost.** The number of gradients is as before, but for a worker's step plug-in on a built-in model, where it doubles. Each input takes one more message,
 and each repeater the memory of one more worker, which the estimate of a run does not count. [cost-of-the-fixes.md](cost-of-the-fixes.md) has the times.
 
+**Gradients, not inputs.** A large layer's gradient is two factors, 165 kB in all for the main job's model against 2 MB of input. Worker and repeater hash those (training/witness.py).
+If they agree, the repeater neither encodes nor hashes an input. If not, it encodes that same pass and the digests decide, so a gradient that only takes another form fails no run.
+Dense gradients have no witness: hashing four bytes a parameter twice costs more than encoding once.
+
 **Tests.** `test_an_input_that_depends_on_its_process_is_not_committed` and `test_a_run_outlives_all_of_its_repeaters` in tests/cli/test_wavering.py.
 The model of the older test of convictions was wrong only in its worker, and a repeater now stops that first. It is now wrong in both, so that the lab's last check is still reached.
 

@@ -170,3 +170,30 @@ def test_a_model_whose_first_gradients_are_zero_is_left_to_pytorch(tmp_path):
     model = task.initial_model + np.random.default_rng(0).normal(0, 0.02, task.layout.padded).astype("f4")
     expected, _ = plain_gradient(task, zoo.build(None, task.classes, kind), model, 1, 2)
     np.testing.assert_allclose(task.gradient(model, 1, 2)[0][: len(expected)], expected, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("width", "inner", "has_witness"),
+    [(2048, "nn.Linear(2048, 2048)", True), (8, "nn.Identity()", False), (300, "Dense(300, 300)", False)],
+    ids=["factors", "small", "streamed"],
+)
+def test_a_second_process_encodes_only_a_gradient_that_is_not_the_first_ones(
+    tmp_path, width, inner, has_witness
+):
+    (file := tmp_path / "own.py").write_text(f"""
+from torch import nn
+class Dense(nn.Linear):
+    def forward(self, x): return (x[:, None] * self.weight).sum(2)
+def build(shape, classes):
+    first, last = nn.Linear(81, {width}), nn.Linear({width}, classes)
+    return nn.Sequential(nn.Flatten(), first, nn.Tanh(), {inner}, last)
+""")
+    task = make_task(tmp_path / "task", model={"file": file}, exchange={"encoding": "int8"})
+    model, other = task.initial_model, task.initial_model * np.float32(1.001)
+    parent = new_input(task, model, 1, 0)
+    out, scratch = np.zeros((2, len(parent)), np.uint8)
+    digest, _, witness = task.compared_input(model, 2, 0, parent, out)
+    assert out.tobytes() == new_input(task, model, 2, 0, parent).tobytes() and bool(witness) == has_witness
+    assert digest == task.hash_input(model, 2, 0, parent, scratch)[0]
+    assert task.compared_input(model, 2, 0, parent, scratch, witness)[0] == (b"" if has_witness else digest)
+    assert task.compared_input(other, 2, 0, parent, scratch, witness)[0] not in (b"", digest)

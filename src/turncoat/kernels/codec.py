@@ -39,6 +39,7 @@ class Parts:
     """A vector as consecutive parts. It refers to their arrays, so it follows changes to them."""
 
     def __init__(self, parts: Sequence[Part]) -> None:
+        self.parts = parts
         self._buffers: list[Span] = []
         table = ffi.new("Part[]", len(parts))
         self.arguments, self.size = (*with_end(table), len(parts)), 0
