@@ -95,6 +95,9 @@ def finished(tmp_path_factory):
     return simulated(tmp_path_factory.mktemp("finished"), workers=4, steps=2, attack=attack)[0]
 
 
+OF_STRIKES = "arrays/changed_rows.npy", "arrays/changed_shards.npy"  # which only a scorer reads
+
+
 def flip(path):
     data = bytearray(path.read_bytes())
     data[-3] ^= 1
@@ -105,7 +108,7 @@ def flip(path):
 def test_a_task_uses_no_file_that_has_rotted_before_it_is_read(finished, tmp_path, monkeypatch, free_bytes):
     monkeypatch.setattr(checked_rows, "free_memory_bytes", lambda: free_bytes)
     digests = read_manifest(finished / "bundle")[0].files
-    for index, name in enumerate(digests.keys() - {"arrays/poisoned_rows.npy", READING_FILE}):
+    for index, name in enumerate(digests.keys() - {"arrays/poisoned_rows.npy", READING_FILE, *OF_STRIKES}):
         bundle = shutil.copytree(finished / "bundle", tmp_path / str(index))
         (bundle / READING_FILE).unlink()  # it is for branches, and a task must do without
         flip(bundle / name)
@@ -115,19 +118,20 @@ def test_a_task_uses_no_file_that_has_rotted_before_it_is_read(finished, tmp_pat
 
 
 @pytest.mark.parametrize("is_job", [False, True])
-def test_a_scorer_that_finds_rot_writes_no_score(finished, tmp_path, is_job):
+@pytest.mark.parametrize("name", ["arrays/test_y.npy", *OF_STRIKES])
+def test_a_scorer_that_finds_rot_writes_no_score(finished, tmp_path, name, is_job):
     run = shutil.copytree(finished, tmp_path / "run")
     (run / "metrics.jsonl").unlink()
-    flip(run / "bundle/arrays/test_y.npy")
+    flip(run / "bundle" / name)
     scorer = Scorer(run, is_job=True) if is_job else Scorer(run)
     scorer.catch_up(FolderHistory(run))
     if is_job:  # which is not failed for one disk
-        with pytest.raises(OSError, match=r"test_y\.npy has changed"):
+        with pytest.raises(OSError, match=f"{name} has changed"):
             scorer.finish("finished")
         assert scorer.rot and not scorer.failure
     else:
         summary = scorer.finish("finished")
-        assert summary.state == "failed" and "test_y.npy has changed" in summary.reason
+        assert summary.state == "failed" and f"{name} has changed" in summary.reason
     assert not read_metrics(run)
 
 

@@ -216,10 +216,13 @@ class Roster:
 
     def reads_poison(self, step: int, worker: int) -> bool:
         """Whether its batches in this step are other than they would be without the poison."""
-        return "assumed_strikes" in self.spec.flaws or self._changed_rows.are_drawn(step, worker)
+        return self.changed_rows is None or self.changed_rows.are_drawn(step, worker)
 
     @cached_property
-    def _changed_rows(self) -> ChangedRows:
+    def changed_rows(self) -> ChangedRows | None:
+        """If the bundle has them. Raises `Rotten` for a file that has changed."""
+        if "assumed_strikes" in self.spec.flaws or not any(c.poisons and c.members for c in self.coalitions):
+            return None
         return ChangedRows(self._folder, read_manifest(self._folder)[0].files)
 
     @property

@@ -247,7 +247,7 @@ class Scorer:
             if step > newest or (step == newest < self._spec.steps and not final) or self._unscored:
                 return
             due = step == newest or self._evaluations.is_due(step)
-            evaluation = self._evaluation(history, step) if due else Evaluation()
+            evaluation = self._evaluation(history, step, due)
             if self._abandoned or self._unscored:
                 return
             record = decode_record(history.record(step))
@@ -258,9 +258,10 @@ class Scorer:
             with self._changed:
                 self._show(metrics)
 
-    def _evaluation(self, history: History, step: int) -> Evaluation:
+    def _evaluation(self, history: History, step: int, is_due: bool) -> Evaluation:
         try:
-            return self._evaluations.of(history, step)
+            _ = self._roster.changed_rows  # so that rot in those is met here too
+            return self._evaluations.of(history, step) if is_due else Evaluation()
         except Killed:
             raise  # a fault, which says nothing against the run
         except (Crashed, PluginError, SpecError, Rotten) as error:
