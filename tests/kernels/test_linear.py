@@ -7,6 +7,7 @@ from turncoat.kernels import isa, linear
 from turncoat.kernels.buffers import NO_SPAN, span
 
 SHAPES = [(1, 1, 1), (8, 784, 64), (3, 17, 5), (9, 33, 31), (64, 15, 10), (5, 128, 1), (12, 100, 47)]
+SHAPES += [(6, 1024 + 27, 107)]  # more than a stretch of columns, and than a block of lines
 
 
 def same_everywhere(shape, fill):

@@ -83,6 +83,30 @@ def test_sums_are_near_the_true_ones_and_the_same_everywhere(rows, width, share)
     assert np.array_equal(alone, sums[:, :1]) and not is_wrong.any()
 
 
+@pytest.mark.parametrize("differs", [None, "slots", "groups", "leading"])
+@pytest.mark.parametrize(("count", "width"), SHAPES)
+def test_sums_made_together_are_those_made_apart(count, width, differs):
+    noted, random = Noted(count, width), np.random.default_rng(0)
+    noted.notebook.complete(noted.slots)
+    groups = np.sort(random.permutation(count + count // 2)[:count]) // 8
+    weights = random.normal(size=(2, SLICES, count)) * (random.random((2, SLICES, count)) < 0.8)
+
+    def aimed(sets):
+        change = differs if sets == 1 else None
+        slots = noted.slots[::-1].copy() if change == "slots" else noted.slots
+        rows = Rows(noted.values, slots, noted.scales, slots)
+        adding = Adding(rows, groups + (change == "groups"), weights[sets - 1], sets, count)
+        checks, largest = adding.check_with(noted.notebook.struct), adding.largest()
+        sums = np.empty((SLICES, sets, width), np.int32)
+        return adding, [sums, adding.aim(largest, largest / 4**sets, sums, change == "leading"), *checks]
+
+    together, apart = [aimed(2), aimed(1)], [aimed(2), aimed(1)]
+    add_up([adding for adding, _ in together], range(SLICES))
+    for (_, found), (adding, expected) in zip(together, apart, strict=True):
+        add_up([adding], range(SLICES))
+        assert all(map(np.array_equal, found, expected)) and not found[-1].any()
+
+
 @pytest.mark.parametrize("key", [-(2**15), 2**15 - 1])
 @pytest.mark.parametrize("fill", [-128, 127])
 def test_the_largest_values_and_keys_overflow_no_fingerprint(fill, key):

@@ -2,6 +2,7 @@
 
 #undef VECTOR_LANES
 #define VECTOR_LANES (4 << ISA)
+#define SHORT_LANES (2 * VECTOR_LANES)
 
 typedef int32_t PER_ISA(integers) __attribute__((vector_size(4 * VECTOR_LANES)));
 typedef float PER_ISA(floats) __attribute__((vector_size(4 * VECTOR_LANES)));
@@ -63,9 +64,52 @@ INLINE PER_ISA(integers) PER_ISA(multiply_shorts)(PER_ISA(integers) a, PER_ISA(i
 #elif ISA == ISA_AVX2
     return (PER_ISA(integers))_mm256_madd_epi16((__m256i)a, (__m256i)b);
 #else
-    PER_ISA(integers) sum;
-    for (int k = 0; k < VECTOR_LANES; k++) sum[k] = (int16_t)a[k] * (int16_t)b[k] + (a[k] >> 16) * (b[k] >> 16);
+    typedef uint32_t bits __attribute__((vector_size(4 * VECTOR_LANES)));
+    PER_ISA(integers) lower_a = (PER_ISA(integers))((bits)a << 16) >> 16, lower_b = (PER_ISA(integers))((bits)b << 16) >> 16;
+    return lower_a * lower_b + (a >> 16) * (b >> 16);
+#endif
+}
+
+/* sum + multiply_shorts(a, b). */
+INLINE PER_ISA(integers) PER_ISA(add_products)(PER_ISA(integers) sum, PER_ISA(integers) a, PER_ISA(integers) b) {
+    sum += PER_ISA(multiply_shorts)(a, b);
+#if ISA != ISA_PLAIN
+    __asm__("" : "+v"(sum)); /* or the compiler makes a tree of the sum, which spills */
+#endif
     return sum;
+}
+
+typedef int16_t PER_ISA(shorts) __attribute__((vector_size(4 * VECTOR_LANES)));
+
+INLINE PER_ISA(integers) PER_ISA(load_shorts)(const int16_t *values) {
+    PER_ISA(integers) vector;
+    memcpy(&vector, values, sizeof vector);
+    return vector;
+}
+
+INLINE PER_ISA(shorts) PER_ISA(as_shorts)(const int8_t *values) {
+#if ISA == ISA_AVX512
+    return (PER_ISA(shorts))_mm512_cvtepi8_epi16(_mm256_loadu_si256((const void *)values));
+#elif ISA == ISA_AVX2
+    return (PER_ISA(shorts))_mm256_cvtepi8_epi16(_mm_loadu_si128((const void *)values));
+#else
+    int8_t __attribute__((vector_size(SHORT_LANES))) bytes;
+    memcpy(&bytes, values, sizeof bytes);
+    return __builtin_convertvector(bytes, PER_ISA(shorts));
+#endif
+}
+
+INLINE int64_t PER_ISA(lane_total)(PER_ISA(integers) lanes) {
+#if ISA == ISA_AVX512
+    __m512i odd = _mm512_srai_epi64((__m512i)lanes, 32), even = _mm512_mul_epi32((__m512i)lanes, _mm512_set1_epi64(1));
+    return _mm512_reduce_add_epi64(odd + even);
+#elif ISA == ISA_AVX2
+    __m256i pairs = _mm256_cvtepi32_epi64(_mm256_castsi256_si128((__m256i)lanes)) +
+                    _mm256_cvtepi32_epi64(_mm256_extracti128_si256((__m256i)lanes, 1));
+    __m128i halves = _mm256_castsi256_si128(pairs) + _mm256_extracti128_si256(pairs, 1);
+    return halves[0] + halves[1];
+#else
+    return (int64_t)lanes[0] + lanes[1] + lanes[2] + lanes[3];
 #endif
 }
 

@@ -4,7 +4,8 @@
  * only three doubles are added.
  */
 
-#define DOT_RUN 512 /* products of 8 by 16 bits whose sum always fits 32 bits */
+/* Columns. A lane of 32 bits holds 128 squares times keys of 11 bits, or as many products of 8 by 16 bits. */
+#define LANE_RUN LEAST(1024, 128 * VECTOR_LANES)
 
 /* Rounds `point` to multiples of the unit that it returns. */
 static inline double PER_ISA(round_point)(const float *point, int64_t width, int16_t *restrict rounded,
@@ -30,19 +31,27 @@ static inline double PER_ISA(round_point)(const float *point, int64_t width, int
     return (double)largest / INT16_MAX;
 }
 
-static inline void PER_ISA(integer_products)(const int8_t *values, const int16_t *point, int64_t width,
-                                      const int8_t *next, int64_t *squares, int64_t *products) {
+/* Meanwhile it fetches `next`, unless that is null. */
+INLINE void PER_ISA(integer_products)(const int8_t *values, const int16_t *point, int64_t width, const int8_t *next,
+                                      int64_t *squares, int64_t *products) {
     *squares = *products = 0;
-    for (int64_t column = 0; column < width; column += DOT_RUN) {
-        int count = LEAST(DOT_RUN, width - column) / LINE_BYTES * LINE_BYTES;
-        int32_t square = 0, product = 0;
-        prefetch(next + column, count);
-        for (int k = 0; k < count; k++) {
-            int16_t value = values[column + k];
-            square += value * value;
-            product += value * point[column + k];
+    for (int64_t first = 0; first < width; first += LANE_RUN) {
+        PER_ISA(integers) square = {0}, product = {0};
+        for (int64_t line = first; line < LEAST(first + LANE_RUN, width); line += LINE_BYTES) {
+            if (next) prefetch(next + line, LINE_BYTES);
+#if ISA == ISA_PLAIN /* which a compiler vectorises for any processor */
+            int32_t of_squares = 0, of_products = 0;
+            EACH_LANE(k, LINE_BYTES) of_squares += values[line + k] * values[line + k], of_products += values[line + k] * point[line + k];
+            *squares += of_squares, *products += of_products;
+#else
+            UNROLLED(part, LINE_BYTES / SHORT_LANES) {
+                PER_ISA(integers) some = (PER_ISA(integers))PER_ISA(as_shorts)(values + line + part * SHORT_LANES);
+                square = PER_ISA(add_products)(square, some, some);
+                product = PER_ISA(add_products)(product, some, PER_ISA(load_shorts)(point + line + part * SHORT_LANES));
+            }
+#endif
         }
-        *squares += square;
-        *products += product;
+        *squares += PER_ISA(lane_total)(square);
+        *products += PER_ISA(lane_total)(product);
     }
 }
