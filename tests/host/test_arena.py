@@ -101,3 +101,13 @@ def test_workers_that_come_and_go_take_no_more_room_than_the_first(arena):
         arena.on_placed([worker], [worker - 1])
         slots.add(arena.slot(arena.take_input(worker)))
     assert len(slots) == 1
+
+
+def test_whoever_waits_for_fresh_memory_hears_of_each_block():
+    arena, heard = Arena(Layout(4, 2 << 20)), []
+    arena.on_fresh_memory = lambda: heard.append(1)
+    for _ in range(2):
+        inputs = [arena.take_input(worker) for worker in range(4)]
+        assert len(heard) == len(inputs)
+        del inputs
+    os.close(arena.read_only_descriptor)

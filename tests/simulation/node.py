@@ -22,7 +22,7 @@ from turncoat.host.services import Services
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
-from turncoat.protocol.placement import linked_machines, place_workers
+from turncoat.protocol.placement import linked_machines
 from turncoat.protocol.ports import Readings
 from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
@@ -86,8 +86,6 @@ class Node:
 
     def _on_parents_fetched(self):
         self.agent.is_fetching_parents = False
-        homes = place_workers(self._world.scenario.setting)
-        self.agent.host.nearly_back.update(w for w, machine in enumerate(homes) if machine == self.machine)
 
     def now(self):
         return self._world.clock.now

@@ -361,6 +361,14 @@ class Agent:
             self._note_presence(now)
             self._tell_failure()
 
+    def repeat_ping(self) -> None:
+        """From within long work on the loop. This host has read no message meanwhile, so it has no news."""
+        close = self._peers if self._is_leading else self._contacts.leaders
+        for machine in self._pinging.take_due(self._ports.now(), close, has_news=False):
+            self._ports.send(
+                machine, replace(self._contacts.pings[self._machine], still_s=self._contacts.still_s)
+            )
+
     def _note_presence(self, now: float) -> None:
         # Two machines that cannot hear each other may take turns in attempts that are too small to seal.
         if (begin := self.host.begin) and self.host.has_enough_workers(begin):

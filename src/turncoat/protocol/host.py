@@ -55,7 +55,7 @@ class Host:
         self.told_step = -1  # the last that its workers were told of
         self._restoring = False
         self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
-        self.nearly_back: set[int] = set()  # those whose parent is only a step or two from one that is here
+        self.nearly_back: set[int] = set()  # those whose parent only has to come from another host
         self._restoring_from = -1
         # On top of `version`, of each proposal, and of each candidate. Only the last has requests.
         # They outlive their attempt, whose commits may have gone through.
@@ -218,6 +218,9 @@ class Host:
         if self._rounds:
             self._drop_rounds_after(self._rounds[0])
         self._place(begin.placement)
+        self.nearly_back &= self._workers
+        if coming := self._workers.intersection(begin.handed_over):
+            self.nearly_back, self._cold_steps = self.nearly_back | coming, COLD_STEPS
         if self.told_step < begin.step <= self.step:
             self._tell_workers()
         for found in self._found:
@@ -383,7 +386,9 @@ class Host:
         self._patience_s = seal.patience_s
         for worker in round_.entries:  # also one that only just missed the preview
             self._attendance.on_time(worker, round_.step)
-        for worker in round_.owing - round_.newcomers:
+        unsent = (round_.owing & self.nearly_back) - round_.asked.keys()
+        self.nearly_back -= unsent  # only one step waits for them
+        for worker in round_.owing - round_.newcomers - unsent:
             self._attendance.on_missed(worker, round_.step)
         place = self._is_too_far(seals), seals, not is_judged
         assignment = Assignment(self._machine, self.leader, begin, round_.version, seal, *place)

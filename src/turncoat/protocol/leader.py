@@ -285,8 +285,7 @@ class Leader:
             )
             self._gatherings[key] = InputDeadline(self._spec, self._timing, members, now, has_waited)
         self._gatherings[key].on_arrived(machine, arrived, now)
-        if arrived.recovering:
-            self._membership.moves.on_recovering(now)
+        self._membership.moves.on_arrived(machine, arrived.recovering, now)
 
     def _on_report(self, leader_seal: LeaderSeal, case: Case, machine: int, report: Report) -> None:
         leader_seal.on_report(machine, report)

@@ -59,6 +59,7 @@ class LinkOutages:
         is_own_fault = 2 * len(missing) >= len(contacts.pings)
         if left := set(before).difference(members):
             missing |= left & contacts.conflicts(set(before) - missing).keys()
+        benched = benched & contacts.pings.keys()  # the leader before may have benched one that has gone
         at_odds = benched and benched & contacts.conflicts(benched.union(members) - missing).keys()
         for machine, ping in contacts.pings.items():
             link, still_s = self._links[machine], ping.still_s + contacts.still_s

@@ -96,6 +96,7 @@ class Membership:
             topped_up,
             self._setting.is_on_one_computer,
             self._moved_at(before, placement, step),
+            self._handed_over(before, placement),
         )
         for machine in working_machines(self._setting):
             if self._contacts.hears(machine, self._ports.now()):
@@ -109,6 +110,18 @@ class Membership:
         return known | {
             machine: step for machine, was in zip(placement, before, strict=True) if machine != was
         }
+
+    def _handed_over(self, before: Sequence[int], placement: Sequence[int]) -> list[int]:
+        """A step waits for a transfer, but neither for a replay nor for a slow link or disk."""
+        contacts, now = self._contacts, self._ports.now()
+        heard = {m: ping.boot for m, ping in contacts.pings.items() if contacts.hears(m, now)}
+        able = {m for m, boot in (self.members or heard).items() if heard.get(m) == boot}
+        able -= self.moves.recovering | {
+            slow.machine for slow in self.relief.slow if slow.part != "processor"
+        }
+        moved = [worker for worker, was in enumerate(before) if was != placement[worker]]
+        replaying = {placement[w] for w in moved if before[w] not in able}  # each gets all of its at once
+        return [worker for worker in moved if placement[worker] not in replaying]
 
     def is_useless(self) -> bool:
         """Whether workers have been too few for a while, and another leader might find more."""

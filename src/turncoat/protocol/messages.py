@@ -109,6 +109,7 @@ class Begin(Tagged, frozen=True):
     topped_up: int = 0  # workers beyond the first draw, in the attempt's first step
     is_on_one_computer: bool = False  # as the leader knows. It decides the exchange, and what is packed
     moved_at: dict[int, int] = {}  # by machine, the last step after which workers may have moved to it
+    handed_over: list[int] = []  # workers who move off a host that can send their parents at once
 
 
 class Preview(Tagged, frozen=True):

@@ -21,6 +21,7 @@ class Moves:
     def __init__(self, timing: Timing, pings: Mapping[int, Ping]) -> None:
         self._timing, self._pings = timing, pings
         self._from: dict[int, _Move] = {}  # by machine
+        self.recovering: set[int] = set()  # the machines that lack a parent
 
     def on_gone(self, gone: Collection[int], before: Sequence[int], now: float) -> None:
         """`before` is the placement that is being replaced."""
@@ -28,8 +29,12 @@ class Moves:
             if workers := {worker for worker, was in enumerate(before) if was == machine}:
                 self._from[machine] = _Move(workers, self._pings[machine].boot, now + self._timing.move_s)
 
-    def on_recovering(self, now: float) -> None:
+    def on_arrived(self, host: int, recovering: int, now: float) -> None:
         """A replay takes as long as the model needs, and may have to be tried again."""
+        if not recovering:
+            self.recovering.discard(host)
+            return
+        self.recovering.add(host)
         until = now + self._timing.move_s
         self._from = {
             machine: move._replace(until=until) for machine, move in self._from.items() if now < move.until

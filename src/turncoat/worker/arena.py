@@ -11,7 +11,7 @@ import os
 import threading
 import weakref
 from collections import defaultdict, deque
-from collections.abc import Collection, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -65,6 +65,7 @@ class Arena:
         self._most_workers = 0  # that it was prepared for
         self._editions = itertools.count(1)
         self._lock = threading.Lock()
+        self.on_fresh_memory: Callable[[], None] = lambda: None  # on the thread that has waited for some
 
     def take(self, shape: tuple[int, ...], dtype: DTypeLike, at_least: int = 0) -> NDArray[Any]:
         """An array with any contents, in a block of `at_least` bytes. Fresh memory can take a while."""
@@ -148,6 +149,7 @@ class Arena:
                 self._backed_end = max(start, aligned(end, HUGE_PAGE_BYTES))
                 fresh = self._memory[start : self._backed_end]
             ask_for_huge_pages(fresh)
+            self.on_fresh_memory()
 
 
 def _give_back(lease: _Lease) -> None:

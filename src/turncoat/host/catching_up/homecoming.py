@@ -1,6 +1,6 @@
-"""Lets a host that was away take its workers home without their missing a step.
+"""Lets a host that was away take its workers home without a step's waiting for their parents.
 
-Their parents change with every step, and take several steps to cross one link. So the host fetches them
+Those change with every step, and take several steps to cross one link. So the host fetches them
 before it joins, and keeps them up to date by computing each input too. Its cores have nothing else to do.
 """
 
@@ -88,7 +88,7 @@ class Homecoming:
         wanted = [worker for worker in lacking if senders[parents[worker]] == 1]
         rounds = -(-len(wanted) // FETCHES_AT_ONCE)
         batches = [wanted[first::rounds] for first in range(rounds)]  # neighbours run on one machine
-        followed, is_complete = list[int](), True
+        followed: list[int] = []
         while (batches or followed) and self._agent.host.host_seal is None:
             if time.monotonic() - began_at > (FETCHING_S if batches else FOLLOWING_S) * self._scale:
                 return
@@ -96,20 +96,17 @@ class Homecoming:
             fetches = pool.map(partial(quick.fetch_newest, self._holders), batch)
             advance = partial(quick.advance_here, last=(step := self._standing.step))
             followed = list(compress(followed, pool.map(advance, followed)))
-            followed += (fetched := list(compress(batch, fetches)))
-            is_complete &= fetched == batch
+            followed += compress(batch, fetches)
             if batch:
                 continue
             if self._agent.is_fetching_parents and self._agent.lead and step >= self._agent.lead.step:
                 reached("the host has fetched its workers' parents")
-                self._inbox.ask(self._let_in, is_complete and 2 * len(followed) >= len(wanted))
+                self._inbox.ask(self._let_in)
             time.sleep(Timing.tick_s)
 
-    def _let_in(self, are_awaited: bool) -> None:
+    def _let_in(self) -> None:
         self._agent.is_fetching_parents = False
-        self._agent.host.nearly_back.update(self._workers if are_awaited else ())
 
     def _end(self) -> None:
         self._agent.is_fetching_parents = self._quick.recent.is_following = self._is_under_way = False
-        self._agent.host.nearly_back.clear()
         self._quick.runs_on = {}
