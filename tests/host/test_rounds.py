@@ -46,10 +46,10 @@ class Moment:
             self.after = engine.state.tobytes()
         self.standing = replace(Standing.initial(self.manifest, genesis), step=step - 1)
 
-    def among(self, size):
+    def among(self, size, team=None):
         """The most rounds and frames before a host has the next state, and all bits sent for a value."""
         layout = self.manifest.layout
-        team = Team(layout, size)
+        team = team or Team(layout, size)
         ranks = [
             worker // layout.group * layout.group * size // layout.slices for worker in range(layout.slices)
         ]

@@ -82,7 +82,8 @@ def expect(actual, wanted):
 @case
 def packing(random):
     shape = one_of(random, SIZES[:5]), ALIGN * one_of(random, LINES)
-    like = floats(random, *shape) if random.integers(3) else integers(random, np.int32, *shape)
+    kind = one_of(random, [None, None, np.int8, np.int32])
+    like = integers(random, kind, *shape) if kind else floats(random, *shape)
     for values in (
         integers(random, np.int8, *shape),
         integers(random, np.int32, *shape),

@@ -13,7 +13,7 @@ from turncoat.exchange.group import Group
 from turncoat.kernels.combine import copy
 from turncoat.kernels.sums import Integers
 from turncoat.ledger.network.parcels import Like, Load, pack_parcels
-from turncoat.spec.layout import Bytes, Floats
+from turncoat.spec.layout import Bytes
 
 BATCH_VALUES = 1 << 21  # that are made, packed and sent, or unpacked, while the others travel
 
@@ -21,14 +21,14 @@ BATCH_VALUES = 1 << 21  # that are made, packed and sent, or unpacked, while the
 class Join:
     """Brings every member each one's (S, width) `parts` for its own slices, and its small `riders`.
 
-    They leave at once. Less travels if all members have the same floats that are `like` the whole.
+    They leave at once. Less travels if all members have the same values that are `like` the whole.
     """
 
     def __init__(
-        self, group: Group, parts: Sequence[Array], like: Floats | None, riders: Sequence[Array] = ()
+        self, group: Group, parts: Sequence[Array], like: Array | None, riders: Sequence[Array] = ()
     ) -> None:
         self._group, self._parts, self._like = group, [np.ascontiguousarray(part) for part in parts], like
-        self._packs, sent = bool(group.others) and not group.is_on_one_computer, self._parts
+        self._packs, sent = group.packs, self._parts
         if self._packs:
             alike = self._like_for(held := group.held[group.rank])
             sent = [np.concatenate(pack_parcels([(part, alike)], [0, len(held)])[0]) for part in sent]
@@ -66,15 +66,14 @@ def scatter(group: Group, make: Callable[[range], None], arrays: Sequence[Intege
     borders = np.cumsum([0, *(len(group.held[rank]) for rank in others)]).tolist()
     own = range(borders[-1], borders[-1] + count)
     places = {rank: range(own.stop + k * count, own.stop + (k + 1) * count) for k, rank in enumerate(others)}
-    if group.is_on_one_computer or not others:
+    if not group.packs:
         return _scatter_plainly(group, make, arrays, borders, places)
 
-    loads: list[Load] = []
-    for array in arrays:
-        loads += [(array[:, index], None if index else like) for index in range(array.shape[1])]
-        like = Like(arrays[0][:, 0], np.arange(len(array)))
-    batch = -(-BATCH_VALUES * group.size // (len(loads) * own.stop * arrays[0].shape[2]))
-    call, purpose = group.next_call(), f"{len(loads)} sums"
+    loads: list[Load] = [(arrays[0], like)]
+    loads += [(array, Like(arrays[0][:, 0], np.arange(len(array)))) for array in arrays[1:]]
+    sets = sum(array.shape[1] for array in arrays)
+    batch = -(-BATCH_VALUES * group.size // (sets * own.stop * arrays[0].shape[2]))
+    call, purpose = group.next_call(), f"{sets} sums"
     for first in range(0, len(others), batch):
         cuts = borders[first : first + batch + 1]
         make(range(cuts[0], cuts[-1]))

@@ -15,6 +15,7 @@ import numpy as np
 
 from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
 from turncoat.exchange.balance import Balance, insist_on_balance
+from turncoat.exchange.last_sent import LastSent
 from turncoat.exchange.mailbox import Mailbox, Part
 from turncoat.exchange.mesh import Mesh
 from turncoat.kernels.sums import Checksums
@@ -47,12 +48,30 @@ class Group:
         self._new_balance = partial(Balance, layout.slices, self.cuts[self.rank], self.size)
         self.balance = self._closed = self._new_balance()
         self._calls = 0
+        self.packs = self.size > 1 and not self.is_on_one_computer
+        self.last_sent = LastSent(ticket)  # as all members have it
         self.on_joining: Callable[[], None] = lambda: None
 
     def next_call(self, count: int = 1) -> int:
         """Reserve the numbers of `count` calls, and return the first."""
         self._calls += count
         return self._calls - count
+
+    def own_last_sent(self) -> LastSent:
+        last = self._mailbox.last_sent
+        if last is None or last.ticket.attempt != self._ticket.attempt:  # whose stripes were others
+            self._mailbox.last_sent = last = LastSent(self._ticket)
+        return last
+
+    def on_last_sent(self, last: LastSent, is_shared: bool) -> None:
+        """The table has shown whether all members have the same."""
+        self.last_sent = last if is_shared else LastSent(self._ticket)
+
+    def keep(self, **sent: Array) -> None:
+        """Arrays that nobody changes any more, by their names in `LastSent`."""
+        if self.packs:
+            kept = self.last_sent._replace(**sent)  # type: ignore[arg-type]
+            self._mailbox.last_sent = self.last_sent = kept.after(self._ticket, self._calls)
 
     def close(self) -> None:
         self._mailbox.close(self._ticket)

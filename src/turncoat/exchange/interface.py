@@ -50,11 +50,15 @@ class Exchange(ABC, Generic[P]):
         """Each member has filled its slices of these. One round joins them and settles the balance."""
         layout, cut = self.layout, group.cuts[group.rank]
         riders: list[Array] = [group.close_balance(), *(layout.scales(data)[cut].copy() for data in crafted)]
-        join = Join(group, [layout.pieces(data)[cut] for data in crafted], start, riders)
+        last = group.last_sent.crafted if len(crafted) == 1 else None
+        like = start if last is None else last
+        join = Join(group, [layout.pieces(data)[cut] for data in crafted], like, riders)
         group.settle(step, [each[0].view(np.uint64) for each in join.sections])
         join.fill([layout.pieces(data) for data in crafted])
         for index, data in enumerate(crafted, 1):
             layout.scales(data)[:] = np.concatenate([each[index] for each in join.sections]).view(np.float32)
+        if len(crafted) == 1:
+            group.keep(crafted=layout.pieces(crafted[0]))
 
     def join(self, group: Group, pieces: P, aggregate: Floats, start: Floats) -> Join:
         """Sends the slices here of an aggregate, unless they are under way. `start` is the whole last one."""

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from turncoat.defenses.pieces import Array
 from turncoat.exchange.balance import DECIDED_DIFFERENTLY, miscomputed
+from turncoat.exchange.last_sent import LastSent
 from turncoat.exchange.round_times import RoundTime, RoundTimes
 from turncoat.ledger.network.parcels import checksum_of
 from turncoat.protocol.messages import Ticket
@@ -58,6 +59,7 @@ class Mailbox:
         self._changed = threading.Condition()
         self._boxes: dict[Ticket, _Box] = defaultdict(_Box)
         self._times = RoundTimes()
+        self.last_sent: LastSent | None = None  # which outlasts its ticket too
 
     def open(self, ticket: Ticket, step: int = 0) -> None:
         with self._changed:

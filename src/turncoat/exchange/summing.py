@@ -50,8 +50,11 @@ class Summing:
 
 def trade(group: Group, summings: Sequence[Summing], start: Floats, earlier: Summing | None) -> None:
     """Make sums of the same inputs in one pass, and exchange them in one round."""
+    first, last = summings[0].rows, group.last_sent.sums
     if earlier:
         like = Like(earlier.rows[:, 0], np.arange(len(earlier.rows)))
+    elif last is not None and last.shape == first.shape:
+        like = Like(last, np.arange(len(last)))
     else:
         here = np.array(group.held[group.rank])
         slices = np.roll(np.arange(len(start)), -1 - here[-1]), np.tile(here, group.size - 1)
@@ -59,3 +62,5 @@ def trade(group: Group, summings: Sequence[Summing], start: Floats, earlier: Sum
     scatter(
         group, partial(add_up, [each.adding for each in summings]), [each.rows for each in summings], like
     )
+    if not earlier:
+        group.keep(sums=first)

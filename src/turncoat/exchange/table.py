@@ -16,8 +16,11 @@ class SumsTable(NamedTuple):
 
     def shared(self, group: Group) -> "SumsTable":
         """That of all members."""
-        gathered = group.begin_gather("table", [self.rows, self.scales, np.array([self.side])], _merged)()
-        rows, scales, [side] = _merged(gathered)
+        last = group.own_last_sent()
+        least = np.array([self.side, last.name, -last.name])
+        gathered = group.begin_gather("table", [self.rows, self.scales, least], _merged)()
+        rows, scales, [side, lowest, minus_highest] = _merged(gathered)
+        group.on_last_sent(last, is_shared=lowest == -minus_highest)
         return SumsTable(rows.view(float).reshape(-1, 3), scales, side)
 
 
@@ -26,9 +29,9 @@ def merged_scales(summaries: Integers) -> Integers:
 
 
 def _merged(tables: list[Sections]) -> list[Array]:
-    rows, scales, sides = (np.concatenate(each) for each in zip(*tables, strict=True))
+    rows, scales, least = (np.concatenate(each) for each in zip(*tables, strict=True))
     return [
         rows,
         merged_scales(scales.view(np.int32).reshape(len(tables), 2, -1)),
-        sides.view(float).min()[None],
+        least.view(float).reshape(len(tables), -1).min(axis=0),
     ]

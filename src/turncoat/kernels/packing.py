@@ -23,7 +23,7 @@ _KINDS = {np.dtype(np.int8): lib.BYTES, np.dtype(np.int32): lib.INTEGERS, np.dty
 
 
 class Like(NamedTuple):
-    """Integers or floats that both ends have. A row takes less room if it is near a multiple of its own."""
+    """Values that both ends have. A row takes less room if it is near a multiple of its own."""
 
     values: Array
     rows: NDArray[np.int64]  # of those, for each row that travels

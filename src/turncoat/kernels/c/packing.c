@@ -45,8 +45,9 @@ static int rows_fit(const struct packing *job, int64_t first, int64_t end) {
     Axis one = along(0, 1, 0);
     if (!is_range(BYTES, job->kind, FLOATS) || !is_range(0, width, MOST_ROW_BYTES / size) || width % PACKED_RUN) return 0;
     if (!is_range(first, end, INT32_MAX) || !REACHES(job->values, along(first, end, job->stride), one, width * size)) return 0;
-    return !job->like || (is_range(INTEGERS, job->like_kind, FLOATS) && HOLDS(job->like_rows, end) &&
-                          REACHES(job->like, picked(job->like_rows + first, end - first, job->like_stride), one, 4 * width));
+    return !job->like || (is_range(BYTES, job->like_kind, FLOATS) && HOLDS(job->like_rows, end) &&
+                          REACHES(job->like, picked(job->like_rows + first, end - first, job->like_stride), one,
+                                  width * value_bytes(job->like_kind)));
 }
 
 static int64_t longest_row(const struct packing *job) {

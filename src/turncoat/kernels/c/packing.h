@@ -13,7 +13,7 @@ extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64
 struct packing {
     char *values, *values_end, *values_start;
     int64_t kind, stride, width;
-    const char *like, *like_end, *like_start; /* or null: integers or floats that both ends have */
+    const char *like, *like_end, *like_start; /* or null: values that both ends have */
     int64_t like_kind, like_stride;
     const int64_t *like_rows, *like_rows_end; /* for each row of the values */
 };

@@ -18,7 +18,8 @@ INLINE void PER_ISA(store_run)(const struct packing *job, int64_t row, int64_t a
 
 INLINE void PER_ISA(load_like)(const struct packing *job, int64_t row, int64_t at, float *restrict out) {
     const char *like = job->like + job->like_rows[row] * job->like_stride;
-    if (job->like_kind == INTEGERS) EACH(k, PACKED_RUN) out[k] = ((const int32_t *)like)[at + k];
+    if (job->like_kind == BYTES) EACH(k, PACKED_RUN) out[k] = ((const int8_t *)like)[at + k];
+    else if (job->like_kind == INTEGERS) EACH(k, PACKED_RUN) out[k] = ((const int32_t *)like)[at + k];
     else EACH(k, PACKED_RUN) out[k] = ((const float *)like)[at + k];
 }
 
