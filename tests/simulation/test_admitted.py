@@ -1,6 +1,7 @@
 """No honest input is left out for a move between live hosts, or because a host is at work."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.faults import Fault
 from tests.simulation.node import Node
@@ -95,3 +96,21 @@ def test_a_run_resumes_without_a_machine_that_had_been_relieved():
             world.bring_up(machine)
     world.clock.run_for(Timing.muster_unheard_s + 4)
     assert world.ledger.lead.step > step + 5 and world.records[-1].left_out == []
+
+
+@pytest.mark.parametrize("is_at_work", [False, True])
+def test_a_host_that_is_a_commit_behind_for_seconds_stays_in_only_if_it_is_at_work(is_at_work):
+    world = World(scenario(8, [], 10_000))
+    world.clock.run_for(2)
+    leader = world.nodes[world.ledger.lead.leader]
+    node = next(each for each in reversed(world.nodes.values()) if each is not leader)
+    while not (node.agent.host.host_seal and node.agent.host.host_seal.proposed):
+        world.clock.run_for(0.0002)
+    node.process.pause()
+    if not is_at_work:
+        real = node.send
+        node.send = lambda machine, ping: real(machine, replace(ping, is_repeat=False))
+    for _ in range(300):
+        world.clock.run_for(0.01)
+        node.agent.repeat_ping()
+    assert (len(leader.agent.host.begin.members) == 8) == is_at_work

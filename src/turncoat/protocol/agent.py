@@ -363,11 +363,11 @@ class Agent:
 
     def repeat_ping(self) -> None:
         """From within long work on the loop. This host has read no message meanwhile, so it has no news."""
-        close = self._peers if self._is_leading else self._contacts.leaders
+        contacts = self._contacts
+        ping = replace(contacts.pings[self._machine], still_s=contacts.still_s, is_repeat=True)
+        close = self._peers if self._is_leading else contacts.leaders
         for machine in self._pinging.take_due(self._ports.now(), close, has_news=False):
-            self._ports.send(
-                machine, replace(self._contacts.pings[self._machine], still_s=self._contacts.still_s)
-            )
+            self._ports.send(machine, ping)
 
     def _note_presence(self, now: float) -> None:
         # Two machines that cannot hear each other may take turns in attempts that are too small to seal.

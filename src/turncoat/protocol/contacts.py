@@ -34,6 +34,7 @@ class Contacts:
         self.still_s = 0.0  # for which this host has not run, in all
         self._crowding = Crowding(machines, timing)
         self.regained_at: dict[int, float] = {}  # each one's first ping after a silence or a new connection
+        self.at_work_at: dict[int, float] = {}  # each one's latest ping from within long work
         self._relinked: set[int] = set()  # since their last ping
         self._reachable = {machine}
         self._dead: set[int] = set()  # until their next ping
@@ -63,6 +64,8 @@ class Contacts:
         self._crowding.on_told(machine, self.still_s if machine == self.machine else ping.still_s)
         self.pings[machine] = ping
         self._heard_at[machine] = now
+        if ping.is_repeat:
+            self.at_work_at[machine] = now
         if ping.ready:
             self._ready_at[machine] = now
         (self.leaders.add if ping.leading else self.leaders.discard)(machine)

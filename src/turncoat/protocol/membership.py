@@ -163,7 +163,8 @@ class Membership:
         return {
             m: boot
             for m, boot in self.members.items()
-            if contacts.in_step(m, since - max(contacts.silence_s(m), step_s)) and not contacts.is_blind(m)
+            if contacts.at_work_at.get(m, -math.inf) > since
+            or (contacts.in_step(m, since - max(contacts.silence_s(m), step_s)) and not contacts.is_blind(m))
         }
 
     def _absent(self, boots: Boots) -> list[int]:

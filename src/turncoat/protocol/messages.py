@@ -57,6 +57,7 @@ class Ping(Tagged, frozen=True):
         False  # its links keep dropping packets, so silences are TCP's waits more often than not
     )
     still_s: float = 0.0  # for which it has not run, in all. Such silences are not its link's
+    is_repeat: bool = False  # of its last, from within long work. So its `step` may be behind for now
 
 
 class Probe(Tagged, frozen=True):
