@@ -36,9 +36,8 @@ def test_if_one_host_has_another_exchange_s_or_attempt_s_values_none_are_used(mo
 
 
 @pytest.mark.parametrize("kept", ["sums", "crafted"])
-@pytest.mark.parametrize("row", [0, -1], ids=["first", "last"])
-def test_flipped_bits_in_what_one_host_has_kept_are_refused(moments, team, kept, row):
-    """The first row of sums is one that it sends, and the last one that it gets."""
-    getattr(team.mailboxes[0].last_sent, kept)[row] ^= 64
+@pytest.mark.parametrize("rows", [slice(32), slice(-32, None)], ids=["sent", "got"])
+def test_flipped_bits_in_what_one_host_has_kept_are_refused(moments, team, kept, rows):
+    getattr(team.mailboxes[0].last_sent, kept)[rows] ^= 64
     with pytest.raises(Refused):
         moments[1].among(HOSTS, team)
