@@ -178,3 +178,10 @@ def test_a_job_has_its_authors_modules_or_is_refused(tmp_path, project, monkeypa
         [job] = cluster.admin.submit_all([sound], project)
         shutil.rmtree(tmp_path / "lib"), shutil.rmtree(tmp_path / "given"), monkeypatch.delenv("PYTHONPATH")
         assert cluster.admin.wait(job).state == "finished"
+
+
+def test_a_library_may_seek_its_records_in_a_folder_of_pythonpath(tmp_path, monkeypatch):
+    make(tmp_path, {"far/other.py": "", "project/any": ""})
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/far:{tmp_path}/gone")
+    source = "from importlib.metadata import version\nversion('numpy')\n"
+    finished(tmp_path / "project", source + "def defend(rows): return version('torch') and rows.mean(0)")

@@ -119,6 +119,8 @@ class FrozenCopy:
         self.withheld = Withheld(frozen, self.root, self._read_texts, self._fail)
         folders = {folder for folder, kind in frozen.folders.items() if kind != "left out"}
         folders |= {frozen.folder, *frozen.shut, *map(os.path.dirname, frozen.others | frozen.files)}
+        if frozen.env is not None:  # libraries seek their records all along the import path
+            folders.update(filter(self.is_unknown, frozen.early_path + frozen.late_path))
         with recording(self.root) as record:
             for folder in sorted(folders.union(*(map(str, Path(each).parents) for each in folders))):
                 os.makedirs(self.root + folder, exist_ok=True)
