@@ -117,6 +117,21 @@ def defend(inputs, model, sizes, examples, root, root_loss, state):
     assert seen["slope"] == pytest.approx(seen["squared"], rel=0.02)
 
 
+def test_a_tuned_attack_meets_the_true_loss_and_so_does_the_harm_of_a_fixed_one(tmp_path):
+    (tmp_path / "mine.py").write_text("""
+import numpy as np
+
+def defend(inputs, f, model, root_loss):
+    losses = [root_loss(model - inputs.sum(one) / 2) for one in np.eye(len(inputs))]
+    return inputs.mean(np.argsort(np.argsort(losses, kind="stable")) < len(inputs) - f)
+""")
+    tables = {"defense": {"file": "mine.py", "f": 3}, "audit": UNAUDITED, "steps": 1}
+    attacks = {str(z): [{"name": "alie", "z": z, "count": 3}] for z in (1.5, "tuned")}
+    runs = [simulated(tmp_path, name, attack=attack, **tables)[0] for name, attack in attacks.items()]
+    fixed, tuned = (turncoat.Run(run).metrics["distance"].iloc[0] for run in runs)
+    assert tuned >= fixed > 0
+
+
 def test_a_tuned_attack_aims_at_it_as_at_the_same_rule_on_rows(tmp_path):
     (tmp_path / "inputs.py").write_text("""
 def defend(inputs, model, sizes):

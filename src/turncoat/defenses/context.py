@@ -37,18 +37,15 @@ class Context:
     root_loss: Callable[[Floats], float] = _not_given  # of parameters
 
     def with_stand_ins(self, size: int) -> "Context":
-        """For vectors that are not the run's."""
-        model, examples = np.zeros(size, np.float32), np.ones(MAX_WORKERS, np.int64)
-        made_up = replace(self, start=None, model=model.copy, sizes=[size].copy, examples=examples.copy)
-        return made_up.with_root(self.root)
-
-    def with_root(self, root: Callable[[], Floats]) -> "Context":
-        """In place of the root set's gradient, with the linear loss that has this one."""
+        """For vectors that are not the run's. The loss is the linear one that has the root's gradient."""
 
         def root_loss(parameters: Floats) -> float:
-            return float(np.multiply(root()[: len(parameters)], parameters, dtype=np.float64).cumsum()[-1])
+            root = self.root()[: len(parameters)]
+            return float(np.multiply(root, parameters, dtype=np.float64).cumsum()[-1])
 
-        return replace(self, root=root, root_loss=root_loss)
+        model, examples = np.zeros(size, np.float32), np.ones(MAX_WORKERS, np.int64)
+        made_up = replace(self, start=None, model=model.copy, sizes=[size].copy, examples=examples.copy)
+        return replace(made_up, root_loss=root_loss)
 
     @property
     def fine_pairs(self) -> bool:

@@ -161,7 +161,7 @@ class _WholeTries:
     def __init__(self, view: View, direction: Floats) -> None:
         root = view.gather(view.mean) if view.defense.root_size else view.mean
         memory = {} if "forgetful_tries" in view.spec.flaws else view.context.memory
-        self._context = replace(view.context, step=view.step, memory=memory).with_root(root.ravel)
+        self._context = replace(view.context, step=view.step, memory=memory, root=root.ravel)
         self._view, self._direction = replace(view, known_mean=view.mean), direction
         self._most = 0.0  # lasting harm so far
         if _sees_drafts(view):
