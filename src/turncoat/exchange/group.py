@@ -44,6 +44,7 @@ class Group:
         self.others = [(self.rank + offset) % self.size for offset in range(1, self.size)]
         self.held = [layout.slices_of(member.first_stripe, member.end_stripe) for member in begin.members]
         self.cuts = [slice(slices.start, slices.stop) for slices in self.held]
+        self._most_stripes = max(member.end_stripe - member.first_stripe for member in begin.members)
         self.plans: list[Array] = []  # every answer of `agree` and `collect`, for the owners
         self._new_balance = partial(Balance, layout.slices, self.cuts[self.rank], self.size)
         self.balance = self._closed = self._new_balance()
@@ -170,13 +171,18 @@ class Group:
         insist_on_balance(closed, step, self._machines, partial(self.all_gather, self._closed.sums))
 
     def agree(self, measure: Callable[[], Sequence[Doubles]], choose: Callable[[Doubles], Array]) -> Array:
-        """`Link.agree`. Small partials go to everyone at once; large ones are added on their way."""
+        """`Link.agree`. Small partials go to everyone at once. Large ones take the way with less in series.
+
+        In turn, that is one partial for each host. In shares, it is a host's partials and then one more.
+        """
         partials = measure()
         if partials[0].nbytes <= SMALL_PARTIAL_BYTES:
             everyone = self.all_gather(np.stack(partials))
             plan = np.asarray(choose(add_in_order(part for each in everyone for part in each)))
-        else:
+        elif self.is_on_one_computer or self.size <= self._most_stripes + 1:
             plan = self._agree_in_turn(partials, choose)
+        else:
+            plan = np.asarray(choose(self._add_in_shares(partials)))
         self.plans.append(plan)
         return plan
 
@@ -203,6 +209,12 @@ class Group:
     def tell(self, known: Array) -> Array:
         self.plans.append(known)
         return known
+
+    def _add_in_shares(self, partials: Sequence[Doubles]) -> Doubles:
+        """Each member adds a share of the entries, over all stripes in order, and tells the others."""
+        shares = np.array_split(np.reshape(partials, (len(partials), -1)), self.size, axis=1)
+        total = add_in_order(chain(*self.all_to_all(shares)))
+        return np.concatenate(self.all_gather(total)).reshape(partials[0].shape)
 
     def _agree_in_turn(self, partials: Sequence[Doubles], choose: Callable[[Doubles], Array]) -> Array:
         passing, telling, last = self.next_call(), self.next_call(), self.size - 1
