@@ -37,7 +37,9 @@ def test_an_exchange_gives_the_bits_of_a_simulation(experiment, path, machines, 
     assert not [event for event in experiment.lines("events") if event["kind"] == "exit"]
 
 
-@pytest.mark.parametrize(("path", "precision"), [("sums", "grid"), ("sums", "exact"), ("auto", "grid")])
+@pytest.mark.parametrize(
+    ("path", "precision"), [("sums", "grid"), ("sums", "exact"), ("auto", "grid"), ("stripes", "grid")]
+)
 def test_hosts_that_are_apart_give_the_same_bits(experiment, monkeypatch, path, precision):
     """They pack what they send. Here `auto` takes sums until the lab holds a worker back, then stripes."""
     planted = experiment.spec.parent / "planted"

@@ -2,14 +2,15 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
 import pytest
 
-from turncoat.exchange import stripes
+from turncoat.exchange import choice, stripes
 from turncoat.exchange.group import Group
-from turncoat.exchange.mailbox import Mailbox, Part
+from turncoat.exchange.mailbox import Mailbox, Part, Refused
 from turncoat.protocol.messages import Attempt, Member, Ticket
 from turncoat.spec.layout import Layout
 
@@ -25,16 +26,29 @@ class Hosts:
         self.layout, self.tickets, self.pieces_sent = layout, 0, 0
         self.begin = SimpleNamespace(members=MEMBERS, is_on_one_computer=not packs)
         self.mailboxes = [Mailbox() for _ in MEMBERS]
+        self.begin_step([None] * len(MEMBERS))
+
+    def begin_step(self, before):
+        held = [self.layout.slices_of(each.first_stripe, each.end_stripe) for each in MEMBERS]
+        self.bytes_sent = [0] * len(MEMBERS)
         self.stripes = [
-            stripes.Stripes(layout, PLAIN_MEMORY, layout.slices_of(each.first_stripe, each.end_stripe))
-            for each in MEMBERS
+            stripes.Stripes(self.layout, PLAIN_MEMORY, slices, before=gathered)
+            for slices, gathered in zip(held, before, strict=True)
         ]
+
+    def bits_sent(self):
+        """For each value that travels if all workers have an input."""
+        return 8 * sum(self.bytes_sent) / (WORKERS * self.layout.padded * 2 / 3)
+
+    def gathered(self):
+        return [each.gathered for each in self.stripes]
 
     def mesh(self, sender):
         def send_bulk(machine, header, parts):
             part = msgspec.msgpack.decode(header, type=Part)
             target = self.mailboxes[machine].allocate(sender, part)
             target[...] = np.concatenate(parts, axis=None).reshape(part.shape)
+            self.bytes_sent[sender] += target.nbytes
             self.pieces_sent += len(part.shape) == 3 and (sender, machine) == (0, 1) and len(parts)
             self.mailboxes[machine].put(sender, part, target)
 
@@ -57,6 +71,14 @@ class Hosts:
         with ThreadPoolExecutor(len(MEMBERS)) as pool:
             return list(pool.map(on, range(len(MEMBERS)), timeout=60))
 
+    def check_gather(self, inputs):
+        whole = np.stack([inputs[worker] for worker in sorted(inputs)])
+        expected = self.layout.pieces(whole) * self.layout.scales(whole)[:, :, None]
+        for pieces in self.gather(inputs):
+            assert pieces.workers.tolist() == sorted(inputs)
+            for index, number in enumerate(pieces.slices):
+                np.testing.assert_array_equal(pieces.decode(index), expected[:, number])
+
 
 def new_input(layout, random):
     data = np.zeros(layout.input_bytes, np.uint8)
@@ -65,12 +87,24 @@ def new_input(layout, random):
     return data
 
 
+def like(layout, data, random):
+    """As the next step's input is, with momentum."""
+    data = data.copy()
+    layout.pieces(data)[:] += random.integers(-1, 2, (layout.slices, layout.width), np.int8)
+    return data
+
+
+@pytest.mark.parametrize("packs", [False, True])
 @pytest.mark.parametrize("encoding", ["int8", "float32"])
-def test_inputs_may_come_go_change_and_repeat_between_gathers(encoding, monkeypatch):
+def test_inputs_may_come_go_change_and_repeat_between_gathers(encoding, packs, monkeypatch):
     layout, random, inputs = Layout(WORKERS, 2000, encoding), np.random.default_rng(0), {}
     monkeypatch.setattr(stripes, "FRAME_BYTES", 3 * layout.input_bytes)
-    hosts = Hosts(layout)
-    for _ in range(60):
+    monkeypatch.setattr(stripes, "BATCH_BYTES", 3 * layout.input_bytes)
+    hosts = Hosts(layout, packs)
+    for turn in range(60):
+        if packs and turn % 3 == 0:
+            hosts.begin_step(hosts.gathered())
+            inputs = {worker: like(layout, data, random) for worker, data in inputs.items()}
         for worker in random.choice(WORKERS, random.integers(1, WORKERS), replace=False).tolist():
             change = random.choice(["new", "gone", "copy", "near copy"]) if len(inputs) > 1 else "new"
             if change == "new":
@@ -80,12 +114,7 @@ def test_inputs_may_come_go_change_and_repeat_between_gathers(encoding, monkeypa
             else:
                 inputs[worker] = inputs[max(inputs)].copy()
                 layout.pieces(inputs[worker])[random.integers(WORKERS), 1] += change == "near copy"
-        whole = np.stack([inputs[worker] for worker in sorted(inputs)])
-        expected = layout.pieces(whole) * layout.scales(whole)[:, :, None]
-        for pieces in hosts.gather(inputs):
-            assert pieces.workers.tolist() == sorted(inputs)
-            for index, number in enumerate(pieces.slices):
-                np.testing.assert_array_equal(pieces.decode(index), expected[:, number])
+        hosts.check_gather(inputs)
 
 
 def test_an_input_travels_once_however_many_send_it_and_however_often_it_is_gathered():
@@ -96,6 +125,67 @@ def test_an_input_travels_once_however_many_send_it_and_however_often_it_is_gath
     crafted = new_input(layout, random)
     hosts.gather(honest | {worker: crafted.copy() for worker in (6, 9, 12)})
     assert hosts.pieces_sent == 3
+
+
+class TwoSteps:
+    """Hosts on different computers, who have gathered the first step's inputs."""
+
+    def __init__(self):
+        layout, random = Layout(WORKERS, 20_000), np.random.default_rng(0)
+        self.hosts, first = Hosts(layout, packs=True), {w: new_input(layout, random) for w in range(WORKERS)}
+        self.second = {worker: like(layout, data, random) for worker, data in first.items()}
+        self.hosts.check_gather(first)
+        self.before = self.hosts.gathered()
+
+    def bits_of_the_second(self):
+        self.hosts.begin_step(self.before)
+        self.hosts.check_gather(self.second)
+        return self.hosts.bits_sent()
+
+
+def test_pieces_are_packed_against_the_last_ones():
+    assert TwoSteps().bits_of_the_second() < 4
+
+
+@pytest.mark.parametrize("rank", range(len(MEMBERS)))
+def test_but_not_if_one_host_lacks_those_or_has_another_gather_s(rank):
+    steps = TwoSteps()
+    steps.hosts.begin_step(steps.before)
+    steps.hosts.check_gather(steps.second)
+    for gathered in (None, steps.hosts.gathered()[rank]):
+        steps.before[rank] = gathered
+        assert 7 < steps.bits_of_the_second() < 9
+
+
+@pytest.mark.parametrize("end", ["sender", "holder"])
+def test_a_flipped_bit_in_a_last_piece_is_refused(end):
+    steps = TwoSteps()
+    sender, holder, _ = steps.before
+    at_sender = steps.hosts.layout.pieces(sender.inputs[0])[MEMBERS[1].first_stripe]
+    (at_sender if end == "sender" else holder.matrix[holder.row_of[0], 0])[5] ^= 4
+    with pytest.raises(Refused) as refusal:
+        steps.bits_of_the_second()
+    assert 0 in refusal.value.senders
+
+
+@pytest.mark.parametrize(
+    ("attempt", "free_bytes", "is_kept"), [(1, 1 << 30, True), (2, 1 << 30, False), (1, 1 << 16, False)]
+)
+def test_the_last_pieces_serve_within_an_attempt_and_with_memory_to_spare(
+    attempt, free_bytes, is_kept, monkeypatch
+):
+    monkeypatch.setattr(choice, "free_memory_bytes", lambda: free_bytes)
+    steps = TwoSteps()
+    hosts, group = steps.hosts, Mock(size=len(MEMBERS), held=[each._slices for each in steps.hosts.stripes])
+    arena, lab = Mock(take=PLAIN_MEMORY.take, slots=np.zeros((1, hosts.layout.input_bytes), np.uint8)), Mock()
+    for rank, gathered in enumerate(steps.before):
+        group.rank = rank
+        exchanges = choice.Exchanges(Mock(), hosts.layout, Mock(may_sum=False), lab, arena, 0)
+        exchanges.exchange_for(Attempt(1, 1), Mock(), group).gathered = gathered
+        hosts.stripes[rank] = exchanges.exchange_for(Attempt(1, attempt), Mock(), group)
+    hosts.bytes_sent = [0] * len(MEMBERS)
+    hosts.check_gather(steps.second)
+    assert (hosts.bits_sent() < 4) == is_kept
 
 
 def test_no_memory_is_taken_on_the_thread_that_makes_the_exchange():

@@ -11,16 +11,18 @@ from turncoat.exchange.foresight import NEAR
 from turncoat.exchange.group import Group
 from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.interface import Exchange
-from turncoat.exchange.stripes import MATRICES, Stripes, reserved_bytes
+from turncoat.exchange.stripes import MATRICES, Gathered, Stripes, reserved_bytes
 from turncoat.exchange.sums import Sums
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.ports import Version
 from turncoat.spec import Spec, SpecError
 from turncoat.spec.layout import Floats, Layout
+from turncoat.system.room import free_memory_bytes
 from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Lab
 
+LASTING_SHARE = 1 / 8  # of the memory that was free, at most, for pieces to be kept beside the next step's
 ROUND_BYTES_PER_PEER = 60_000  # that would take as long as a round of small messages
 MOMENT_BYTES, FINE_MOMENT_BYTES = 1.1, 2.0  # of a packed value: of many inputs on the grid, and otherwise
 SUM_BYTES, FINE_SUM_BYTES = 1.0, 3.0  # likewise
@@ -43,6 +45,7 @@ class Exchanges:
         self._notebooks: dict[tuple[int, bytes], Notebook] = {}  # by step and basis. A step may be made again
         self._side = NEAR
         self._reserved = 0 if self._may_sum else reserved_bytes(layout, most_slices)
+        self._lasting_bytes = LASTING_SHARE * free_memory_bytes()
 
     def prepare(self) -> None:
         """Get the memory that the first attempt without a machine would else wait for. Blocks."""
@@ -69,8 +72,9 @@ class Exchanges:
         if self._latest is None or self._latest[0] != key:
             if self._latest and isinstance(self._latest[1], Sums):
                 self._side = self._latest[1].side
+            before = self._last_gathered(attempt)
             self._latest = None  # so that its blocks can serve again
-            self._latest = key, self._new_exchange(version, group)
+            self._latest = key, self._new_exchange(version, group, before)
         return self._latest[1]
 
     def may_guess(self, version: Version, group: Group) -> bool:
@@ -82,12 +86,19 @@ class Exchanges:
         """Whether whole steps may be made on a guess, with their previews."""
         return self._may_sum and self._lab.may_craft_in_vain and not (self._has_plugin or self._lab.plugins())
 
-    def _new_exchange(self, version: Version, group: Group) -> Exchange[Any]:
+    def _new_exchange(self, version: Version, group: Group, before: Gathered | None) -> Exchange[Any]:
         if self._takes_sums(version, group) and (notebook := self.notebook_for(version)):
             return Sums(self._arena, self._start_of(version), notebook, self._side)
         if group.size == 1:
             return InPlace(self._layout, self._arena)
-        return Stripes(self._layout, self._arena, group.held[group.rank], self._reserved)
+        return Stripes(self._layout, self._arena, group.held[group.rank], self._reserved, before)
+
+    def _last_gathered(self, attempt: Attempt) -> Gathered | None:
+        """Another attempt's stripes were others."""
+        if self._latest and self._latest[0][0] == attempt and isinstance(last := self._latest[1], Stripes):
+            gathered = last.gathered
+            return gathered if gathered and gathered.matrix.nbytes <= self._lasting_bytes else None
+        return None
 
     def _takes_sums(self, version: Version, group: Group) -> bool:
         """From what all members know alike. Within one computer, sums spare the copies of all pieces."""

@@ -6,9 +6,10 @@ Every frame carries a checksum of the arrays that it was made from, and the mail
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import accumulate, chain, pairwise
+from typing import NoReturn
 
 import msgspec
 import numpy as np
@@ -58,6 +59,11 @@ class Group:
         self._calls += count
         return self._calls - count
 
+    @property
+    def position(self) -> tuple[int, int]:
+        """The same on all members at this point of their calls, and at no other in the attempt."""
+        return self._ticket.number, self._calls
+
     def own_last_sent(self) -> LastSent:
         last = self._mailbox.last_sent
         if last is None or last.ticket.attempt != self._ticket.attempt:  # whose stripes were others
@@ -84,6 +90,14 @@ class Group:
         self._mesh.send_bulk(self._machines[rank], self._header(call, parts, shape, purpose), parts)
         self._mailbox.on_sent(self._ticket, call)
 
+    def send_sections(self, ranks: Sequence[int], call: int, purpose: str, sections: Sections) -> None:
+        if ranks:
+            borders = list(accumulate(map(len, sections), initial=8 * (len(sections) + 1)))
+            parts = [np.array(borders).view(np.uint8), *sections]
+            header = self._header(call, parts, (borders[-1],), purpose)
+            self._mesh.send_to_each([self._machines[rank] for rank in ranks], header, parts)
+            self._mailbox.on_sent(self._ticket, call)
+
     def expect(self, rank: int, call: int, target: Array) -> None:
         self._mailbox.expect(self._ticket, call, self._machines[rank], target)
 
@@ -101,7 +115,11 @@ class Group:
         try:
             unpack_parcels(list(parcels.values()), places, loads)
         except Spoilt:
-            self._mailbox.refuse(self._ticket, [self._machines[rank] for rank in parcels])
+            self.refuse(parcels)
+
+    def refuse(self, ranks: Iterable[int]) -> NoReturn:
+        """Values from one of these are not as they were sent."""
+        self._mailbox.refuse(self._ticket, [self._machines[rank] for rank in ranks])
 
     def all_to_all(self, arrays: Sequence[Array]) -> list[Array]:
         """Send each rank its array, and return each rank's array for this one."""
@@ -139,21 +157,21 @@ class Group:
         span = self.size if self.size <= MOST_IN_ONE_LEVEL else math.isqrt(self.size - 1) + 1
         blocks = [range(self.size)[first : first + span] for first in range(0, self.size, span)]
         block, column, call = blocks[self.rank // span], self.rank % span, self.next_call(min(2, len(blocks)))
-        near, mine = [rank for rank in self.others if rank in block], _as_sections(arrays)
-        self._send_sections(near, call, purpose, mine)
+        near, mine = [rank for rank in self.others if rank in block], as_sections(arrays)
+        self.send_sections(near, call, purpose, mine)
 
         def finish() -> list[Sections]:
-            came = dict(zip(near, map(_sections_in, self.receive(near, call, purpose)), strict=True))
+            came = dict(zip(near, map(sections_in, self.receive(near, call, purpose)), strict=True))
             ours = [came.get(rank, mine) for rank in block]
             if len(blocks) == 1:
                 return ours
-            joined = _as_sections(merge(ours)) if merge else list(chain(*ours))
+            joined = as_sections(merge(ours)) if merge else list(chain(*ours))
             served = [
                 rank for rank in self.others if rank not in block and rank % span % len(block) == column
             ]
-            self._send_sections(served, call + 1, purpose, joined)
+            self.send_sections(served, call + 1, purpose, joined)
             servers = [each[column % len(each)] for each in blocks if each != block]
-            theirs = list(map(_sections_in, self.receive(servers, call + 1, purpose)))
+            theirs = list(map(sections_in, self.receive(servers, call + 1, purpose)))
             theirs.insert(self.rank // span, joined)
             return [each[at : at + len(mine)] for each in theirs for at in range(0, len(each), len(mine))]
 
@@ -227,14 +245,6 @@ class Group:
             self._send_array(rank, telling, plan)
         return plan
 
-    def _send_sections(self, ranks: Sequence[int], call: int, purpose: str, sections: Sections) -> None:
-        if ranks:
-            borders = list(accumulate(map(len, sections), initial=8 * (len(sections) + 1)))
-            parts = [np.array(borders).view(np.uint8), *sections]
-            header = self._header(call, parts, (borders[-1],), purpose)
-            self._mesh.send_to_each([self._machines[rank] for rank in ranks], header, parts)
-            self._mailbox.on_sent(self._ticket, call)
-
     def _header(self, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str) -> bytes:
         check = list(accumulate(part.nbytes for part in parts[:-1])), checksum_of(parts)
         return msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape, purpose, *check))
@@ -243,11 +253,11 @@ class Group:
         self.send(rank, call, [np.ascontiguousarray(array)], array.shape)
 
 
-def _as_sections(arrays: Sequence[Array]) -> Sections:
+def as_sections(arrays: Sequence[Array]) -> Sections:
     return [array.ravel().view(np.uint8) for array in arrays]
 
 
-def _sections_in(frame: Bytes) -> Sections:
+def sections_in(frame: Bytes) -> Sections:
     """It begins with their borders, the first of which is the end of those."""
     borders = frame[: frame[:8].view(np.int64)[0]].view(np.int64).tolist()
     return [frame[first:end] for first, end in pairwise(borders)]
