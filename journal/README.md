@@ -31,6 +31,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [one-computer](one-computer.md) | What lies in series on one computer, and what shortens it? |
 | [group-sums](group-sums.md) | How can sums be short, within 0.1% and checked by algebra? |
 | [four-rounds](four-rounds.md) | How few rounds and bytes can a step take between machines? |
+| [packed-pieces](packed-pieces.md) | How few bytes and rounds can the median and Krum take between machines? |
 | [checked-frames](checked-frames.md) | Where is a vector between hosts checked, and what follows if it is spoilt? |
 | [switchboard](switchboard.md) | What do a step's requests cost a host and its workers, and how is a flood kept from slowing it? |
 | [baseline-figures](baseline-figures.md) | What did 0.3.3 measure, before that data plane? |
