@@ -36,14 +36,19 @@ The trial remains only to tell that an old function takes `inputs` for an array.
 
 ## Figures
 
-The median step of examples/main.toml in ms, on 32 virtual EPYC cores that were short of real ones, in three turns of 50 steps (`bench/plugin_steps.py`):
+The median step of examples/main.toml in ms, on 32 virtual EPYC cores, in three turns of 40 or 50 steps (`bench/plugin_steps.py`):
 
-| Built-in | examples/nearest_mean.py | examples/centered_clip.py |
-| --- | --- | --- |
-| 279, 281, 279 | 278, 338, 307 | 292, 321, 278 |
+| | Built-in | examples/nearest_mean.py | examples/centered_clip.py |
+| --- | --- | --- | --- |
+| A computer that was short of real cores | 279, 281, 279 | 278, 338, 307 | 292, 321, 278 |
+| Another, short of them in the first turn | 230, 165, 167 | 238, 235, 222 | 275, 200, 218 |
+
+In one run each there, `flame` took 626 ms, `fldetector` 325 and `rlr` 1,024.
 
 These came together, and were not timed apart: sums on the grid, steps begun on a guess, the second call beside the next inputs, distances from `start` taken from the intake's notes,
 and no pass for a bound that is infinite anyway.
+
+After those runs a vector from the plug-in lost two of its copies, and a result that the owners are told is shared once, not once for each drawn slice.
 
 ## Whole rows
 
@@ -53,6 +58,10 @@ The first guess had been the limit of 10 s on a sealed step. The mapping now goe
 
 The second of a step's two calls is now the one in a fresh process, so no third is made, and `simulate` no longer combines everything again. A lone host makes both at once,
 and decodes each input from where it lies into the plug-in's memory. Between machines, equal inputs travel once.
+
+The three lines then took 1,880 ms a step in one run, where the function alone takes 1,030. The aim was the calm step and 1.2 times that, about 1,450.
+Two calls that each decode and copy 4 GB at once probably slow each other. Between machines, up to 1 GB must still reach each of two hosts, so that aim is out of reach there.
+The scheduler needed no change: it already gives the main job the fewest machines that outlive the loss of one.
 
 ## The published rules
 

@@ -286,6 +286,7 @@ def defend(inputs):
         ("def defend(inputs): inputs.trimmed_mean(6)", PluginError, "trimmed by 0 to 5"),
         ("def defend(inputs): inputs.sample([1500])", PluginError, "from 0 to 1499"),
         ("def defend(inputs): inputs.by_coordinate(len)", PluginError, "not one a column"),
+        ("def defend(inputs): inputs.by_coordinate(lambda rows: inputs.mean())", PluginError, "cannot use"),
         ("def defend(inputs): inputs.norms()", PluginError, "It has: select, sum, mean"),
         ("def defend(inputs, report): report(flagged=[3])", PluginError, "a mask of 12 booleans"),
         ("def defend(inputs, rows): ...", SpecError, "defense.rows: is missing.*examples, f, model, report"),

@@ -75,6 +75,18 @@ def test_a_run_whose_plugin_is_struck_at_each_operation_has_the_simulations_bits
 
 
 @pytest.mark.cluster
+def test_its_state_survives_the_loss_of_hosts_that_run_ahead_on_the_sums_exchange(experiment):
+    (experiment.spec.parent / "mine.py").write_text(CHANGING)
+    experiment.add('[defense]\nfile = "mine.py"\n[exchange]\nlate = "wait"\nencoding = "int8"\n')
+    launcher = experiment.launch("--set=steps=40")
+    experiment.await_step(10)
+    for host in experiment.listed(role="host")[1:]:
+        host.kill()
+    assert launcher.wait() == 0, experiment.logs()
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash("--set=steps=40")
+
+
+@pytest.mark.cluster
 def test_hosts_whose_functions_ask_for_different_things_fail_the_run_and_say_so(experiment):
     source = "import os\ndef defend(inputs, step):\n    drawn = list(os.urandom(8))\n"
     source += "    return inputs.mean(drawn if step == 5 else None)"

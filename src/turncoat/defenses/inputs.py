@@ -25,7 +25,7 @@ class Request(NamedTuple):
     rows: NDArray[np.int64]  # the positions of the inputs that it is about
     figures: Doubles = NONE  # weights, columns or a count
     by_layer: bool = False
-    vector: Floats | None = None
+    vector: Floats | None = None  # perhaps padded. It is read before the answer, and never kept
 
 
 Ask = Callable[[Request, ByCoordinate | None], Any]

@@ -28,6 +28,7 @@ from turncoat.defenses.rule import Combined
 from turncoat.defenses.suspicion import suspicion_of
 from turncoat.kernels import measures
 from turncoat.kernels.combine import Block
+from turncoat.kernels.parallel import parallel
 from turncoat.kernels.sums import checksums
 from turncoat.spec import PluginError
 from turncoat.spec.layout import Floats
@@ -44,8 +45,8 @@ OF_FIGURES = ("distances", "products", "pair_distances", "cosines", "sample")
 class _Vector(NamedTuple):
     whole: Floats  # (slices, width)
     part: Floats  # the slices here
-    made_by: Pieces | None = None  # if an owner makes it too
     weights: Doubles | None = None  # (1, m), if it is a sum
+    is_ours: bool = True  # and not of the defense's own making
 
 
 class Operations:
@@ -56,7 +57,8 @@ class Operations:
         self._layout, self._link = pieces.layout, pieces.link
         self._answers: list[tuple[bytes, Array]] = []
         self._kept_bytes = 0
-        self._last: _Vector | None = None  # that was made
+        self._last: _Vector | None = None  # that an owner makes too
+        self._made_by: Pieces | None = None  # of that
         self._vectors: dict[bytes, _Vector] = {}  # by their checksums
         self._result: Combined | None = None
         self._checks: list[Callable[[], None]] = []
@@ -95,7 +97,8 @@ class Operations:
 
     def answer(self, turn: int, request: Request, apply: Apply | None = None, section: bytes = b"") -> Array:
         """To a call's request of this number. Nobody may change the answer. A "return" has a `section`."""
-        vector, marks = self._known(request.vector)
+        padded = None if request.vector is None else self._padded(request.vector)
+        marks = b"" if padded is None else checksums(padded).tobytes()
         told = msgspec.msgpack.encode(
             (request.name, request.rows.data, request.figures.data, request.by_layer)
         )
@@ -108,9 +111,7 @@ class Operations:
             assert self._link is not None
             if any(each.tobytes() != said for each in self._link.all_gather(np.frombuffer(said, np.uint8))):
                 raise self._wavers()
-        if vector and vector.made_by is None and not np.isfinite(vector.whole).all():
-            what = "returned" if request.name == "return" else f"gave `{request.name}`"
-            raise PluginError(f"The defense {what} a value that is not finite, from finite inputs.")
+        vector = None if padded is None else self._vectors.get(marks) or self._copied(padded, request.name)
         answer = self._carry_out(request, vector, apply, told)
         self._answers.append((said, answer))
         self._kept_bytes += answer.nbytes
@@ -165,7 +166,7 @@ class Operations:
         if request.name == "sum":
             weights = np.zeros((1, len(self._pieces)))
             weights[0, request.rows] = request.figures
-        self._last = _Vector(joined, part, pieces, weights)
+        self._last, self._made_by = _Vector(joined, part, weights), pieces
         self._vectors[self._tell(checksums(joined)).tobytes()] = self._last
         return joined
 
@@ -190,20 +191,29 @@ class Operations:
 
     def _conclude(self, vector: _Vector) -> Combined:
         """Owners are told the result, unless it is the last vector that they make."""
-        joined, part, made_by = vector.whole, vector.part, vector.made_by if vector is self._last else None
+        made_by = self._made_by if vector is self._last else None
         if not self._tell(np.array([made_by is not None]))[0]:
-            joined = self._tell(joined + np.float32(0))  # a sum that only passes it on gives no negative zero
-            part = joined[self._pieces.slices.start : self._pieces.slices.stop]
-        return Combined(self._pieces.conclude(part, made_by), vector.weights, whole=joined)
+            if vector.is_ours:
+                vector = self._copied(vector.whole, "return")._replace(weights=vector.weights)
+            self._tell(vector.whole)
+        return Combined(self._pieces.conclude(vector.part, made_by), vector.weights, whole=vector.whole)
 
-    def _known(self, given: Floats | None) -> tuple[_Vector | None, bytes]:
-        """With its checksums."""
-        if given is None:
-            return None, b""
-        padded = np.empty((self._layout.slices, self._layout.width), np.float32)
-        self._flat(padded)[:], padded.reshape(-1)[len(given) :] = given, 0
-        marks, slices = checksums(padded).tobytes(), self._pieces.slices
-        return self._vectors.get(marks) or _Vector(padded, padded[slices.start : slices.stop]), marks
+    def _padded(self, given: Floats) -> Floats:
+        """(slices, width), and perhaps not a copy."""
+        lacking = self._layout.padded - len(given)
+        return (np.pad(given, (0, lacking)) if lacking else given).reshape(self._layout.slices, -1)
+
+    def _copied(self, padded: Floats, name: str) -> _Vector:
+        """Without negative zeros, which a sum that only passes the result on would not keep."""
+        own, slices = np.empty_like(padded), self._pieces.slices
+
+        def copy(first: int, end: int) -> bool:
+            return bool(np.isfinite(np.add(padded[first:end], np.float32(0), out=own[first:end])).all())
+
+        if not all(parallel(copy, len(own), own.nbytes)):
+            what = "returned" if name == "return" else f"gave `{name}`"
+            raise PluginError(f"The defense {what} a value that is not finite, from finite inputs.")
+        return _Vector(own, own[slices.start : slices.stop], is_ours=False)
 
     def _flat(self, joined: Floats) -> Floats:
         return joined.reshape(-1)[: self._layout.size]

@@ -4,6 +4,7 @@ The function that it gives `by_coordinate` exists only within its call. So furth
 `defend` on the answers so far, and when they come to that request they work on a share of the slices.
 """
 
+import threading
 from collections.abc import Callable, Sequence
 from functools import cache, partial
 from itertools import count
@@ -34,6 +35,7 @@ from turncoat.spec import PluginError
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import pack_state, unpack_state
 from turncoat.spec.seeds import derive
+from turncoat.system.heap import keep_freed_memory
 from turncoat.training.randomness import seed_globals
 from turncoat.training.repeating import PluginCall
 
@@ -92,14 +94,9 @@ class _Calls:
 
         call.offers = {"request": on_request}
         section, wanted = self._context.memory.get(hook.where, b""), sorted(hook.wanted & MADE_THERE)
-        shape = len(self._pieces), self._pieces.layout.size
+        shape = len(self._pieces), self._pieces.layout.size, self._pieces.layout.padded
         if ended := call(_defend, shape, self._given(), section, wanted):
             aggregate, section, figures = ended
-            if aggregate.shape != shape[1:]:
-                raise PluginError(
-                    f'"defend" in {hook.path.name} must return the aggregate, an array of shape '
-                    f"{shape[1:]}, not {aggregate.shape}."
-                )
             self.operations.end(next(turns), aggregate, {hook.where: section}, figures)
         return NONE
 
@@ -132,6 +129,9 @@ class _Share:
 
 # The rest runs in the plug-in's process.
 
+_asking = threading.Lock()
+_has_share = False  # while a function of `by_coordinate` runs
+
 
 class _ShareDone(BaseException):
     """Not an Exception, so that it unwinds the researcher's code."""
@@ -139,37 +139,61 @@ class _ShareDone(BaseException):
 
 def _defend(
     function: Callable[..., Any],
-    shape: tuple[int, int],
+    shape: tuple[int, int, int],
     given: dict[str, Any],
     section: bytes,
     wanted: list[str],
 ) -> tuple[Floats, bytes, Doubles] | None:
-    (inputs, size), state = shape, unpack_state(section)
+    (inputs, size, padded), state = shape, unpack_state(section)
+    ask = partial(_ask, padded)
+    keep_freed_memory()
 
     def root_loss(parameters: Any) -> float:
-        return float(_ask(Request("root_loss", NOBODY, vector=as_vector(parameters, size)), None))
+        return float(ask(Request("root_loss", NOBODY, vector=as_vector(parameters, size)), None))
 
     made = {"state": state, "report": (report := Report(inputs)), "root_loss": root_loss}
     try:
         answer = function(
-            Inputs(_ask, np.arange(inputs), size), **given, **{name: made[name] for name in wanted}
+            Inputs(ask, np.arange(inputs), size), **given, **{name: made[name] for name in wanted}
         )
         with np.errstate(over="ignore"):
-            return np.asarray(answer, np.float32), pack_state(state), report.figures
+            aggregate = np.asarray(answer, np.float32)
     except _ShareDone:
         return None
     except Exception as error:
         if is_taken_for_array(error):
             raise type(error)(f"{error}. {NAME_IT_ROWS}").with_traceback(error.__traceback__) from None
         raise
+    if aggregate.shape != (size,):
+        raise PluginError(
+            f'"defend" in {server.path().name} must return the aggregate, an array of shape ({size},), '
+            f"not {aggregate.shape}."
+        )
+    return _lent(aggregate, padded), pack_state(state), report.figures
 
 
-def _ask(request: Request, function: ByCoordinate | None) -> Any:
+def _lent(vector: Floats, padded: int) -> Floats:
+    room: Floats = server.lend((padded,), np.float32)
+    room[: len(vector)], room[len(vector) :] = vector, 0
+    return room
+
+
+def _ask(padded: int, request: Request, function: ByCoordinate | None) -> Any:
     def apply(rows: Floats, seed: bytes) -> Floats:
+        global _has_share
         assert function is not None
+        _has_share = True
         seed_globals(seed)
-        return applied(function, rows)
+        try:
+            return applied(function, rows)
+        finally:
+            _has_share = False
 
-    if (answer := server.ask("request", *request, offers={"apply": apply})) is None:
+    if _has_share:
+        raise ValueError("the function of `by_coordinate` cannot use `inputs` or `root_loss`")
+    with _asking:
+        vector = None if request.vector is None else _lent(request.vector, padded)
+        answer = server.ask("request", *request._replace(vector=vector), offers={"apply": apply})
+    if answer is None:
         raise _ShareDone
     return answer

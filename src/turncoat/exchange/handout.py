@@ -30,7 +30,10 @@ def hand_out_pieces(
     scales: Floats,
     holds: Any = None,
 ) -> Handout:
-    """`matrix` is that of `PiecesWork`, for the slices from `first` on. It and `start` lie in the arena."""
+    """`matrix` is that of `PiecesWork`, for the slices from `first` on.
+
+    It, `start` and the `plans` lie in the arena.
+    """
     position = first - pieces.slices.start
     cut = slice(position, position + len(scales))
     arrays = (
@@ -40,9 +43,8 @@ def hand_out_pieces(
         matrix,
         arena.share(rows),
     )
-    shared_plans = [arena.share(plan) for plan in plans]
     start_ref, workers, scales_ref, matrix_ref, rows_ref = map(arena.ref, arrays)
     work = PiecesWork(
-        first, start_ref, workers, scales_ref, matrix_ref, rows_ref, list(map(arena.ref, shared_plans))
+        first, start_ref, workers, scales_ref, matrix_ref, rows_ref, list(map(arena.ref, plans))
     )
-    return Handout(work, (arrays, shared_plans, holds))
+    return Handout(work, (arrays, plans, holds))

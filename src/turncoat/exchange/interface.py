@@ -79,9 +79,9 @@ class PiecesExchange(Exchange[LocalPieces]):
         plans, slices = [*group.plans], pieces.slices
 
         def hand_out(redone: Sequence[int]) -> dict[int, Handout]:
-            arrays = self.matrix, pieces.block.slots, pieces.scales
+            arrays, shared = (self.matrix, pieces.block.slots, pieces.scales), [*map(self.arena.share, plans)]
             return dict.fromkeys(
-                slices, hand_out_pieces(self.arena, pieces, start, plans, slices.start, *arrays, inputs)
+                slices, hand_out_pieces(self.arena, pieces, start, shared, slices.start, *arrays, inputs)
             )
 
         return hand_out

@@ -24,6 +24,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import DTypeLike, NDArray
 
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
 from turncoat.plugins.renewal import noting_reads
@@ -93,6 +94,11 @@ def ask(name: str, *arguments: object, offers: Offers | None = None) -> Any:
         raise PluginError("Only the process in which a hook was called can use its `view` or `job`.")
     with _asking:
         return _caller.ask(name, *arguments, offers=offers)
+
+
+def lend(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """`Channel.lend`, for the next question or the handler's result. No other thread may ask meanwhile."""
+    return _caller.lend(shape, dtype)
 
 
 def is_main_thread() -> bool:

@@ -10,7 +10,7 @@ TRIM_EVERY_S = 5.0
 
 
 def keep_freed_memory() -> None:
-    """For a host: every step allocates the same large arrays, and fresh pages cost more than their use.
+    """For a process whose every step allocates the same large arrays. Fresh pages cost more than their use.
 
     All threads share one heap, or each of those that a fault starts would keep its largest size too.
     """

@@ -31,4 +31,4 @@ class RobustLearningRate(OnInputs, frozen=True):
 
 def _sum_of_signs(rows: Floats) -> Floats:
     signs = (rows > 0).view(np.int8) - (rows < 0).view(np.int8)
-    return np.asarray(signs.sum(axis=0, dtype=np.int32), np.float32)
+    return np.asarray(signs.sum(axis=0, dtype=np.int16), np.float32)
