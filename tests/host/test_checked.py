@@ -299,7 +299,6 @@ def test_and_a_kernel_that_gets_all_of_them_wrong(table, name, in_floats, monkey
     assert "machine 1" in complaint
 
 
-@pytest.mark.xfail(strict=True, reason="only another machine can tell, and none has the pieces")
 def test_and_an_error_that_follows_certain_values_wherever_they_lie(monkeypatch, tmp_path):
     def faulty(*given, sound=Block.pair_distances):
         pairs = sound(*given)
@@ -307,6 +306,11 @@ def test_and_an_error_that_follows_certain_values_wherever_they_lie(monkeypatch,
 
     monkeypatch.setattr(Block, "pair_distances", faulty)
     assert all([*outcomes("stripes", defense_for(KRUM, WORKERS, tmp_path))][1])
+
+
+@pytest.mark.xfail(strict=True, reason="only another machine can tell, and none has the pieces")
+def test_and_such_an_error_between_float32_inputs(in_floats, monkeypatch, tmp_path):
+    test_and_an_error_that_follows_certain_values_wherever_they_lie(monkeypatch, tmp_path)
 
 
 @pytest.mark.parametrize("size", [1e-42, 1e-20, 1, 1e19, 3e37])

@@ -237,7 +237,10 @@ def mixing(random):
 @case
 def pairing(random):
     rows, _ = block(random)
-    pairs = rows.pair_distances(range(rows.slices), fine=rows.rows < 100)
+    again = None if rows.is_float else np.empty(rows.rows * (rows.rows - 1) // 2)
+    pairs = rows.pair_distances(range(rows.slices), rows.rows < 100, again)
+    if again is not None:
+        expect(again, pairs)
     assert not (pairs < 0).any()
     expect(combine.unfold(pairs, rows.rows).T[np.tril_indices(rows.rows, -1)], pairs)
     yield pairs

@@ -85,6 +85,26 @@ def test_a_pair_is_as_far_apart_among_repeated_and_nearly_repeated_rows_as_alone
             assert alone.pair_distances(range(SLICES))[0] == matrix[one, other]
 
 
+@pytest.mark.parametrize("fill", [None, -128, 127])
+def test_the_second_way_to_pairs_gives_the_same_bits(fill):
+    values, scales = random_pieces(41, 4160, np.int8)
+    values[:, 7], scales[:, 7] = values[:, 3], scales[:, 3]
+    if fill:
+        values[:] = fill
+    block, again = block_of(values, scales), np.empty(41 * 20)
+    pairs = block.pair_distances(range(SLICES), again=again)
+    assert again.tobytes() == pairs.tobytes() == block.pair_distances(range(SLICES)).tobytes()
+
+
+@pytest.mark.parametrize("place", [0, 64 + 8, 3 * 64 - 8])
+def test_the_second_way_finds_dot_products_that_are_not_those_of_the_pieces(place):
+    """The kernel writes its result over a few values, after it has multiplied them."""
+    values = np.random.default_rng(0).integers(-128, 128, (1, 4, 64), np.int8)
+    again = values.reshape(-1)[place:][:24].view(np.float64)
+    block = Block(values, np.arange(3), np.array([[0.3, 0.7, 1.1]]))
+    assert (block.pair_distances(range(1), again=again) > 0).all() and (again == -1).all()
+
+
 @pytest.mark.parametrize("rows", [1, 2, 5, 6, 13, 40])
 def test_a_float_sum_adds_row_after_row_and_leaves_out_those_without_weight(rows):
     random = np.random.default_rng(rows)

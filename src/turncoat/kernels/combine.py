@@ -4,6 +4,7 @@ A `Block` points at pieces where they lie. Its methods spread slices over the th
 slice's result never depends on which others are computed with it.
 """
 
+import os
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -146,14 +147,20 @@ class Block:
         self._run(order_lib.middle_mean, *arguments, long=True, module=order_ffi)
         return out
 
-    def pair_distances(self, indexes: range, fine: bool = False) -> Doubles:
+    def pair_distances(self, indexes: range, fine: bool = False, again: Doubles | None = None) -> Doubles:
         """The lower triangle of squared distances between rows, summed over these slices in order.
 
         If `fine`, float32 rows that lie far apart are measured in doubles, as 8-bit ones always are.
+        For 8-bit rows, `again` gets the same bits by a second way (c/pairs_checks.h), unless either has erred.
         """
         run = range(self.slices)[indexes.start : indexes.stop]
         pairs = np.empty(self.rows * (self.rows - 1) // 2)
-        call(pairs_lib.pair_distances, self._seen_by(pairs_ffi), run.start, run.stop, fine, *span(pairs))
+        second_way = *NO_SPAN, *NO_SPAN
+        if again is not None:
+            keys = np.frombuffer(os.urandom(2 * pairs_lib.PAIR_KEYS * self.rows), np.int16)
+            second_way = *span(keys >> 16 - pairs_lib.PAIR_KEY_BITS), *output_span(again, np.float64, len(pairs))
+        given = self._seen_by(pairs_ffi), run.start, run.stop, fine
+        call(pairs_lib.pair_distances, *given, *span(pairs), *second_way)
         return pairs
 
     def subset_means(self, subsets: NDArray[np.uint32], out: Floats) -> None:

@@ -113,6 +113,24 @@ INLINE int64_t PER_ISA(lane_total)(PER_ISA(integers) lanes) {
 #endif
 }
 
+/* Each lane gets two neighbouring columns of one row in its lower half, and of the other in its upper.
+ * Of the 16 columns in each 128 bits, it takes the first or the second `half`.
+ */
+INLINE PER_ISA(shorts) PER_ISA(pair_rows)(const int8_t *one, const int8_t *other, int half) {
+    PER_ISA(shorts) a, b;
+    memcpy(&a, one, sizeof a);
+    memcpy(&b, other, sizeof b);
+#if ISA == ISA_AVX512
+    return (PER_ISA(shorts))(half ? _mm512_unpackhi_epi16((__m512i)a, (__m512i)b) : _mm512_unpacklo_epi16((__m512i)a, (__m512i)b));
+#elif ISA == ISA_AVX2
+    return (PER_ISA(shorts))(half ? _mm256_unpackhi_epi16((__m256i)a, (__m256i)b) : _mm256_unpacklo_epi16((__m256i)a, (__m256i)b));
+#else
+    PER_ISA(shorts) both;
+    UNROLLED(k, SHORT_LANES) both[k] = (k % 2 ? b : a)[VECTOR_LANES * half + k / 2];
+    return both;
+#endif
+}
+
 /* In each 16-bit half, the product over 2^15, rounded to nearest and upwards on a tie. */
 INLINE PER_ISA(integers) PER_ISA(multiply_fractions)(PER_ISA(integers) a, PER_ISA(integers) b) {
 #if ISA == ISA_AVX512

@@ -2,7 +2,12 @@
 
 struct block;
 
-Status pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs, End pairs_end);
+#define PAIR_KEYS 4
+#define PAIR_KEY_BITS 11 /* so that a keyed sum of the most rows fits 32 */
+
+/* `again` may be null. It gets the distances of 8-bit pieces by a second way, or -1 if that finds a wrong dot product. */
+Status pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs, End pairs_end,
+                      const int16_t *keys, End keys_end, double *again, End again_end);
 Status unfold(const double *pairs, End pairs_end, int64_t rows, double *matrix, End matrix_end);
 Status mark_nearest(const double *matrix, End matrix_end, int64_t rows, int64_t count, uint8_t *marks, End marks_end,
                     double *sums, End sums_end);

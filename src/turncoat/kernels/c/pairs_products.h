@@ -32,6 +32,7 @@ struct packed {
     double *norms; /* squared */
     int32_t *totals; /* of each row's 8-bit values */
     int64_t room;
+    struct second_way *second_way; /* or null */
 };
 
 /* Sum k of a pair of float32 rows takes columns k, k + 16, ... Neighbours in this order are then added. */
@@ -166,6 +167,23 @@ INLINE void PER_ISA(pack_integers)(const struct packed *packed, int from, int co
     }
 }
 
+/* It takes the rows' squared lengths from the dot products, and uses up their room and that of the packed words. */
+static void PER_ISA(add_pairs_again)(const struct packed *packed, const enum form form) {
+    struct second_way *way = packed->second_way;
+    const int32_t (*dots)[PANEL] = packed->sums;
+    int32_t *of_row = packed->words[0];
+    __int128 forms[PAIR_KEYS] = {0};
+    for (int64_t i = 0; i < way->block->rows; i++) {
+        int32_t raised = form == AS_BYTES ? -INT8_MIN * packed->totals[i] : 0;
+        for (int64_t side = 0; side <= i; side += PANEL)
+            EACH_LANE(j, PANEL) of_row[side + j] = dots[side / PANEL * packed->room + i][j] - raised;
+        PER_ISA(add_row_again)(way, packed->slice, i, of_row, packed->norms, forms);
+    }
+    for (int from = 0; from < packed->count; from += KEYED_COLUMNS)
+        PER_ISA(subtract_lengths)(way, packed->slice, packed->column + from, LEAST(KEYED_COLUMNS, packed->count - from), forms);
+    for (int key = 0; key < PAIR_KEYS; key++) way->is_wrong |= forms[key] != 0;
+}
+
 /* All panels take a pass while it is in the second-level cache, so each has sums of its own. */
 INLINE void PER_ISA(add_integer_pairs)(const struct packed *packed, double *restrict pairs,
                                        const enum form form) {
@@ -191,14 +209,16 @@ INLINE void PER_ISA(add_integer_pairs)(const struct packed *packed, double *rest
                 pairs[pair_index(i, j)] += sum < 0 ? 0 : sum;
             }
     }
+    if (packed->second_way && rows) PER_ISA(add_pairs_again)(packed, form);
 }
 
-static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first, int64_t end, double *pairs) {
+static int PER_ISA(add_pair_distances)(const struct block *block, int64_t first, int64_t end, double *pairs,
+                                       struct second_way *second_way) {
     int64_t chunk = PACKED_WORDS * sizeof(int32_t) / (block->is_float ? sizeof(float) : sizeof(int16_t));
     int64_t room = block->rows + LARGEST_PANEL; /* the last panel and tile may reach past the rows */
     int passes = block->is_float ? PASSES : 1; /* that are packed at once */
     size_t sums_bytes = (block->is_float ? TREE_LEVELS + 1 : room / PANEL) * PANEL * sizeof(int32_t);
-    struct packed packed = {block, .room = room};
+    struct packed packed = {block, .room = room, .second_way = second_way};
     size_t row_bytes = passes * sizeof *packed.words + sums_bytes + sizeof(double) + sizeof(int32_t);
     packed.words = allocate(room * row_bytes);
     if (!packed.words) return -1;

@@ -19,22 +19,6 @@ typedef struct {
     PER_ISA(words) shifts[MOST_SUMS], dither_shifts[MOST_SUMS], masks[MOST_SUMS];
 } PER_ISA(Tile);
 
-/* Each lane gets two neighbouring columns of one row in its lower half, and of the other in its upper. */
-INLINE PER_ISA(shorts) PER_ISA(pair_rows)(const int8_t *one, const int8_t *other, int half) {
-    PER_ISA(shorts) a, b;
-    memcpy(&a, one, sizeof a);
-    memcpy(&b, other, sizeof b);
-#if ISA == ISA_AVX512
-    return (PER_ISA(shorts))(half ? _mm512_unpackhi_epi16((__m512i)a, (__m512i)b) : _mm512_unpacklo_epi16((__m512i)a, (__m512i)b));
-#elif ISA == ISA_AVX2
-    return (PER_ISA(shorts))(half ? _mm256_unpackhi_epi16((__m256i)a, (__m256i)b) : _mm256_unpacklo_epi16((__m256i)a, (__m256i)b));
-#else
-    PER_ISA(shorts) both;
-    UNROLLED(k, SHORT_LANES) both[k] = (k % 2 ? b : a)[VECTOR_LANES * half + k / 2];
-    return both;
-#endif
-}
-
 /* By as many bits in all lanes: below 32 if `is_signed`, and else 1 to 32. */
 INLINE PER_ISA(words) PER_ISA(shifted_down)(PER_ISA(words) words, PER_ISA(words) bits, int is_signed) {
 #if ISA == ISA_AVX512
