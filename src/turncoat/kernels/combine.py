@@ -158,7 +158,10 @@ class Block:
         second_way = *NO_SPAN, *NO_SPAN
         if again is not None:
             keys = np.frombuffer(os.urandom(2 * pairs_lib.PAIR_KEYS * self.rows), np.int16)
-            second_way = *span(keys >> 16 - pairs_lib.PAIR_KEY_BITS), *output_span(again, np.float64, len(pairs))
+            second_way = (
+                *span(keys >> 16 - pairs_lib.PAIR_KEY_BITS),
+                *output_span(again, np.float64, len(pairs)),
+            )
         given = self._seen_by(pairs_ffi), run.start, run.stop, fine
         call(pairs_lib.pair_distances, *given, *span(pairs), *second_way)
         return pairs
