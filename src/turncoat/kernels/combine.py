@@ -151,7 +151,7 @@ class Block:
         """The lower triangle of squared distances between rows, summed over these slices in order.
 
         If `fine`, float32 rows that lie far apart are measured in doubles, as 8-bit ones always are.
-        For 8-bit rows, `again` gets the same bits by a second way (c/pairs_checks.h), unless either has erred.
+        For 8-bit rows, `again` gets the same bits by a second way (c/pairs_checks.h), unless one errs.
         """
         run = range(self.slices)[indexes.start : indexes.stop]
         pairs = np.empty(self.rows * (self.rows - 1) // 2)
