@@ -10,7 +10,7 @@ The tables leave out the first steps, and those whose rounds were not the usual 
 import argparse
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,6 +30,21 @@ class Round(NamedTuple):
     last: int | None
 
 
+def joined(rounds: Iterable[Round]) -> list[Round]:
+    """Frames of one kind that leave without waiting for each other are one round."""
+    found: list[Round] = []
+    for each in rounds:
+        before = found[-1] if found and each.purpose == found[-1].purpose != "" else None
+        if before and (each.sent or 0) < before.ended:
+            last = before.last if each.last is None else each.last
+            found[-1] = each._replace(
+                sent=each.sent or before.sent, waited=before.waited + each.waited, last=last
+            )
+        else:
+            found.append(each)
+    return found
+
+
 class Part:
     """One host's part in one step. Moments are in ms."""
 
@@ -37,7 +52,7 @@ class Part:
         self.line, self.offset = line, 0.0
         self.ends = dict(zip(PHASES, line["ends_ms"], strict=True))
         built = self.ends["build"] or 0.0
-        rounds = (Round(*each) for each in line["rounds"])
+        rounds = joined(Round(*each) for each in line["rounds"])
         self.rounds = [each for each in rounds if each.sent is not None and each.ended <= built]
         self.purposes = tuple(each.purpose or "round" for each in self.rounds)
 

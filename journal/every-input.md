@@ -42,3 +42,5 @@ Sixteen machines in turns, with 7 to 30% of their wanted time withheld. Each fig
 | 8,192 workers, 24 steps | 93.1%, on other machines | 99.0% |
 
 At 8,192 a host that waited 3 s for memory was put out for lagging, and a machine's 770 MB of momentum took over 3 s to come home.
+On machines that lost up to 57% of their time, hosts were still put out for standing still half a second in steps of 3 s, and 96% were admitted.
+So the limits that grow with the model now also grow with a machine's workers. Limits that follow the last steps' time would not know the first step's.

@@ -1,5 +1,7 @@
 """No honest input is left out for a move between live hosts, or because a host is at work."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -114,3 +116,13 @@ def test_a_host_that_is_a_commit_behind_for_seconds_stays_in_only_if_it_is_at_wo
         world.clock.run_for(0.01)
         node.agent.repeat_ping()
     assert (len(leader.agent.host.begin.members) == 8) == is_at_work
+
+
+@pytest.mark.parametrize(
+    ("workers", "machines", "stays"), [(8192, 16, True), (512, 16, False), (8192, 1, False)]
+)
+def test_a_host_of_very_many_workers_may_stand_still_for_longer(workers, machines, stays):
+    timing = Timing.for_hosts(2_000_000, workers, machines)
+    paused = scenario(8, [Fault("pause_host", 4, "Seal", 0, 0.7, 6)], 8)
+    world = simulate(dataclasses.replace(paused, timing=timing))
+    assert (world.nodes[world.ledger.lead.leader].agent.host.begin.attempt == (1, 1)) == stays

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 REFERENCE_SIZE = 8_000_000  # parameters up to which the limits hold as written
+REFERENCE_WORKERS = 32  # on each of several machines. More are as much work as a larger model
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,12 @@ class Timing:
     @classmethod
     def for_size(cls, parameters: int) -> "Timing":
         return cls(max(1.0, parameters / REFERENCE_SIZE))
+
+    @classmethod
+    def for_hosts(cls, parameters: int, workers: int, machines: int) -> "Timing":
+        """Putting out a host that is only busy costs more than waiting for it."""
+        load = workers / machines / REFERENCE_WORKERS if machines > 1 else 1.0
+        return cls.for_size(round(parameters * max(1.0, load)))
 
     @property
     def silence_s(self) -> float:
