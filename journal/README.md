@@ -21,6 +21,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [repeaters](repeaters.md) | How is an input caught that depends on its process? |
 | [stalls-that-remain](stalls-that-remain.md) | Which stalls and gaps were left, and why? |
 | [step-speed](step-speed.md) | Where does a step's time go? |
+| [where-the-time-goes-on-one-computer](where-the-time-goes-on-one-computer.md) | What binds Zen 3, and how near are the kernels to its limit? |
 | [step-order](step-order.md) | In which order should a step's work get the cores, and how can that be measured? |
 | [data-plane](data-plane.md) | How near is a step to its roofline, and what did each change gain? |
 | [early-seal](early-seal.md) | Must a seal wait for the last commit? |

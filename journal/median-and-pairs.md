@@ -88,7 +88,15 @@ five steps in ms. It includes every other change to the step, and the last colum
 | `median` | 1,109 | 471 | 1,078 | 684 |
 | `trimmed_mean` | 1,248 | 591 | 1,386 | 802 |
 | `krum` | 1,291 | 840 | 1,527 | 1,012 |
+
+## Checking the pairs
+
+A host measured all pairs a second time, with the rows in another order. Now it checks the exact dot products by four sets of random keys (`pairs_checks.h`), and goes from
+those to the distances twice. That also finds an error that follows certain values wherever they lie, which the second pass missed. The check adds 5 to 15% on AVX2 and a third
+with VNNI (Zen 5). On 32 Zen 3 cores the pairs went from 7,080 to 3,651 core-ms a step, and Krum's step from 539 to 362 ms, in one run each on a disturbed computer.
+
+A check in doubles, with a tolerance, was dropped on paper: one huge input would hide errors among all the others.
+
 ## Not built
 
-- Checking the pairs' integer products by fingerprints, as the sums are checked, in place of the second pass. It would nearly halve Krum's time.
 - Byte products on AVX2. With signs handled they take four operations for 32 products, as the 16-bit ones do.

@@ -52,7 +52,7 @@ INLINE PER_ISA(integers) PER_ISA(add_word_pair)(PER_ISA(integers) sum, PER_ISA(i
         return sum;
     }
 #endif
-    return sum + PER_ISA(multiply_shorts)(panel, row);
+    return PER_ISA(add_products)(sum, panel, row);
 }
 
 /* Each level interleaves the first half of the rows with the second. */
