@@ -1,6 +1,8 @@
 """A plug-in gets the variables that its spec names and the libraries that its run began with."""
 
+import re
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -14,6 +16,7 @@ from turncoat.bundle.variables import slow_hash
 from turncoat.queue.parts import FOUND, Parts
 from turncoat.queue.submission import Submission, index_in, pack
 from turncoat.spec import PluginError, SpecError
+from turncoat.spec.frozen.environment import OF_THE_MACHINE, PACKAGE
 from turncoat.spec.frozen.index import encode_index
 from turncoat.verify.command import CannotReproduce
 
@@ -44,12 +47,30 @@ def install(folder, monkeypatch, version, source="K = 1"):
         ("defense", AT_THE_TOP.format("bool(__import__('ctypes').CDLL(None).getenv(b'OWN_K'))")),
         ("defense", "import click\nclick.Argument(['k'], envvar='OWN_K').resolve_envvar_value(None)"),
         ("defense", "import knobs\n" + AT_THE_TOP.format("knobs.field('own_k')")),
+        ("defense", AT_THE_TOP.format("1 + sum(name.startswith('OWN_') for name in os.environ)")),
     ],
-    ids=["computed", "as bytes", "expanded", "in a copy", "by a shell", "natively", "by a library", "field"],
+    ids=[
+        "computed",
+        "as bytes",
+        "expanded",
+        "in a copy",
+        "by a shell",
+        "natively",
+        "by a library",
+        "field",
+        "prefix",
+    ],
 )
 def test_a_variable_that_is_set_and_not_named_is_refused(tmp_path, monkeypatch, table, source):
     monkeypatch.setenv("OWN_K", "2")
     assert ADVICE in outcome(install(tmp_path, monkeypatch, "1", SETTINGS), source, table=table)
+
+
+def test_of_the_names_like_turncoats_own_only_those_that_it_uses_pass_unrecorded():
+    sources = (file.read_text() for file in Path(PACKAGE).rglob("*") if file.suffix in (".py", ".c", ".h"))
+    used = {name for source in sources for name in re.findall(r'"(TURNCOAT_\w+)"', source)}
+    assert len(used) > 10 and all(map(OF_THE_MACHINE.fullmatch, used))
+    assert not OF_THE_MACHINE.fullmatch("TURNCOAT_SCALE")
 
 
 def test_a_plug_in_may_copy_and_set_variables_and_finds_no_others(tmp_path, monkeypatch):
@@ -58,7 +79,7 @@ def test_a_plug_in_may_copy_and_set_variables_and_finds_no_others(tmp_path, monk
     source = """
 os.environ["OWN_K"] = "1"
 def defend(rows):
-    assert not any("UNREAD" in name for name in os.environ) and "UNREAD_" not in os.popen("env").read()
+    assert "unread" not in str(list(os.environ)).lower() and "unread_" not in os.popen("env").read().lower()
     return rows.mean(0) / (os.environ.copy()["OWN_K"] == os.getenv("OWN_UNSET", "1"))
 """
     finished(tmp_path, source)

@@ -17,9 +17,11 @@ from turncoat.spec.frozen.index import Frozen
 
 OF_THE_MACHINE = re.compile(
     r"PATH|HOME|USER|LOGNAME|SHELL|SHLVL|TERM|(OLD)?PWD|_|TMPDIR|TZ|LANG|LD_PRELOAD|LD_LIBRARY_PATH"
-    r"|(PYTHON|LC_)[A-Z]+|(TURNCOAT|XDG|MALLOC)_\w+|\w+_(NUM_THREADS|VISIBLE_DEVICES)|GLIBC_TUNABLES"
+    r"|(PYTHON|LC_)[A-Z]+|(TURNCOAT_TEST|XDG|MALLOC)_\w+|\w+_(NUM_THREADS|VISIBLE_DEVICES)|GLIBC_TUNABLES"
     r"|(TORCH|HF)_HOME|(HF|HUGGINGFACE)_HUB_CACHE|HF_HUB_OFFLINE|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE"
     r"|ATEN_CPU_CAPABILITY|ONEDNN_MAX_CPU_ISA|MKL_CBWR|CUBLAS_WORKSPACE_CONFIG"
+    r"|TURNCOAT_(BARRED|CLUSTER|HANG_LIMIT_S|IN_SANDBOX|LABELS|MAKES_STEPS_OF|OWN_PROCESS|RUN_FOLDER)"
+    r"|TURNCOAT_(SCRATCH_OF|SHARED|SPECS_WITH_KEYS|TOKEN|UNPINNED_NUMPY|VISIBLE_GPUS|WATCH)"
 )
 # These stay, though not for a plug-in's own code.
 OF_LIBRARIES = re.compile(
@@ -29,6 +31,7 @@ OF_LIBRARIES = re.compile(
 # Shells set these unasked, and any code has such words.
 PLAIN_WORDS = re.compile(r"NAME|HOST|GROUP|MAIL|EDITOR|PAGER|LESS|DISPLAY|COLUMNS|LINES|LANGUAGE|CI")
 USUAL_PLACES = re.compile(r"(HOME|TMPDIR|TORCH_HOME|HUGGINGFACE_HUB_CACHE)$|XDG_")  # of any computer
+PREFIX = re.compile(r"""["']([A-Z][A-Z0-9_]+)["']""")
 PASSING_ON = frozenset({"os", "posixpath", "collections", "_collections_abc", "string", "copy"})
 NATIVE_EVENTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "ctypes.dlsym"})
 HOOKS = ("turncoat.spec.frozen.", "turncoat.system.os_calls")
@@ -103,10 +106,13 @@ class Withheld:
                 self._refuse_any({name} & self._set_by_author & self._words())
 
     def _on_copy(self) -> set[str]:
-        """Returns those that it is to lack. A class of settings finds its fields in any letter case."""
+        """Returns those that it is to lack. Settings are found in any letter case, or by their prefix."""
         if _is_librarys(file := caller(PASSING_ON)):
             parts = {part for word in self._words() for part in word.upper().split("_")}
-            spelt = (it for it in self._set_by_author if parts.issuperset(it.upper().split("_")))
+            prefixes = tuple(f"{it.rstrip('_')}_" for text in self._texts() for it in PREFIX.findall(text))
+            spelt = {it for it in self._set_by_author if parts.issuperset(it.upper().split("_"))}
+            sought = (it for it in self._set_by_author if it.startswith(prefixes))
+            spelt.update(it for it in sought if not OF_LIBRARIES.fullmatch(it))
             self._refuse_any({it for it in spelt if not PLAIN_WORDS.fullmatch(it)})
         return self._here | self._set_by_author if file.startswith(self._root) else set()
 
