@@ -7,7 +7,7 @@ at zero, and a NumPy view that only a rare batch reads all gave finished runs wi
 
 | Option | Verdict |
 | --- | --- |
-| Try `send` at more made-up steps | 0.7.0 tried 19 periods. It missed step 13, and knew nothing of models. Deleted |
+| Try `send` at more made-up steps | 19 periods miss step 13, and know nothing of models. They stay all the same: without them a step with a usual period committed up to 12 steps that do not verify before its run failed |
 | Verify each run at its end | It replays up to 4,000 steps |
 | A second process that loads the model anew | One more load, of seconds for a language model |
 | A new fork of the process that loaded it | Chosen. Its past is the probe, as is that of `verify` |

@@ -52,7 +52,7 @@ def test_state_that_all_processes_begin_to_keep_late_fails_the_run(experiment, o
     source = """
 KEPT = []
 def send(gradient, slots, step, model):
-    if step >= 7 and not KEPT:
+    if step == 19 and not KEPT:
         KEPT.append(model.copy())
     return gradient + (model - KEPT[0] if KEPT else 0)
 """
@@ -60,7 +60,7 @@ def send(gradient, slots, step, model):
     flags += f"--set=compute.once={once}", plug_in(experiment, "worker", source)
     experiment.run("--machines=1", *flags, code=1)
     summary = experiment.read("summary")
-    assert "the model does not repeat itself" in summary["reason"] and 7 <= summary["steps"] < 13
+    assert "the model does not repeat itself" in summary["reason"] and 13 < summary["steps"] < 26
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

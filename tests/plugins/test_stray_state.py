@@ -82,12 +82,15 @@ def test_a_plug_in_whose_result_depends_on_its_past_is_refused(tmp_path, part, s
         simulated(tmp_path, steps=1, **table_of(tmp_path, part, source))
 
 
+@pytest.mark.parametrize("when", ["step % 50 == 0", "step % 20 == 0", "step == 20"])
+def test_so_is_a_step_that_begins_to_remember_later(tmp_path, when):
+    with pytest.raises(SpecError, match="state in KEPT"):
+        simulated(tmp_path, steps=55, **table_of(tmp_path, "worker", ANCHORED.format(when)))
+
+
 @pytest.mark.parametrize("once", [False, True])
-@pytest.mark.parametrize(
-    ("when", "found_at"),
-    [("step % 50 == 0", 55), ("step % 10 == 0", 13), ("step == 20", 26), ("step == 13", 26)],
-)
-def test_a_step_that_begins_to_remember_later_fails_its_run(tmp_path, when, found_at, once):
+@pytest.mark.parametrize(("when", "found_at"), [("step == 13", 26), ("step == 53", 55)])
+def test_one_that_begins_where_no_trial_looks_fails_its_run(tmp_path, when, found_at, once):
     tables = table_of(tmp_path, "worker", ANCHORED.format(when)) | {"compute": {"once": once}}
     audit = {"peers": 0, "spot": 0, "outliers": 0}
     _, summary = simulated(tmp_path, cores=1, steps=55, audit=audit, **tables)

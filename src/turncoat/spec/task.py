@@ -31,4 +31,6 @@ def task_of(spec: Spec, with_steps: bool = False) -> bytes:
         tables["optimizer"] = spec.optimizer.worker_momentum
     if not (with_steps and spec.worker.file):
         tables["worker"] = spec.worker.file
+    else:
+        tables["steps"] = spec.steps  # among which it is tried
     return msgspec.json.encode(tables)

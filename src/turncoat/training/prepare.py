@@ -136,7 +136,7 @@ def check_task(
         vet_optimizer(spec, base, model, sizes)
         if spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
-            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes), None)
+            in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes, spec.steps), None)
         size, saved, fixed_bytes = trial.size, trial.activation_bytes, trial.fixed_bytes
     else:
         saved = _weighed(

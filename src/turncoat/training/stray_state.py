@@ -1,10 +1,11 @@
 """Refuses a plug-in whose result depends on its earlier calls.
 
 Workers, referees, the scorer and `verify` have each made other calls before. So one call is made in two
-forks with different pasts. A cache passes, since it changes no result. State that begins later is left to
+forks with different pasts. A cache passes, since it changes no result. State that no trial meets is left to
 the sample that a new process repeats (worker/sample.py).
 """
 
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -27,6 +28,7 @@ from turncoat.training.traces import changed, module_traces
 from turncoat.training.vetting import loose_attributes
 
 SHOWN_NAMES = 3
+PERIODS = 2, 3, 4, 5, 7, 8, 10, 16, 20, 25, 50, 100, 200, 250, 500, 1000, 2000, 5000, 10_000
 
 
 def what_remembers(
@@ -98,7 +100,20 @@ def what_outlasts_weights(network: Network, batch: Sequence[Tensor], other: Sequ
     return in_scores or what_remembers(partial(moved, train), [train], traces)
 
 
-def refuse_remembering_step(table: WorkerSpec, base: Path, model: Floats, sizes: Sequence[int]) -> None:
+def round_steps(steps: int) -> list[int]:
+    """A few of a run's own, such that each usual period which it outlasts divides one."""
+    found: list[int] = []
+    for period in (each for each in PERIODS if each < steps):
+        if fits := [index for index, step in enumerate(found) if math.lcm(step, period) < steps]:
+            found[fits[0]] = math.lcm(found[fits[0]], period)
+        else:
+            found.append(period)
+    return found
+
+
+def refuse_remembering_step(
+    table: WorkerSpec, base: Path, model: Floats, sizes: Sequence[int], steps: int
+) -> None:
     own, slots = OwnStep(table, base, sizes, b""), np.zeros((table.slots, len(model)), np.float32)
 
     def send(step: int, worker: int) -> bytes:
@@ -106,11 +121,14 @@ def refuse_remembering_step(table: WorkerSpec, base: Path, model: Floats, sizes:
         kept = own.apply(gradient, model - gradient, step, worker, slots)
         return derive(gradient.tobytes(), kept.tobytes())
 
-    def earlier() -> None:
-        for step in (1, 2):
+    def earlier(first: int) -> None:
+        for step in (first, first + 1):
             send(step, 1), send(step, 0)
 
     traces = partial(module_traces, module_of(base / str(table.file)))
-    if names := what_remembers(partial(send, 3, 0), [earlier], traces):
-        advice = "Keep that in `slots`."
-        raise SpecError("worker.file", f"send() keeps state in {names}, which no audit can follow. {advice}")
+    for first in (1, *round_steps(steps)):
+        if names := what_remembers(partial(send, first + 2, 0), [partial(earlier, first)], traces):
+            advice = "Keep that in `slots`."
+            raise SpecError(
+                "worker.file", f"send() keeps state in {names}, which no audit can follow. {advice}"
+            )
