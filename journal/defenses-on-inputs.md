@@ -66,4 +66,5 @@ The scheduler needed no change: it already gives the main job the fewest machine
 ## The published rules
 
 - FLAME's HDBSCAN comes down to single linkage. On 300 random cases it gave the same members as scikit-learn's, so the project needs no such library, whose last bits might differ between hosts.
-- FLDetector at first also predicted the inputs of workers who had missed steps, from their last. Their errors were larger, and in a test with no attacker three of them were dropped. Only consecutive steps count now.
+- FLDetector at first also predicted the inputs of workers who had missed steps, from their last. Their errors were larger, and in a test with no attacker three of them were dropped. Only consecutive steps count now,
+  so partial participation would leave most attackers without a score, and is refused.

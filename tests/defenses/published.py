@@ -73,7 +73,7 @@ class FLDetector:
             }
             for worker, error in errors.items():
                 self.shares.setdefault(worker, []).append(error / sum(errors.values()))
-        scored = np.array([worker for worker in workers if worker in self.shares])
+        scored = np.array(sorted(self.shares))
         self.scores = np.array([np.mean(self.shares[worker][-self.window :]) for worker in scored])
         if step >= self.from_step and not len(self.dropped) and len(scored) > 3:
             uniform = generator(seed, "fldetector", step).random((10, len(scored)))

@@ -8,7 +8,8 @@ from tests.defenses import published
 from tests.defenses.hosts import assert_same_bits_everywhere
 from tests.defenses.made import all_of, defense_of, encoded, gaussian_rows, padded, pieces_of
 from tests.defenses.test_whole_rules import attacked
-from turncoat.defenses import Context, combine
+from turncoat.defenses import Context, combine, make_defense
+from turncoat.spec import SpecError, spec_from_dict
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -37,7 +38,7 @@ def test_fldetector_drops_the_inconsistent_workers_of_a_quadratic_loss_while_oth
     detector = published.FLDetector(window=3, from_step=8, rule=getattr(np, rule))
     for step in range(1, 13):
         rows = (curvature * (model - centres) + noise * random.normal(size=(16, 60))).astype(np.float32)
-        present = np.arange(16) != 4 + step % 5
+        present = np.arange(16) != (0 if step == 8 else 4 + step % 5)  # who misses the detection
         expected = detector.step(rows[present], np.flatnonzero(present), model, 0, step)
         rows[~present] = np.nan
         settings = {"window": 3, "from_step": 8, "rule": rule, "state": state, "step": step}
@@ -63,3 +64,9 @@ def test_hosts_and_owners_get_the_same_bits_step_after_step(table):
         detector.step(rows, range(12), rows[0], defense.seed, step)
     if table["name"] == "fldetector":
         np.testing.assert_allclose(combined.suspicion.scores, detector.scores, rtol=1e-4)
+
+
+def test_fldetector_refuses_partial_participation(tmp_path):
+    tables = {"workers": 40, "steps": 1, "worker": {"participation": 0.5}, "defense": {"name": "fldetector"}}
+    with pytest.raises(SpecError, match="all workers must take part"):
+        make_defense(spec_from_dict(tables, tmp_path), tmp_path)

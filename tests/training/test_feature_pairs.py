@@ -46,6 +46,7 @@ FEATURES = (*PLAIN, *KINDS, *ATTACKS, *OWN, *RULES)
 REFUSED = [*product(["regression"], [*FLIPS, "ignored label"]), *product(["token file"], ["groups", "data"])]
 APART = {frozenset(pair) for pair in (*combinations(KINDS, 2), *combinations(ATTACKS, 2), *REFUSED)}
 APART |= {frozenset(pair) for pair in combinations(["defense", *RULES], 2)}
+APART.add(frozenset(["fldetector", "sampling"]))  # which is refused
 APART.add(frozenset(["rlr", "batchnorm"]))  # the signs of a bias before it are those of rounding errors
 WORKERS, ATTACKERS, STEPS, VOCABULARY, RATE, LOCAL_RATE = 8, [1, 6], 3, 24, 0.2, 0.1
 

@@ -207,6 +207,9 @@ def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense
     defense = replace(
         defense, flaws=tuple(spec.flaws), steps_before=spec.origin.defenses_before if spec.origin else 0
     )
+    if spec.is_partial and isinstance(defense.rule, FLDetector):
+        reason = "it predicts each input from that of the step before, so all workers must take part"
+        raise SpecError("worker.participation", f"accepts only 1 with fldetector: {reason}.")
     if "unseeded_defense" not in spec.flaws:
         defense = replace(defense, seed=seed or data_seed(spec.seed))
     if exchange.precision and exchange.encoding != "float32" and defense.may_sum:

@@ -53,13 +53,12 @@ class FLDetector(OnInputs, frozen=True):
         model = given.context.model()[columns]
         scores = self._scores(state, workers, model, inputs.sample(columns))
 
-        has_score = np.array([worker in state["shares"] for worker in workers])
         if step >= self.from_step and "dropped" not in state:
-            uniform = generator(given.context.seed, "fldetector", step).random((REFERENCES, has_score.sum()))
-            if (least := least_suspect_score(scores[has_score], uniform)) is not None:
-                state["dropped"] = given.workers[has_score & (scores >= least)]
+            uniform = generator(given.context.seed, "fldetector", step).random((REFERENCES, len(scores)))
+            if (least := least_suspect_score(np.array([*scores.values()]), uniform)) is not None:
+                state["dropped"] = [worker for worker, score in scores.items() if score >= least]
         flagged = np.isin(workers, state.get("dropped", []))
-        given.report(scores if has_score.any() else None, flagged)
+        given.report([scores.get(worker, 0) for worker in workers] if scores else None, flagged)
 
         kept = inputs.select(~flagged)
         most = max(0, len(kept) - 1) // 2
@@ -68,8 +67,10 @@ class FLDetector(OnInputs, frozen=True):
         self._remember(state, model, aggregate[columns])
         return aggregate
 
-    def _scores(self, state: dict[str, Any], workers: list[int], model: Floats, rows: Floats) -> Doubles:
-        """0 for a worker that has none yet. Only those of the step before can be predicted."""
+    def _scores(
+        self, state: dict[str, Any], workers: list[int], model: Floats, rows: Floats
+    ) -> dict[int, float]:
+        """Of all workers who have one, also absent ones. Only those of the step before can be predicted."""
         shares, pairs = state.setdefault("shares", {}), state.get("pairs", [])
         known, now, then = np.intersect1d(workers, state.get("workers", []), return_indices=True)
         if len(known) and len(pairs) == self.window:
@@ -78,7 +79,7 @@ class FLDetector(OnInputs, frozen=True):
             for worker, share in zip(known.tolist(), shares_of(np.array(errors)).tolist(), strict=True):
                 shares[worker] = [*shares.get(worker, []), share][-self.window :]
         state.update(workers=workers, rows=rows)
-        return np.array([math.fsum(recent := shares.get(worker, [0.0])) / len(recent) for worker in workers])
+        return {worker: math.fsum(recent) / len(recent) for worker, recent in shares.items()}
 
     def _remember(self, state: dict[str, Any], model: Floats, aggregate: Floats) -> None:
         now = np.array([model, aggregate], np.float64)
