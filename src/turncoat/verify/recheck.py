@@ -1,12 +1,10 @@
 """The checks of `verify` that recompute: named steps, every conviction, and the logged evaluations.
 
-All of them share one replay. Models that it passes are evaluated in a process beside it.
+All of them share one replay. Models that it passes are evaluated beside it (`rescoring`).
 """
 
 import time
-from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 
@@ -19,52 +17,42 @@ from turncoat.protocol.statements import hash_of, is_authentic
 from turncoat.replay.engine import Engine
 from turncoat.replay.plan import Goals, Work
 from turncoat.replay.replayer import Replayer
-from turncoat.results.evaluator import Evaluator
-from turncoat.results.files import METRICS_FILE, Evaluation
 from turncoat.results.summary import over_bound
-from turncoat.spec.schema import Column
 from turncoat.system.processes.starter import fork_starter
-from turncoat.training.stored import map_array
-from turncoat.verify.stored_files import StoredFiles, differences, evaluation_of
+from turncoat.verify.rescoring import Rescoring, evaluators_for
+from turncoat.verify.stored_files import StoredFiles
 
-MAX_WAITING_MODELS = 4
 PROGRESS_EVERY_S = 30.0
-LOSS_ROUNDING = 1e-5  # of the loss, or of 1 if that is more
-METRIC_ROUNDING = 1e-4  # likewise
-NEAR_TIES = 2.5  # test labels that rounding may tip, with room for a share's own rounding
 
 
 def recheck(files: StoredFiles, named: Sequence[int], cores: int) -> list[str]:
     manifest = files.manifest
-    fork_starter()  # for the evaluator, which then need not import PyTorch
+    fork_starter()  # for the evaluators, which then need not import PyTorch
     with Engine(manifest, files.bundle, min(cores, manifest.spec.workers)) as engine:
         if hash_of(engine.state[1]) != manifest.model:
             return ["step 0: the initial model is not the one in the manifest"]
-        return _Recheck(engine, files, named).run()
+        return _Recheck(engine, files, named, Rescoring(files, evaluators_for(files, cores))).run()
 
 
 class _Recheck(Replayer):
-    def __init__(self, engine: Engine, files: StoredFiles, named: Sequence[int]) -> None:
+    def __init__(
+        self, engine: Engine, files: StoredFiles, named: Sequence[int], rescoring: Rescoring
+    ) -> None:
         super().__init__(engine, files.history, files.roster)
-        self._files, self._named = files, set(named)
+        self._files, self._named, self._rescoring = files, set(named), rescoring
         self._problems: list[str] = []
-        self._evaluate = Evaluator(files.bundle).evaluate
-        self._test_labels = max(1, map_array(files.bundle, "test_y").size)
-        self._evaluator = ThreadPoolExecutor(1, "evaluate")
-        self._evaluations: deque[tuple[int, Future[Evaluation]]] = deque()
-        self._evaluated = 0
         self._told_at = time.monotonic()
 
     def run(self) -> list[str]:
         files = self._files
         self.reach(Goals(steps=self._named, proofs=files.convicting, last=files.head, state=True))
-        self._settle_evaluations(0)
+        self._problems += self._rescoring.problems()
         if files.summary and files.summary.void_convictions:
             tell(f"convictions: void, because the run's code {NOT_REPEATABLE}")
         else:
             count = len(files.convicting)
             tell(f"convictions: all proved again, in {count} step{'' if count == 1 else 's'}")
-        tell(f"evaluations: {self._evaluated} repeated")
+        tell(f"evaluations: {self._rescoring.count} repeated")
         return self._problems
 
     def on_plan(self, plan: Sequence[Work]) -> None:
@@ -89,11 +77,7 @@ class _Recheck(Replayer):
             self._problems.append(f"step {record.step}: its aggregate is outside its bound")
 
     def on_state(self, record: Record) -> None:
-        metrics = self._files.metrics
-        if record.step <= len(metrics) and evaluation_of(metrics[record.step - 1]) != Evaluation():
-            self._settle_evaluations(MAX_WAITING_MODELS)
-            model = self.engine.state[1].copy()
-            self._evaluations.append((record.step, self._evaluator.submit(self._evaluate, model)))
+        self._rescoring.on_model(record.step, self.engine.state[1])
         if time.monotonic() > self._told_at + PROGRESS_EVERY_S:
             self._told_at = time.monotonic()
             tell(f"replayed up to step {record.step}")
@@ -127,36 +111,3 @@ class _Recheck(Replayer):
                 self._problems.append(
                     f"step {record.step}: the false input of worker {entry.worker} passed its audit"
                 )
-
-    def _settle_evaluations(self, leave: int) -> None:
-        while len(self._evaluations) > leave:
-            step, evaluating = self._evaluations.popleft()
-            evaluation = evaluating.result()
-            logged = evaluation_of(self._files.metrics[step - 1])
-            if not _agree(logged, evaluation, self._test_labels, self._files.manifest.columns):
-                self._problems += [
-                    f"step {step}: {wrong}" for wrong in differences(METRICS_FILE, logged, evaluation)
-                ]
-            self._evaluated += 1
-
-
-def _agree(logged: Evaluation, repeated: Evaluation, labels: int, columns: Sequence[Column]) -> bool:
-    """PyTorch evaluates every model, and rounds by the processor's maker even where the probe does not."""
-
-    def near(first: float | None, second: float | None, margin: float) -> bool:
-        return first == second if first is None or second is None else abs(first - second) <= margin
-
-    def near_in(column: Column) -> bool:
-        first, second = logged.figures[column.name], repeated.figures[column.name]
-        margin = METRIC_ROUNDING + (column.labels and NEAR_TIES / column.labels)
-        is_exact = logged.loss == repeated.loss  # and so no logit was rounded otherwise
-        return near(first, second, (METRIC_ROUNDING if is_exact else margin) * max(1.0, abs(second or 0.0)))
-
-    return (
-        logged.figures.keys() == repeated.figures.keys()
-        and all(map(near_in, columns))
-        and near(logged.loss, repeated.loss, LOSS_ROUNDING * max(1.0, repeated.loss or 0.0))
-        and logged.overflows in (None, repeated.overflows)
-        and near(logged.accuracy, repeated.accuracy, NEAR_TIES / labels)
-        and near(logged.backdoor_rate, repeated.backdoor_rate, NEAR_TIES / labels)
-    )
