@@ -155,7 +155,7 @@ class Machine:
     def has_input(self, worker: int, digest: bytes) -> bool:
         return True
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], *_: Any) -> None:
+    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], *_: Any) -> float:
         step, basis, turns = version.standing.step + 1, version.standing.basis, itertools.count(CORES)
         for worker, parent in parents.items():
             claim = Statement(
@@ -166,6 +166,7 @@ class Machine:
                 self._later(wait_s, self.agent.host.on_input, worker, Signed(claim, SIGNATURE), 1.0)
             else:
                 self._held[worker] = Signed(claim, SIGNATURE)
+        return 0.0
 
     def held(self, workers: Collection[int]) -> int:
         return len(self._held.keys() & workers)

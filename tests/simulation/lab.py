@@ -19,8 +19,11 @@ class Traits(NamedTuple):
 class Lab:
     def __init__(self, scenario):
         self._scenario, traits, setting = scenario, scenario.traits, scenario.setting
-        self.may_craft_in_vain = traits.may_craft_in_vain
+        self.may_craft_in_vain, self.learns = traits.may_craft_in_vain, traits.learns
         self.reads_convictions = traits.learns or (setting.heeds_convictions and not setting.spec.audit.expel)
+
+    def plugins(self):
+        return []
 
     def held(self, step):
         return [worker for worker in self._scenario.liars if "held" in self._scenario.habits(worker, step)]

@@ -82,6 +82,7 @@ class Node:
             phases=SimpleNamespace(end=lambda step, phase: None),
             at=lambda step, phase: None,
             may_work=lambda: True,
+            agent=lambda: self.agent,
         )
 
     def _on_parents_fetched(self):
@@ -166,6 +167,7 @@ class Node:
     def adopt(self, version):
         self._world.on_adopt(self, version)
         self.inputs.prune(version.standing)
+        self.process.later(0, self.runner.on_room, source="self")
 
     def place(self, workers):
         self._host_workers.place(workers)
@@ -175,8 +177,9 @@ class Node:
         self._world.ordered.on_told(self, moved_at)
 
     def ask_inputs(self, version, parents, patience_s):
-        self._host_workers.ask_inputs(version, parents, patience_s)
+        head_start_s = self._host_workers.ask_inputs(version, parents, patience_s)
         self.runner.on_asked(self.agent.host.begin, version)
+        return head_start_s
 
     def recover_parents(self, standing, workers):
         def sent_step(worker):

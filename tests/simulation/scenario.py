@@ -112,6 +112,7 @@ def make_scenario(seed):
     if seed in GUESSING_SEEDS:
         scenario.liars = _spoilers(random, scenario.setting.spec)
         scenario.traits = scenario.traits._replace(awaits_lull=seed % 7 < 4)
+        scenario.setting = replace(scenario.setting, is_on_one_computer=seed % 11 < 5)
     if seed in PATIENT_SEEDS:
         scenario.timing = OddTiming(away_s=60.0)
     if seed in MOVING_SEEDS or seed in TRAILING_SEEDS[1::3] or seed in GUESSING_SEEDS[::5]:

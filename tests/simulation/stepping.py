@@ -86,6 +86,9 @@ class Stepping:
     def exchange_for(self, attempt, version, group):
         return "sums" if self.may_guess(version, group) else "stripes"
 
+    def notebook_for(self, version):
+        return None
+
     def may_guess(self, version, group):
         least = self._scenario.traits.stripes_from
         return least is None or len(self._lab.held(version.standing.step + 1)) < least
@@ -94,7 +97,7 @@ class Stepping:
         self._threads.run(self._take_step(work))
 
     def _take_step(self, work):
-        group, exchange, version, inputs = work.group, work.exchange, work.version, work.inputs
+        group, version, inputs = work.group, work.version, work.inputs
         if work.on_crafted:
             yield 0.3
             shown = dict((yield from _gather(group, "preview", [*(inputs | work.drafts).items()])))
@@ -104,9 +107,10 @@ class Stepping:
             here = {w: index for w, (rank, index) in work.copies.items() if rank == group.rank}
             inputs = inputs | {worker: hash_of(crafted[index]) for worker, index in here.items()}
         if work.seal:
-            yield from self._combine(group, exchange, version, inputs, work.twins, work.seal)
+            yield from self._combine(work, inputs)
 
-    def _combine(self, group, exchange, version, inputs, twins, seal):
+    def _combine(self, work, inputs):
+        group, exchange, version, twins, seal = work.group, work.exchange, work.version, work.twins, work.seal
         world, slices, began_at = self._world, group.held[group.rank], self._world.clock.now
         everyone = yield from _gather(group, "pieces", [*inputs.items()])
         is_enough = seal.done() or len(everyone) >= quorum(world.spec.drawn)
@@ -118,8 +122,11 @@ class Stepping:
         if owners_go_first := seal.done() and not (group.others and exchange == "sums"):
             seal.result().on_combined(slices, own)
         state = advance(version.state, (yield from _gather(group, "slices", [*own.values()])))
+        built = Built(state, state, own.get, 0, took_s)
+        if not seal.done():
+            work.on_guessed(built)
         sealed = yield from self._threads.result_of(seal)
-        sealed.on_built(Built(state, state, own.get, 0, took_s))
+        sealed.on_built(built)
         if self._scenario.traits.awaits_lull:
             yield from self._threads.sleep(MOST_WAIT_S * world.random.random())
         if self._scenario.traits.starved:

@@ -50,6 +50,10 @@ def test_a_keeper_that_is_needed_is_served_by_a_member_that_hears_it():
     simulate(make_scenario(957445))
 
 
+def test_a_guess_does_not_outlive_a_step_that_was_committed_without_its_host():
+    simulate(make_scenario(6001153))
+
+
 def test_the_seeds_reach_every_fault_conviction_and_ending():
     convictions = ["false_input", "false_slice", "false_accusation", "cover_up"]
     unseen = {*PASSING, *DISK_LOSSES, *convictions, "escalation", "finished", "stalled"}

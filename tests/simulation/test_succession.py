@@ -32,7 +32,7 @@ def lose(seed, aim, kind="kill_host"):
 def test_no_seal_and_no_surviving_input_is_made_twice(monkeypatch, kind, aim):
     def ask_inputs(self, version, parents, patience_s):
         asked.update((version.standing.basis, worker) for worker in parents)
-        real(self, version, parents, patience_s)
+        return real(self, version, parents, patience_s)
 
     real = Workers.ask_inputs
     monkeypatch.setattr(Workers, "ask_inputs", ask_inputs)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import crafted_input, honest_input
+from turncoat.host.requests.early import EarlyRequests
 from turncoat.protocol.statements import NOTHING, Statement
 from turncoat.spec.seeds import derive
 from turncoat.worker.hooks import Sent
@@ -67,7 +68,7 @@ class Workers:
         self._world, self._node, self._habits = world, node, world.scenario.habits
         self._started_at = {}  # of each worker placed here
         self._asked = {}  # each worker's live request for an input
-        self.held = {}
+        self.held, self._early = {}, None
         self.patience_s = 0.0
         self.drafts, self._basis, self._on_drafts = {}, None, None
 
@@ -79,11 +80,18 @@ class Workers:
         self.patience_s, standing = patience_s, version.standing
         if standing.basis != self._basis:
             self._basis, self.drafts = standing.basis, {}
+        taken = early.take(standing.basis, parents) if (early := self._early) else {}
+        for tell in early.answers if taken else ():
+            self._node.process.later(0, tell)
+        self.drop_early()
         for worker, parent in parents.items():
             assert worker not in self._asked and worker not in self.held, "one request at most"
             assert parent == NOTHING or self._node.inputs.has(worker, parent)
-            claim = Statement("input", worker, standing.step + 1, standing.basis, worker, parent, NOTHING)
-            request = Request(claim, honest_input(version, worker, parent), partial(self._on_input, worker))
+            request = self._request(version, worker, parent)
+            claim = request.claim
+            if worker in taken:
+                self._asked[worker] = taken[worker]
+                continue
             if "held" in self._habits(worker, claim.step):
                 self.held[worker] = request
                 if worker in self.drafts or not self._world.scenario.traits.has_drafts:
@@ -91,6 +99,35 @@ class Workers:
                 request = Request(claim, request.truth, partial(self._on_draft, worker))
             self._asked[worker] = request
             self.ask(request)
+        return early.head_start_s(self._world.clock.now) if taken else 0.0
+
+    def ask_early(self, version, workers, notebook):
+        self._early = early = self._early or EarlyRequests(version.standing.basis, self._world.clock.now)
+        assert early.basis == version.standing.basis
+        for worker in workers:
+            parent = version.standing.parent(self._world.spec, worker)
+            is_free = worker not in self._asked and worker not in self.held
+            if is_free and (parent == NOTHING or self._node.inputs.has(worker, parent)):
+                request = early.add(worker, parent, self._request(version, worker, parent))
+                request.then = partial(self._on_early_input, request)
+                self.ask(request)
+
+    def drop_early(self):
+        early, self._early = self._early, None
+        for request in early.requests.values() if early else ():
+            request.withdrawn = True
+
+    def _request(self, version, worker, parent):
+        standing = version.standing
+        claim = Statement("input", worker, standing.step + 1, standing.basis, worker, parent, NOTHING)
+        return Request(claim, honest_input(version, worker, parent), partial(self._on_input, worker))
+
+    def _on_early_input(self, request, signed):
+        worker = request.claim.signer
+        if self._early and self._early.requests.get(worker) is request:
+            self._early.keep(partial(request.then, signed), self._world.clock.now)
+        elif not request.withdrawn:
+            self._on_input(worker, signed)
 
     def cancel_inputs(self, workers):
         for worker in workers:

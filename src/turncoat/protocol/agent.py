@@ -55,7 +55,7 @@ class Agent:
         self._machines, linked = working_machines(setting), linked_machines(setting)
         self._peers = set(linked) - {machine}
         self.host = Host(setting, ports, machine, boot)
-        self._relay = SealRelay(setting, ports, self.host)
+        self.relay = SealRelay(setting, ports, self.host)
         self.leader: Leader | None = None
         self._succession: Succession | None = None  # between an election and its `leader`
         self.is_fetching_parents = False  # of its workers, who run elsewhere meanwhile
@@ -184,11 +184,11 @@ class Agent:
             case Preview():
                 host.on_preview(message)
             case Seal():
-                self._relay.on_seal(message)
+                self.relay.on_seal(message)
             case Entries():
-                self._relay.on_entries(message)
+                self.relay.on_entries(message)
             case Recompute():
-                self._relay.on_recompute(message)
+                self.relay.on_recompute(message)
             case Propose():
                 host.on_propose(message)
             case Serve(propose):

@@ -195,6 +195,11 @@ class Host:
         while self._rounds[-1] is not round_:
             self._silence(self._rounds.pop())
 
+    @property
+    def has_room(self) -> bool:
+        """Whether the next seal's candidate could begin its step at once."""
+        return not self._is_too_far(self._seals)
+
     def _is_too_far(self, seals: Sequence[HostSeal]) -> bool:
         """Whether a candidate on top of these must wait. What it owes the keepers follows from commits."""
         return len(seals) > self._setting.most_ahead or any(
@@ -296,10 +301,11 @@ class Host:
         round_.recovering = len(lost)
         if self._spec.exchange.late == "drop":
             round_.owing -= lost - self.nearly_back
-        self._ports.ask_inputs(round_.version, parents, self._patience_s)
+        head_start_s = self._ports.ask_inputs(round_.version, parents, self._patience_s)
+        round_.head_start_s += head_start_s
         round_.on_asked(parents, self._ports)
         if self._is_partial:
-            self._answers.on_asked(parents, self._ports.now())
+            self._answers.on_asked(parents, self._ports.now() - head_start_s)
         for worker in resting:  # one replay serves them all, and none is late once it is drawn
             parent = standing.parent(self._spec, worker)
             if parent != NOTHING and not self._ports.has_input(worker, parent):

@@ -128,11 +128,12 @@ class Leader:
             return
         input_deadline = self._input_deadline()
         busy = self._next_to_commit is not None or (input_deadline is not None and input_deadline.with_lab)
-        is_overdue = now - self._ticket_at > max(self._stuck_s, SLOW_STEPS * self._step_s)
+        limit_s = max(self._stuck_s, SLOW_STEPS * self._step_s)
+        is_overdue = now - self._ticket_at > limit_s
         if is_overdue and input_deadline and input_deadline.is_crafting:
             self._on_work(now)
         elif is_overdue and busy:
-            self._stuck_s = min(2 * self._stuck_s, MAX_STUCK_S)
+            self._stuck_s = min(2 * limit_s, MAX_STUCK_S)
             # It may be stuck on a member that cannot reach the keepers, so all must be ready anew.
             self._start_anew(keep=not self._contacts.is_ready())
         elif not self._is_finishing(now):  # a newcomer waits for the commit, or an exchange is made twice

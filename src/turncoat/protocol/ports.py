@@ -133,8 +133,11 @@ class Ports(Protocol):
     def oldest_copy(self, standing: Standing) -> int:
         """The step of the oldest such copy that a worker here rests on, or 0 if one has none."""
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
-        """`Host.on_input` for each worker that answers. A worker has one such request at most."""
+    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> float:
+        """`Host.on_input` for each worker that answers. A worker has one such request at most.
+
+        Answers at once: for how long they have already been at work, on a guess of this version.
+        """
 
     def cancel_inputs(self, workers: Collection[int]) -> None: ...
 

@@ -38,7 +38,7 @@ class Round:
         self._has_preview = self.previewed = False
         self.changed = True
         self._opened_at: float | None = None
-        self._open_s = 0.0
+        self._open_s = self.head_start_s = 0.0  # the last of workers who were asked before it opened
         self._halfway_s: float | None = None
         self._report_at: float | None = None  # at the latest, if anything has changed
 
@@ -89,7 +89,7 @@ class Round:
         """Whether to report a change now. It can wait for `report_s` while the leader would wait anyway."""
         now = ports.now()
         if self._opened_at is None:
-            self._opened_at = now
+            self._opened_at = now - self.head_start_s
         if self._report_at is None:
             self._report_at = now + report_s
         if now < self._report_at:

@@ -37,7 +37,8 @@ class SealSender:
     def send_ahead(self, begin: Begin, ticket: Ticket, step: int, shown: Sequence[Entry]) -> None:
         if others := self._others(begin):
             self._shown = ticket, step, {entry.worker for entry in shown}
-            _pass_on(self._setting, self._ports, _encoded(ticket, admitted(shown)), others)
+            _pass_on(self._setting, self._ports, entries := _encoded(ticket, admitted(shown)), others)
+            self._ports.send(self._machine, entries)
 
     def send(self, begin: Begin, seal: Seal) -> None:
         others, told = self._others(begin), self._without_the_shown(seal)
@@ -99,6 +100,10 @@ class SealRelay:
         if self._entries is None or entries.ticket > self._entries[0]:
             self._entries = entries.ticket, sorted(_entries.decode(entries.encoded), key=_worker)
             self._deliver()
+
+    def entries_of(self, ticket: Ticket) -> Sequence[Admitted]:
+        """Those of a preview among several hosts, if they have come."""
+        return self._entries[1] if self._entries and self._entries[0] == ticket else ()
 
     def on_recompute(self, recompute: Recompute) -> None:
         if self._seal and (self._seal.ticket.attempt, self._seal.step) == (recompute.attempt, recompute.step):

@@ -189,8 +189,9 @@ class LocalPorts:
     def oldest_copy(self, standing: Standing) -> int:
         return 0
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> None:
+    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> float:
         self._inputs_on(version.standing).ask(parents)
+        return 0.0
 
     def cancel_inputs(self, workers: Collection[int]) -> None:
         self._asked.cancel(workers)

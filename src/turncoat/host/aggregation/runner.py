@@ -7,6 +7,7 @@ from asyncio import TimerHandle
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 from functools import partial
+from itertools import islice
 from typing import Any
 
 from turncoat.defenses.rounding import twins_of
@@ -25,12 +26,16 @@ from turncoat.host.jobs import Jobs, TicketJob
 from turncoat.host.requests.intake import Intake
 from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined, examine
+from turncoat.kernels.parallel import thread_count
+from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.ports import Built, Version
 from turncoat.spec.layout import Bytes
 from turncoat.worker.hooks import Phase, Seen
+
+MOST_HELD_BACK_S = 0.03  # the held workers wait for the state, whose making their answers would slow
 
 
 class Runner:
@@ -47,12 +52,15 @@ class Runner:
         phases: Phases,
         at: Callable[[int, Phase], None],
         may_work: Callable[[], bool],
+        agent: Callable[[], Agent],
     ) -> None:
         """`at` is told when a phase of a step begins."""
         self._services, self._machine, self._mesh = services, machine, mesh
         self._intake, self._audit_requests, self._exchanges = intake, audit_requests, exchanges
         self._take_step, self._jobs = take_step, jobs
-        self._phases, self._at, self._may_work = phases, at, may_work
+        self._phases, self._at, self._may_work, self._agent = phases, at, may_work, agent
+        lab = services.lab  # a plug-in would notice a request in vain, and a fault would miss its moment
+        self._asks_early = not (services.manifest.spec.fault or lab.plugins() or lab.learns)
         self.mailbox, self.lull = Mailbox(), Lull()
         self._draft_timer: TimerHandle | None = None
         self._unnoted: list[TicketJob] = []  # of the seals whose work has not ended
@@ -66,12 +74,15 @@ class Runner:
             self._unnoted.pop().abandon()
         self._seal = None
         self._drop(self._guess)
+        self._intake.drop_early()
         self._audit_requests.abandon()
         self._stop_waiting_for_drafts()
 
     def on_asked(self, begin: Begin, version: Version) -> None:
         """On top of a candidate, the work begins as soon as this host has its own inputs."""
         step, spec = version.standing.step + 1, self._services.manifest.spec
+        if self._guess and self._guess.step != step:  # the others have committed its step without this host
+            self._drop(self._guess)
         if self._guess or not (seal := self._seal) or seal.step != step - 1:
             return
         present = self._present(begin, version)
@@ -94,6 +105,11 @@ class Runner:
             if not guess.missing and guess.start and self._may_work():
                 guess.start()
 
+    def on_room(self) -> None:
+        """A step is committed."""
+        if self._guess:
+            self._go_on(self._guess)
+
     def preview(
         self, begin: Begin, version: Version, preview: Preview, then: Callable[[Collection[int]], None]
     ) -> None:
@@ -104,14 +120,14 @@ class Runner:
             held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
             guess = self._new_guess(begin, version, preview.workers, held, is_previewed=True)
             self._plan(guess, _key(preview.ticket), needs_preview=True)
-        guess.on_released = then
+        guess.on_released, guess.preview = then, preview.ticket
 
         def show() -> None:
             self._stop_waiting_for_drafts()
             if guess.start:
                 guess.start()
 
-        self._release(guess)
+        self._go_on(guess)
         if self._services.manifest.spec.exchange.late == "drop" and intake.drafting():
             self._draft_timer = self._jobs.later(intake.patience_s, show)
         intake.after_drafts(show)
@@ -220,7 +236,14 @@ class Runner:
 
         def on_examined(crafted: Sequence[Examined], seen: Seen) -> None:
             guess.crafted = crafted, seen
-            self._release(guess)
+            guess.holds_back &= self._agent().host.has_room
+            if guess.holds_back:
+                self._jobs.later(MOST_HELD_BACK_S, on_guessed, None)
+            self._go_on(guess)
+
+        def on_guessed(built: Built | None) -> None:
+            guess.holds_back, guess.built = False, built or guess.built
+            self._go_on(guess)
 
         def on_crafted(crafted: Sequence[Bytes], seen: Seen) -> None:
             """Only the held workers need the hashes, so the combine does not wait for them."""
@@ -233,20 +256,49 @@ class Runner:
         work = Work(job.group, exchange, guess.version, inputs, guess.twins, guess.sealed)
         if guess.copies is not None:
             work.on_crafted, work.copies, work.drafts = on_crafted, copies, drafts
+        if self._asks_early and guess.sealed:
+            work.on_guessed = job.reporter(on_guessed, waits=False)
+            guess.holds_back = job.group.is_on_one_computer
         self._run(job, work)
 
     def _run(self, job: TicketJob, work: Work) -> None:
         job.group.on_joining, work.await_lull = self.lull.begin, self.lull.wait
         job.start(partial(self._take_step, work))
 
-    def _release(self, guess: Guess) -> None:
-        if guess.crafted and guess.on_released:
+    def _go_on(self, guess: Guess) -> None:
+        """Once it has its preview: release the held workers, and ask for the next inputs on its state.
+
+        One worker for each core comes before the held, and the others after them, since the seal waits.
+        """
+        is_shown = guess.copies is None or (guess.crafted and guess.on_released)
+        if guess is not self._guess or guess.holds_back or not is_shown:
+            return
+        ask_early = self._asker_after(guess)
+        ask_early(thread_count())
+        if not guess.is_released and guess.crafted and guess.on_released:
+            guess.is_released = True
             self._intake.release(*guess.crafted)
             guess.on_released(guess.undrafted)
+        ask_early(None)
+
+    def _asker_after(self, guess: Guess) -> Callable[[int | None], None]:
+        """What asks so many more of the workers here for their next inputs, if that may be done now."""
+        services, agent, version = self._services, self._agent(), None
+        if (built := guess.built) and guess.step < services.manifest.spec.steps and agent.host.has_room:
+            shown = agent.relay.entries_of(guess.preview) if guess.preview else ()
+            guess.built, digests = None, {entry.worker: entry.digest for entry in shown} or guess.here
+            version = guess.version_after(built, digests)
+        if version is None:
+            return lambda count: None
+        due = self._present(guess.begin, version).difference(services.lab.held(guess.step + 1))
+        workers = (worker for worker in sorted(due) if guess.begin.placement[worker] == self._machine)
+        notebook = self._exchanges.notebook_for(version)
+        return lambda count: self._intake.ask_early(version, islice(workers, count), notebook)
 
     def _drop(self, guess: Guess | None) -> None:
         if guess and guess is self._guess:
             self._guess = guess.start = None
+            self._intake.drop_early()
             if guess.job:
                 guess.job.abandon()
             if guess.sealed:
