@@ -89,6 +89,9 @@ class Stepping:
     def notebook_for(self, version):
         return None
 
+    def get_ready(self, exchange):
+        pass
+
     def may_guess(self, version, group):
         least = self._scenario.traits.stripes_from
         return least is None or len(self._lab.held(version.standing.step + 1)) < least

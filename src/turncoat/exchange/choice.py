@@ -13,6 +13,7 @@ from turncoat.exchange.in_place import InPlace
 from turncoat.exchange.interface import Exchange
 from turncoat.exchange.stripes import MATRICES, Gathered, Stripes, reserved_bytes
 from turncoat.exchange.sums import Sums
+from turncoat.exchange.threads import ThreadPool
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.ports import Version
@@ -43,7 +44,7 @@ class Exchanges:
         self._latest: tuple[tuple[Attempt, bytes], Exchange[Any]] | None = None
         self._pages = Pages(layout, arena.slots)
         self._notebooks: dict[tuple[int, bytes], Notebook] = {}  # by step and basis. A step may be made again
-        self._side = NEAR
+        self._side, self._thread = NEAR, ThreadPool("ready", 1)
         self._reserved = 0 if self._may_sum else reserved_bytes(layout, most_slices)
         self._lasting_bytes = LASTING_SHARE * free_memory_bytes()
 
@@ -76,6 +77,11 @@ class Exchanges:
             self._latest = None  # so that its blocks can serve again
             self._latest = key, self._new_exchange(version, group, before)
         return self._latest[1]
+
+    def get_ready(self, exchange: Exchange[Any]) -> None:
+        """For inputs that are still to be computed."""
+        if self._defense.precision == "grid" and self._layout.group > 1:
+            self._thread.submit(exchange.get_ready)
 
     def may_guess(self, version: Version, group: Group) -> bool:
         """Most plug-ins would notice a call that comes to nothing, and so would the stripes' matrix."""

@@ -39,6 +39,9 @@ class Exchange(ABC, Generic[P]):
         """Or else that takes a round of messages."""
         return True
 
+    def get_ready(self) -> None:
+        """Work that needs no input, for a thread that has nothing to do while those are computed."""
+
     def foresee(self, pieces: P, defense: Defense, copies: int) -> None:
         """The defense will run on these inputs and so many copies of crafted vectors."""
 

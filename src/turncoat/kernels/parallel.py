@@ -8,7 +8,8 @@ pass over a million values, so small work stays on the caller's thread, which al
 import os
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from contextvars import copy_context
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -20,6 +21,7 @@ _ffi, _lib = native("threads")
 
 VALUES_PER_THREAD = 1 << 20
 RUNS_OF_LONG_WORK = 8  # for each thread
+RUNS_OF_SHORT_PASS = 64  # of a native kernel, which together take a few ms
 
 _calls: "queue.SimpleQueue[Callable[[], None]]" = queue.SimpleQueue()
 _threads = 1
@@ -39,6 +41,16 @@ def set_threads(threads: int) -> None:
 
 def thread_count() -> int:
     return _threads
+
+
+@contextmanager
+def on_busy_cores(are_busy: bool = True) -> Iterator[None]:
+    """Inside, this thread makes its short passes alone. It would wait longer for a helper to get a core."""
+    _lib.set_own_runs(RUNS_OF_SHORT_PASS if are_busy else 1)
+    try:
+        yield
+    finally:
+        _lib.set_own_runs(1)
 
 
 def lend_threads(ffi: Any, lib: Any) -> None:

@@ -214,6 +214,8 @@ class Runner:
         if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
             exchange = self._exchanges.exchange_for(guess.begin.attempt, guess.version, job.group)
             guess.job, guess.start = job, partial(self._start, guess, job, exchange)
+            if not needs_preview:
+                self._exchanges.get_ready(exchange)
         else:
             job.abandon()
 
