@@ -15,12 +15,13 @@ from tests.simulation.scenario import (
     make_scenario,
 )
 from tests.simulation.test_seeds import ALL_SEEDS
-from tests.simulation.workers import Liar
+from tests.simulation.workers import Liar, Workers
 from tests.simulation.world import simulate
 from turncoat.exchange.balance import Miscomputed
 from turncoat.host.aggregation import guess, runner
 from turncoat.host.aggregation.guess import Guess
 from turncoat.host.aggregation.runner import Runner
+from turncoat.host.requests.early import EarlyRequests
 from turncoat.protocol import input_deadline, leader
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Case
@@ -319,6 +320,40 @@ def a_guess_outlives_a_conviction(patch):
 @against("Recomputable", 6_000_068)
 def a_late_draft_is_forgotten(patch):
     after(patch, Runner, "_start", lambda self, guess, *_: setattr(guess, "undrafted", ()))
+
+
+@against("Recomputable", 6_000_004)
+def inputs_that_were_asked_on_a_wrong_guess_are_taken_over(patch):
+    def ask_early(self, version, *more, original=Workers.ask_early):
+        if self._early and self._early.basis != version.standing.basis:
+            self.drop_early()
+        original(self, version, *more)
+
+    def drop(self, guess, original=Runner._drop):
+        early, self._intake._early = self._intake._early, None
+        original(self, guess)
+        self._intake._early = early
+
+    patch(Workers, "ask_early", ask_early)
+    patch(Runner, "_drop", drop)
+    patch(
+        EarlyRequests,
+        "take",
+        lambda self, basis, parents, take=EarlyRequests.take: take(self, self.basis, parents),
+    )
+
+
+@against("Live", 6_000_004)
+def answers_that_were_kept_back_are_forgotten(patch):
+    patch(EarlyRequests, "keep", ignore)
+
+
+@against("Recomputable", 6_000_004)
+def the_next_inputs_are_asked_on_the_state_before(patch):
+    def version_after(self, built, shown, original=Guess.version_after):
+        return original(self, built._replace(state=self.version.state), shown)
+
+    patch(Guess, "version_after", version_after)
 
 
 @against("Live", 6_000_051)
