@@ -141,7 +141,7 @@ def a_new_leader_forgets_convictions(patch):
     patch(Case, "restore", ignore)
 
 
-@against("Recomputable", 23)
+@against("Recomputable", 171)
 def a_silent_peer_passes_its_target(patch):
     original = Case.on_peer
     patch(
@@ -257,7 +257,7 @@ def peers_are_asked_before_the_last_step_is_judged(patch):
     after(patch, HostSeal, "__init__", lambda self, *_: self._is_checked or self._start_audits())
 
 
-@against("Recomputable", 6_000_125)
+@against("Recomputable", 6_000_242)
 def a_preview_outlives_a_conviction_that_it_did_not_know(patch):
     patch(LeaderSeal, "ends_attempt", False)
 
@@ -317,12 +317,12 @@ def a_guess_outlives_a_conviction(patch):
     after(patch, Guess, "__init__", lambda self, *_: setattr(self, "_heeds_convictions", False))
 
 
-@against("Recomputable", 6_000_068)
+@against("Recomputable", 6_000_248)
 def a_late_draft_is_forgotten(patch):
     after(patch, Runner, "_start", lambda self, guess, *_: setattr(guess, "undrafted", ()))
 
 
-@against("Recomputable", 6_000_004)
+@against("Recomputable", 6_000_018)
 def inputs_that_were_asked_on_a_wrong_guess_are_taken_over(patch):
     def ask_early(self, version, *more, original=Workers.ask_early):
         if self._early and self._early.basis != version.standing.basis:
@@ -343,12 +343,12 @@ def inputs_that_were_asked_on_a_wrong_guess_are_taken_over(patch):
     )
 
 
-@against("Live", 6_000_004)
+@against("Live", 6_000_000)
 def answers_that_were_kept_back_are_forgotten(patch):
     patch(EarlyRequests, "keep", ignore)
 
 
-@against("Recomputable", 6_000_004)
+@against("Recomputable", 13)
 def the_next_inputs_are_asked_on_the_state_before(patch):
     def version_after(self, built, shown, original=Guess.version_after):
         return original(self, built._replace(state=self.version.state), shown)

@@ -23,7 +23,7 @@ from turncoat.kernels.buffers import (
     strided_span,
 )
 from turncoat.kernels.isa import native
-from turncoat.kernels.parallel import lend_threads, parallel
+from turncoat.kernels.parallel import lend_threads, parallel, runs_for
 from turncoat.spec.layout import ALIGN, Floats
 
 Array = NDArray[Any]
@@ -36,6 +36,7 @@ AT_RANDOM = -np.inf  # in place of a least unit
 ffi, lib = native("combine")
 lend_threads(ffi, lib)
 order_ffi, order_lib = native("order")
+lend_threads(order_ffi, order_lib)
 pairs_ffi, pairs_lib = native("pairs")
 
 
@@ -144,7 +145,8 @@ class Block:
             raise ValueError(f"cannot keep {keep} of {rows} rows")
         out = self._vector()
         arguments = *self._subsets(subsets), keep, by_value, *span(out)
-        self._run(order_lib.middle_mean, *arguments, long=True, module=order_ffi)
+        runs = runs_for(self.slices, self.slices * self.rows * self.width, long=True)
+        call(order_lib.middle_mean, self._seen_by(order_ffi), self.slices, runs, *arguments)
         return out
 
     def pair_distances(self, indexes: range, fine: bool = False, again: Doubles | None = None) -> Doubles:

@@ -58,6 +58,14 @@ def lend_threads(ffi: Any, lib: Any) -> None:
     lib.spread = ffi.cast(ffi.typeof(lib.spread), _ffi.addressof(_lib, "spread"))
 
 
+def runs_for(count: int, values: int | None = None, long: bool = False) -> int:
+    """Into how many `parallel` cuts such work."""
+    threads = min(_threads, count, count if values is None else values // VALUES_PER_THREAD)
+    if threads < 2 or getattr(_local, "inside", False):
+        return 1
+    return min(count, RUNS_OF_LONG_WORK * threads) if long else threads
+
+
 def parallel(
     work: Callable[[int, int], T], count: int, values: int | None = None, long: bool = False
 ) -> list[T]:
@@ -67,11 +75,10 @@ def parallel(
     `long` work is cut finer, so that the other threads make up for one that has to share its core.
     A call from inside another call runs on the calling thread.
     """
-    runs = min(_threads, count, count if values is None else values // VALUES_PER_THREAD)
-    if runs < 2 or getattr(_local, "inside", False):
+    if (runs := runs_for(count, values, long)) < 2:
         return [work(0, count)]
-    batch = _Batch(work, count, min(count, RUNS_OF_LONG_WORK * runs) if long else runs)
-    for _ in range(runs - 1):
+    batch = _Batch(work, count, runs)
+    for _ in range(runs_for(count, values) - 1):
         _calls.put(partial(copy_context().run, batch.take_runs))
     batch.take_runs()
     return batch.results()
