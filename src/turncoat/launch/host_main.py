@@ -12,7 +12,7 @@ from turncoat.bundle.rot import ARRAYS, check_arrays
 from turncoat.faults.script import Faults
 from turncoat.host.daemon import REFUSAL_FILE, serve
 from turncoat.host.health.crash_loop import TURNED_AWAY
-from turncoat.host.real_ports import Config
+from turncoat.host.ports.base import Config
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.old_floats import floats_of_steps
 from turncoat.launch.briefing import Briefing
