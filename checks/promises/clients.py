@@ -87,7 +87,7 @@ def submit(nodes: list[Node], path: Path, every_s: float, stop: threading.Event)
     while not stop.wait(every_s):
         path.touch()
         name, receipts = f"probe-{time.time_ns()}", 0
-        body = {"format": 1, "specs": [{"name": name, **SMALL_SPEC}]}
+        body = {"format": 1, "specs": [{"name": name, **SMALL_SPEC}], "machines": min(len(nodes), 4)}
         while receipts < 2 and not stop.wait(PAUSE_S):
             try:
                 [job] = next(turns).ask(f"submissions/{name}", body, SLOW_TIMEOUT_S)["jobs"]

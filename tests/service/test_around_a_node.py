@@ -52,7 +52,7 @@ with lasting_cluster(root, "--machines", 1) as cluster:
 """
 FILLED_WHILE_DOWN = """
 with lasting_cluster(root, "--machines", 3) as cluster:
-    [job] = cluster.admin.submit(cluster.spec)
+    [job] = cluster.admin.submit(cluster.spec, machines=3)
     cluster.await_job(job, lambda view: view.over)
     cluster.on("down")
     (disks := cluster.out / "machines").rename(root / "before"), disks.mkdir()

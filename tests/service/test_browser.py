@@ -130,7 +130,7 @@ def test_a_job_that_would_convict_the_innocent_fails_and_shows_its_convictions_a
     changes = {"model": {"file": "own.py"}, "steps": 2, "audit.expel": False, "audit.spot": 6}
     liar = {"name": "sign_flip", "ids": [0], "from_step": 1, "to_step": 1}
     experiment = turncoat.Experiment.load(cluster.spec).set(changes, attack=[liar])
-    [job] = experiment.submit(turncoat.Client(cluster.url(), token))
+    [job] = experiment.submit(turncoat.Client(cluster.url(), token), machines=3)
     page.goto(f"{cluster.url()}/#/job/{job}")
     page.fill("#token", token)
     page.keyboard.press("Enter")
@@ -205,7 +205,8 @@ def test_a_stalled_jobs_view_and_report_have_the_convictions_of_its_last_step(cl
         {"name": "silent", "ids": [1], "from_step": 4},
     ]
     changes = {"audit.spot": 6, "exchange.late": "drop"}
-    [job] = turncoat.Experiment.load(cluster.spec).set(changes, attack=attacks).submit(cluster.admin)
+    experiment = turncoat.Experiment.load(cluster.spec).set(changes, attack=attacks)
+    [job] = experiment.submit(cluster.admin, machines=3)
 
     def get(path):
         return cluster.request("GET", f"/api/jobs/{job}/{path}", token=cluster.token)[1]

@@ -58,7 +58,7 @@ def test_a_job_with_a_plugin_runs_beside_one_that_fails(tmp_path):
         shutil.copy(EXAMPLES / "winsorized_mean.py", cluster.spec.parent)
         cluster.spec.with_name("broken.py").write_text(RAISES_LATER)
         plugin = ("--set", "defense.file=winsorized_mean.py")
-        [broken] = cluster.admin.submit(cluster.spec, ["defense.file=broken.py", "steps=100"])
+        [broken] = cluster.admin.submit(cluster.spec, ["defense.file=broken.py", "steps=100"], machines=3)
         job = cluster.on("submit", cluster.spec, *plugin, "--machines", 3).splitlines()[-1]
         lines = [json.loads(line) for line in cluster.on("follow", job, "--json").splitlines()]
         summary, steps = fetched(cluster, job)

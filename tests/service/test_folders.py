@@ -90,7 +90,7 @@ def test_a_clusters_backup_is_restored_whole_and_is_never_taken_for_its_original
     with lasting_cluster(tmp_path, "--machines", 3) as cluster:
         token = cluster.admin.add_token("ann")
         [done], [under_way] = (
-            cluster.admin.submit(cluster.spec),
+            cluster.admin.submit(cluster.spec, machines=3),
             cluster.admin.submit(cluster.spec, [ENDLESS]),
         )
         cluster.admin.wait(done)

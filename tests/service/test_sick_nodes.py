@@ -63,7 +63,7 @@ def table_of(cluster):
 
 def test_rotten_files_reach_no_client_and_no_job_and_a_keeper_is_not_ready_without_its_node(tmp_path):
     with with_cores(tmp_path, 3, cores=1) as cluster:
-        [first] = cluster.admin.submit(cluster.spec)
+        [first] = cluster.admin.submit(cluster.spec, machines=3)
         accuracy = ended(cluster, first).accuracy
         eventually(lambda: len(list(cluster.out.glob("machines/*/node/ended/*/bundle/manifest.json"))) == 3)
         scheduler = cluster.scheduler()
@@ -76,7 +76,7 @@ def test_rotten_files_reach_no_client_and_no_job_and_a_keeper_is_not_ready_witho
         assert (out / "summary.json").read_text() == summary and f'"accuracy":{accuracy}' in view
 
         spoil_labels(folder)
-        [second] = cluster.admin.submit(cluster.spec)
+        [second] = cluster.admin.submit(cluster.spec, machines=3)
         assert ended(cluster, second).accuracy == accuracy
 
         [third] = cluster.admin.submit(cluster.spec, [ENDLESS, "evaluate_every=5"])
