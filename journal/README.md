@@ -132,6 +132,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | **The shared cluster** | |
 | [queue-scheduling](queue-scheduling.md) | Whose job runs when? |
 | [job-placement](job-placement.md) | Where does a job run, and when does it share machines or pause another? |
+| [small-jobs](small-jobs.md) | Why does a small job get one machine, and what does it still cost? |
 | [gpu](gpu.md) | How do 512 workers share one GPU, and what limits the step then? |
 | [warm-starts](warm-starts.md) | How does a job start in a second? |
 | [starting-processes](starting-processes.md) | How many ways to start a process are needed? |
