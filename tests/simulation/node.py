@@ -67,7 +67,7 @@ class Node:
 
     def _new_runner(self):
         world, lab = self._world, Lab(self._world.scenario)
-        self._threads = threads = Threads(self, world.live.on_thread_work)
+        self._threads = threads = Threads(self)
         manifest = SimpleNamespace(spec=world.spec, layout=layout_of(world.spec))
         hooks = SimpleNamespace(after_hooks=lambda call: call())
         return Runner(

@@ -265,23 +265,12 @@ class Live(Checker):
         scenario = world.scenario
         lasting = any(fault.lasts for fault in scenario.faults)
         self._limit_s = RECOVERY_S + lasting * scenario.timing.away_s
-        self._slow_until = self._starved_until = 0.0
-        self._excused = []
+        self._slow_until = 0.0
 
     def on_slow_input(self, wait_s):
         """A worker who holds back an input that is needed is a fault, which ends as it is sent."""
         if self.world.scenario.needs_slow_workers:
             self._slow_until = max(self._slow_until, self.world.clock.now + wait_s)
-
-    def on_thread_work(self, work_s):
-        """A thread that is kept from the cores for longer than the whole limit is a fault, until it runs.
-
-        Between two commits that goes for the first, and for that of the leader's one retry.
-        """
-        self._excused = [began_at for began_at in self._excused if began_at > self.committed_at]
-        if work_s >= self._limit_s and len(self._excused) < 2:
-            self._excused.append(self.world.clock.now)
-            self._starved_until = max(self._starved_until, self.world.clock.now + work_s)
 
     def on_decided(self, ticket, decision):
         """Members who differ wait for each other until the leader gives the attempt up."""
@@ -296,7 +285,7 @@ class Live(Checker):
             return True
         if world.faults.passing:
             return False
-        since = max(self.committed_at, world.faults.changed_at, self._starved_until)
+        since = max(self.committed_at, world.faults.changed_at)
         waited_s = world.clock.now - since
         may_stall = not (world.scenario.must_finish and world.ledger.is_healthy())
         if may_stall and status.state == "stalled" and waited_s > STALL_WATCH_S:

@@ -39,8 +39,8 @@ class Threads:
 
     inbox = SimpleNamespace(post=lambda call, *args: call(*args))
 
-    def __init__(self, node, on_work):
-        self._node, self._on_work, self._waiting, self.pool = node, on_work, [], self
+    def __init__(self, node):
+        self._node, self._waiting, self.pool = node, [], self
 
     def submit(self, call, *args):
         self._node.work(0.01, call, *args)
@@ -58,8 +58,7 @@ class Threads:
         if size is None:
             self._waiting.append(thread)
         else:
-            self._on_work(work_s := self._node.work_s(size))
-            self._node.process.later(work_s, self.run, thread)
+            self._node.work(size, self.run, thread)
 
     def wake(self):
         threads, self._waiting = self._waiting, []

@@ -322,7 +322,7 @@ def a_late_draft_is_forgotten(patch):
     after(patch, Runner, "_start", lambda self, guess, *_: setattr(guess, "undrafted", ()))
 
 
-@against("Recomputable", 6_000_018)
+@against("Recomputable", 6_500_059)
 def inputs_that_were_asked_on_a_wrong_guess_are_taken_over(patch):
     def ask_early(self, version, *more, original=Workers.ask_early):
         if self._early and self._early.basis != version.standing.basis:

@@ -10,11 +10,18 @@ from random import Random
 import pytest
 
 from tests.simulation.faults import DISK_LOSSES, PASSING
-from tests.simulation.scenario import GUESSING_SEEDS, PATIENT_SEEDS, TRAILING_SEEDS, make_scenario
+from tests.simulation.scenario import (
+    GUESSING_SEEDS,
+    ONE_COMPUTER_SEEDS,
+    PATIENT_SEEDS,
+    TRAILING_SEEDS,
+    make_scenario,
+)
 from tests.simulation.world import simulate
 
 SEEDS = 2000
 ALL_SEEDS = [*range(SEEDS), *PATIENT_SEEDS[100:300], *TRAILING_SEEDS[:300], *GUESSING_SEEDS[:300]]
+ALL_SEEDS += ONE_COMPUTER_SEEDS[:150]
 CHUNK = 25
 
 
