@@ -30,25 +30,37 @@ A step has 432 gradients (384 inputs and 48 audits), of which the host takes in 
 
 Sixteen cores do 205 such operations in a ns, so **the limit is 43 ms**, or 1,390 ms of virtual cores. That takes Python, signatures and the system for free.
 
-## A step of 0.7.0
+## A step, before and after
 
-It took **168 ms, which is 3.9 times the limit**. These are medians of 50 steps. Two other runs, on a disturbed computer, took about 185 and 236 ms.
+"After" is 0.7.0 with the changes below and no others, so its order of work is the same. The two took three turns, each on a new seed, and the figures are medians of 40 steps.
 
-| Core-ms | Forward | Backward | Encode | Worker's hash | Host's hash | Notes | Sums | Short passes | Signatures | Python | System | Scorer, etcd | In all |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Limit | 135 | 70 | 290 | 297 | 264 | 162 | 174 | | | | | | 1,390 |
-| 0.7.0 | 354 | 254 | 469 | 366 | 330 | 287 | 336 | 55 | 126 | 399 | 313 | 146 | 3,417 |
+| Turn | 0.7.0: step, ms | Core-ms | After: step, ms | Core-ms |
+| --- | --- | --- | --- | --- |
+| 1, in which other tenants held up the second run | 190 | 3,786 | 208 | 3,622 |
+| 2, in which they held up the first | 207 | 3,874 | 183 | 3,439 |
+| 3 | 181 | 3,588 | 168 | 3,119 |
 
-In ms since the end of the last step's sums:
+**So 4 to 13% of the work went, where the aim was 30%. A step takes 3.9 times the limit, where it took 4.2.** Without `perf`, one run of `bench/steps.py` each gave 5.44 and 6.11 steps a second.
+Both admitted every honest input, and their first 12 steps verified. The rest of this section is the third turn.
+
+| Core-ms | Forward | Backward | Encode | Worker's hash | Host's hash | Notes | Sums | Short passes | Signatures | Python | System | Scorer, etcd |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Limit | 135 | 70 | 290 | 297 | 264 | 162 | 174 | | | | | |
+| 0.7.0 | 360 | 258 | 471 | 382 | 350 | 305 | 331 | 57 | 134 | 430 | 334 | 164 |
+| After | 334 | 161 | 472 | 352 | 321 | 212 | 222 | 58 | 133 | 420 | 333 | 156 |
+
+In ms since the end of the last step's sums, for 0.7.0 and after:
 
 | Phase | First | Half | 90% | Last | Computing, up to 90% |
 | --- | --- | --- | --- | --- | --- |
-| Workers' inputs and audits | 27 | 77 | 116 | 139 | 87% |
-| The host's intake | 42 | 90 | 118 | 132 | 90% |
-| The sums | 132 | 157 | 163 | 172 | 54% |
+| Workers' inputs and audits | 36; 35 | 87; 84 | 123; 117 | 151; 142 | 88%; 86% |
+| The host's intake | 51; 54 | 99; 96 | 131; 122 | 142; 137 | 91%; 91% |
+| The sums | 164; 157 | 174; 164 | 180; 168 | 181; 170 | 66%; 65% |
 
-- **Waiting.** The cores compute for 64% of a step. For the rest they wait for the host's work in series, before and after the sums. Nothing is sent, and the keepers' syncs run beside the next step.
-- **Why the last were last.** An input takes 3.5 ms, and a step's last took 3.0. So it was late only in getting its turn: 432 requests share 32 cores.
+- **Waiting.** The cores compute for about 60% of a step. They wait mostly for the host's work in series: 35 ms from the sums to the first input, and 15 from the last input to the sums.
+  Nothing crosses a network, and the keepers' syncs run beside the next step.
+- **Single inputs** take 3.5 ms before and 3.0 after. The slowest 1% take 20 ms with no more work, so they lost their core in between.
+- **Why the last were last.** A step's last input took no longer than a typical one. It was late only in getting its turn, since 432 requests share 32 cores.
 
 ## Each change
 
