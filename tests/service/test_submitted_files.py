@@ -104,8 +104,8 @@ def test_a_file_that_only_another_job_of_its_submission_reads_does_not_count(tmp
 
 
 @pytest.mark.cluster
-def test_a_job_gets_what_its_check_reads_unasked_and_runs_as_submitted(tmp_path, tmp_path_factory):
-    log, far = make(tmp_path_factory.mktemp("own"), {"log": "", "far": "1"})
+def test_a_job_gets_what_its_check_reads_unasked_and_runs_as_submitted(tmp_path, tmp_path_factory, flag):
+    [log], [far] = make(flag.parent, {"log": ""}), make(tmp_path_factory.mktemp("own"), {"far": "1"})
     source = f"""
 from helper import K
 def defend(rows, step):

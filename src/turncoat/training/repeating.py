@@ -84,7 +84,7 @@ class Function:
         The second is made anew whenever a check is due. Its process so has another past than the first's.
         """
         if is_second and (self._is_due() or self._kept):
-            return self.once(make, step, seed, anew=True)
+            return self.once(make, step, seed, is_watched=True, anew=True)
         was_clean, result = not self._kept, self.once(make, step, seed, is_watched=True)
         if was_clean and self._kept and self.once(make, step, seed).tobytes() != result.tobytes():
             raise self.wavers(step)
