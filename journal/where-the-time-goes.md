@@ -107,3 +107,93 @@ Honest inputs were left out in four ways, and the deadline for inputs was the le
 2. **Hosts that stand still for half a second are put out**, most often in their first steps. Their workers move at once, and so miss steps twice.
 3. **A host that was put out is back only steps later**, or starts the run late, and nobody runs its workers meanwhile.
 4. **A machine that takes 2.5 times as long as the others misses the deadline** with the rest of its workers, though they are answering. Only the run on 4 machines showed this.
+
+## After the changes
+
+0.7.0 and 0baaee22 in turns, on 16 other such machines and seed 53, with 20 to 300 steps a run. Hypervisors withheld 10 to 42% of the time that they wanted, and more in some minutes than in others.
+0baaee22 [admits workers who move](every-input.md), [packs against the last step](last-step-packing.md), and has quicker kernels and a rebuilt step.
+Its first run's chain and first three steps verified. The others were not verified. With `late = "wait"`, 12 steps on 1, 4 and 16 machines ended with `simulate`'s hash.
+
+| | Median step on 0.7.0, ms | Now | Honest inputs admitted on 0.7.0 | Now |
+| --- | --- | --- | --- | --- |
+| **The main job** | **218, 227, 244** | **231, 211, 251** | 99.73, 99.65, 99.73% | **100, 100, 100%** |
+| ... its p99 | 797, 827, 1,339 | 891, 900, 2,440 | | |
+| 2,048 workers | 304 | 291 | 96.5% | 99.7% |
+| 8,192 workers | | 698 | | 100% |
+| The median | 502, 628 | 660, 467 | 99.2, 97.2% | 100, 100% |
+| Krum | 488, 824 | 753, 639, 392 | 100, 99.5% | 100, 100, 100% |
+
+The limit is now about 48 ms, with 7 MB in place of 9. Plain sockets took 6 and 8 ms for an empty round and 38 and 31 for 9 MB, which gives 75 in all.
+So **the main job is no quicker on these machines, and takes four to five times the limit.** Its p99 is longer, since a step now waits for workers who move. The median and Krum send half the bytes,
+and their runs differ too much to show a gain. At 2,048 workers two steps lacked inputs, when two machines were relieved within a second. These tables are of the run of 300 steps.
+
+279 of 290 steps, on 13.9 machines on average.
+A host sent 9.9 MB in the median step, and 10.2 on average.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 6 | 12 | 20 | 7 |
+| Has its own inputs | 25 | 37 | 62 | 20 |
+| Round 1: table | 71 | 75 | 81 | 6 |
+| Round 2: 3 sums | 127 | 135 | 144 | 7 |
+| Round 3: join | 157 | 161 | 166 | 5 |
+| Round 4: join | 205 | 208 | 213 | 5 |
+| Has the seal | 199 | 204 | 209 | 5 |
+| Has the next state | 212 | 219 | 229 | 7 |
+| Has the record | 436 | 443 | 447 | 5 |
+| Commit | 498 | 502 | 508 | 5 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A worker's input | 13 | 45 |
+| From the record to the commit | 53 | 176 |
+| The last frame of round 1, from queued to taken | 6 | 23 |
+| The last frame of round 2, from queued to taken | 4 | 31 |
+| The last frame of round 3, from queued to taken | 6 | 23 |
+| The last frame of round 4, from queued to taken | 8 | 27 |
+
+| What a host's step waits on, up to the 90% | Mean ms | Share |
+| --- | --- | --- |
+| Computing: its workers' inputs | 21 | 10% |
+| Computing: the host, beside a round or unpacking it | 8 | 4% |
+| Computing: the host, until it has sent round 1 | 2 | 1% |
+| Computing: the host, until it has sent round 2 | 26 | 12% |
+| Computing: the host, until it has sent round 3 | 7 | 3% |
+| Computing: the host, until it has sent round 4 | 13 | 6% |
+| Computing: the host, until the next state | 8 | 4% |
+| Sending: round 1 is on the links | 8 | 3% |
+| Sending: round 2 is on the links | 5 | 2% |
+| Sending: round 3 is on the links | 7 | 3% |
+| Sending: round 4 is on the links | 9 | 4% |
+| Waiting: a peer has yet to send round 1 | 41 | 19% |
+| Waiting: a peer has yet to send round 2 | 17 | 8% |
+| Waiting: a peer has yet to send round 3 | 20 | 9% |
+| Waiting: a peer has yet to send round 4 | 21 | 10% |
+| Waiting: for the leader's seal | 3 | 1% |
+
+| The cores' time | user | system | disk | steal | idle |
+| --- | --- | --- | --- | --- | --- |
+|  | 13.9% | 11.1% | 0.3% | 8.4% | 66.3% |
+
+| Why the last to send was last | Rounds |
+| --- | --- |
+| A slower machine: its cores were withheld | 76% |
+| Waiting: it got the round before late | 11% |
+| Its own computing took longer | 9% |
+| More work: it sends more | 3% |
+| More work: it leads | 1% |
+
+| Machine | Was last | Its cores' time withheld |
+| --- | --- | --- |
+| 8 | 21% | 15% |
+| 15 | 15% | 21% |
+| 0 | 14% | 13% |
+| 6 | 8% | 31% |
+
+## What stands in the way
+
+- **Four rounds each wait for the most robbed of 16 machines.** That wait is 46% of a step, as before, and three quarters of the last senders had their cores withheld. Relief takes seconds, and by then it is another machine.
+  Fewer bytes cannot help, since frames travel for 12%. Fewer rounds would, or repeating a late machine's work elsewhere, which needs its workers' momentum in two places.
+- **Sending the crafted vector with the result gains nothing yet.** The seal comes only 6 ms before the last round ends.
+- **A host that is not robbed still takes about 20 ms to make and pack its sums**, in some 25 short parallel passes. One pass that adds, checks and packs each tile was not built.
+- **Five machines cut off at once** cost a gap of 3.8 s on 0.7.0. With four more relieved at the time it was 7.2 s: those left had no quorum, so the workers did not move at once. Neither was worked on.
