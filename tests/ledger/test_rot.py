@@ -42,7 +42,7 @@ TRUE, ROTTEN, LATER = b"accuracy 0.265", b"accuracy 0.365", b"a later value"
 def put_as_of_earlier_releases(rig, key, value):
     request = {"key": base64.b64encode(key.encode()).decode(), "value": base64.b64encode(value).decode()}
     with contextlib.closing(Gateway(rig.cluster, rig.cluster.keepers)) as gateway:
-        eventually(lambda: gateway.call("/v3/kv/put", json.dumps(request).encode(), 3, repeatable=True))
+        eventually(lambda: gateway.call("/v3/kv/put", json.dumps(request).encode(), 30, repeatable=False))
 
 
 def database(rig, keeper):
@@ -188,7 +188,8 @@ def test_a_condition_on_a_value_holds_with_a_checksum_or_without(rig):
         put_as_of_earlier_releases(rig, "old", value)
         eventually(lambda value=value: client.put("new", value) or True)
         for key in ("old", "new", "absent"):
-            held = [each for each in values if client.txn([etcd.value_is(key, each)], [], repeatable=True)[0]]
+            asked = {each: client.txn([etcd.value_is(key, each)], [], repeatable=True) for each in values}
+            held = [each for each, result in asked.items() if result.has_won]
             assert held == [value] * (key != "absent")
 
 
@@ -197,8 +198,8 @@ def test_a_stopped_database_reads_as_etcd_serves_it_and_no_changed_byte_passes_f
     client, draw = Etcd(rig.cluster), random.Random(0)
     writes = [etcd.put(f"k{n}", draw.randbytes(draw.choice([0, 9, 300, 9000]))) for n in range(700)]
     for start in range(0, len(writes), 100):
-        client.txn([], writes[start : start + 100], repeatable=True)
-    client.txn([], [etcd.delete_prefix("k5")], repeatable=True)
+        client.txn([], writes[start : start + 100], timeout_s=30)
+    client.txn([], [etcd.delete_prefix("k5")], timeout_s=30)
     served = {e.key: e for e in client.everything(client.read(etcd.get("k")).revision) if e.key[:1] == b"k"}
     folder = rig.disk(0) / "etcd"
     stored_everywhere(rig)

@@ -52,6 +52,9 @@ class Effect(Enum):
     LOST = auto()
     UNKNOWN = auto()  # a repeat was refused, which its own first run may have caused
 
+    def __bool__(self) -> bool:
+        raise TypeError("an effect has three values")
+
 
 class TransactionResult(NamedTuple):
     effect: Effect
