@@ -38,3 +38,16 @@ The stripes' partial sums must be added in their order. With 64 stripes and m ho
 | In shares: each adds one m-th of the pairs over all stripes, and tells the others | 64/m + 1 | 2 | 17 | 5 | 2 |
 
 Neither wins everywhere, so hosts take the one with less in series. Within one computer all bytes count, and they go in turn.
+
+## On one computer
+
+Nothing is packed there, so these show the [pairs' fingerprints](../src/turncoat/kernels/c/pairs_checks.h) and the step's other changes. `bench/steps.py median trimmed_mean krum --steps 120 --seed 23` on 32
+AMD cores, three turns of 20 timed steps. Every honest input was admitted, and the first 12 steps verified. Other tenants made the cores wait for 122 to 413 s in a turn, so the turns differ widely.
+
+| Median step, ms | 0.7.0 | 0baaee22 | Medians' ratio | Target |
+| --- | --- | --- | --- | --- |
+| The median | 360, 429, 471 | 383, 278, 344 | 1.25 | 1.75, **missed** |
+| The trimmed mean | 491, 457, 357 | 343, 314, 212 | 1.46 | 1.75, **missed** |
+| Krum | 589, 687, 825 | 663, 387, 403 | 1.70 | 2, **missed** |
+
+A wrong guess: that owners repeat the median in slow NumPy. They call the host's kernel, which is about four fifths of an owner's time on a slice that is in cache.

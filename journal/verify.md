@@ -22,6 +22,20 @@ and a parent.
 The default sample is chosen by cost. Steps on the way to the last are free, and a step just after stored inputs
 costs one.
 
+## Scores side by side
+
+A short run is scored every few steps, and the replay waited for the one process that repeated those scores. Now, once a score has proved slow, up to a quarter of the cores make them.
+A run with a metric plug-in or a GPU keeps to one. Seconds to verify steps 1 to 12 of 30, in the [same turns](packed-pieces.md#on-one-computer), with the release's other changes:
+
+| Defense | 0.7.0 | 0baaee22 |
+| --- | --- | --- |
+| The median | 17.7, 18.0, 18.6 | 10.2, 11.7, 10.5 |
+| The trimmed mean | 21.1, 16.7, 18.1 | 17.7, 13.9, 10.4 |
+| Krum | 21.3, 20.0, 19.7 | 21.8, 21.1, 14.8 |
+
+The aim of 4 s for one step is **missed**. Every conviction is proved again, whichever step is named. An attacker's parent is the last crafted vector, which needs every honest
+input before it. So naming step 1 of the main job's first 30 replays 29 steps. Proving only the named steps' convictions would be a weaker check, and is not built.
+
 ## Every signature is checked
 
 The signatures are 90% of the chain check: 48 ms of processor time for a record of 512 inputs, on a loaded
