@@ -40,10 +40,12 @@ Python's threads had taken 65 ms over the median's 256 runs, since each run hand
 **Asking early would gain a tenth.** It gained a hundredth at first. The series fell from 97 to 75 ms, and the inputs' phase grew as much. Among busy
 workers the host's Python runs at under half its speed, so the seal, the owners' requests and the checks, which came one after the other, reached into
 the next series. There they took the GIL, and the pass began after 20 ms and not after 5.
+So a lone host now checks and measures while its seal is still to come, and the loop delivers its reports. **That change was not timed on 32 cores.**
 
 | Tried | Main job, ms | |
 | --- | --- | --- |
 | Wake each worker on the core with the fewest | 177 against 179 | Fewer idle cores in the inputs' phase, but not beyond the noise |
+| Count a woken worker for 30 ms and not 6, so that fewer are awake | 172 against 179, and 177 against 179 | |
 | Pin one worker at a time to each core | 162 against 179, and 175 against 179 | It had the only steps of over a second |
 | Pin the kernels' threads | 167 against 163, and 185 against 171 | |
 | 8 to 31 of them spin during the series | 167 to 174 against 163 | As in [one-computer](one-computer.md) |
