@@ -41,6 +41,7 @@ Python's threads had taken 65 ms over the median's 256 runs, since each run hand
 workers the host's Python runs at under half its speed, so the seal, the owners' requests and the checks, which came one after the other, reached into
 the next series. There they took the GIL, and the pass began after 20 ms and not after 5.
 So a lone host now checks and measures while its seal is still to come, and the loop delivers its reports. **That change was not timed on 32 cores.**
+On 12 shared cores, whose inputs take longer than that chain, it left the median step as it was.
 
 | Tried | Main job, ms | |
 | --- | --- | --- |
