@@ -40,8 +40,9 @@ Python's threads had taken 65 ms over the median's 256 runs, since each run hand
 **Asking early would gain a tenth.** It gained a hundredth at first. The series fell from 97 to 75 ms, and the inputs' phase grew as much. Among busy
 workers the host's Python runs at under half its speed, so the seal, the owners' requests and the checks, which came one after the other, reached into
 the next series. There they took the GIL, and the pass began after 20 ms and not after 5.
-So a lone host now checks and measures while its seal is still to come, and the loop delivers its reports. **That change was not timed on 32 cores.**
-On 12 shared cores, whose inputs take longer than that chain, it left the median step as it was.
+So a lone host was made to check and measure while its seal was still to come, with the loop delivering its reports (62a8ab37). **That lost, and is taken out again.**
+On 12 shared cores it changed nothing. On 32 Zen 3 cores the main job took 18 to 21 GiB in place of 8, and in two of three runs its p99 was over 2 s. By reading, a callback of the seal's future
+referred to that future, so each step's inputs stayed until a garbage collection. All tests passed with it: none bounds a run's memory.
 
 | Tried | Main job, ms | |
 | --- | --- | --- |

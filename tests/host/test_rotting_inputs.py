@@ -19,7 +19,7 @@ SLOW_NOTES = """
     import time
     from turncoat.host.aggregation.step import Step
 
-    Step.observe = lambda self, *more, f=Step.observe: time.sleep(0.5 * (self.number == 5)) or f(self, *more)
+    Step.note = lambda self, *more, note=Step.note: time.sleep(0.5 * (self.number == 5)) or note(self, *more)
 """
 
 

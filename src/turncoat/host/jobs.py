@@ -57,8 +57,7 @@ class TicketJob:
     def reporter(self, handler: Callable[..., None], waits: bool = True) -> Callable[..., None]:
         """A function for the job's thread that calls `handler` on the loop, unless abandoned by then.
 
-        If it `waits` for that, the rest of the job does not take the GIL from the handler. On the loop's
-        thread it never waits.
+        If it `waits` for that, the rest of the job does not take the GIL from the handler.
         """
 
         def deliver(delivered: threading.Event, *args: Any) -> None:
@@ -69,7 +68,7 @@ class TicketJob:
         def report(*args: Any) -> None:
             delivered = threading.Event()
             self._jobs.inbox.post(deliver, delivered, *args)
-            if waits and threading.current_thread() is not threading.main_thread():
+            if waits:
                 delivered.wait()
 
         return report

@@ -19,7 +19,7 @@ from turncoat.exchange.mailbox import Abandoned, Mailbox
 from turncoat.exchange.mesh import Mesh
 from turncoat.host.aggregation.guess import Guess
 from turncoat.host.aggregation.lull import Lull
-from turncoat.host.aggregation.step import Report, Sealed, Work
+from turncoat.host.aggregation.step import Sealed, Work
 from turncoat.host.audits.audit_requests import AuditRequests
 from turncoat.host.health.phases import Phases
 from turncoat.host.jobs import Jobs, TicketJob
@@ -261,8 +261,6 @@ class Runner:
         if self._asks_early and guess.sealed:
             work.on_guessed = job.reporter(on_guessed, waits=False)
             guess.holds_back = job.group.is_on_one_computer
-            if not job.group.others and services.lab.may_craft_in_vain:
-                work.when_sealed = job.reporter(partial(_when_sealed, guess.sealed), waits=False)
         self._run(job, work)
 
     def _run(self, job: TicketJob, work: Work) -> None:
@@ -317,11 +315,6 @@ class Runner:
         self._intake.after_drafts(None)
         if self._draft_timer:
             self._draft_timer.cancel()
-
-
-def _when_sealed(seal: Future[Sealed], report: Report) -> None:
-    """On the loop's thread, which also ends the future. So reports keep their order."""
-    seal.add_done_callback(lambda _: None if seal.exception() else report(seal.result()))
 
 
 def _key(ticket: Ticket, is_ahead: bool = False) -> Ticket:
