@@ -12,6 +12,7 @@ import itertools, os, pathlib, sys, threading
 
 if "turncoat.ledger.keeper" in " ".join(sys.orig_argv):
     from turncoat.ledger.files.store import Store
+    from turncoat.system.files import make_folder
 
     tally, own = pathlib.Path({tally!r}), threading.local()
 
@@ -26,6 +27,7 @@ if "turncoat.ledger.keeper" in " ".join(sys.orig_argv):
 
     def raise_floor(self, floor, for_room=False, real=Store.raise_floor):
         if floor > self.floor + 1 and not tally.read_text().endswith("rename fsync"):
+            make_folder(self._scratch)  # or a thinning that comes first after a restart has one fsync more
             own.writes, floor = itertools.count(), max(1, self.floor) + 2
         real(self, floor, for_room)
         vars(own).clear()

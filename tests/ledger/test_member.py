@@ -1,13 +1,15 @@
 """An etcd that cannot serve is refused at once and with the cause, and one that can is reachable."""
 
+import json
 import socket
+from types import SimpleNamespace
 
 import pytest
 
 from tests.ledger.test_keepers import turncoat
 from turncoat.ledger.cluster import Machine
 from turncoat.ledger.errors import ClusterError
-from turncoat.ledger.quorum.member import check_etcd, find_etcd
+from turncoat.ledger.quorum.member import MemberProcess, check_etcd, find_etcd
 
 
 @pytest.fixture
@@ -50,6 +52,12 @@ def test_the_real_etcd_parses_its_flags_before_it_tells_its_version(put_on_path)
     put_on_path(f'#!/bin/sh\n[ $# = 1 ] || set -- "$@" --no-such-flag\nexec {find_etcd()} "$@"\n')
     with pytest.raises(ClusterError, match="no-such-flag"):
         check_etcd(3)
+
+
+def test_the_cause_is_the_fatal_line_whatever_other_threads_log_after_it(tmp_path):
+    lines = [{"level": level, "msg": level, "error": "why"} for level in ("fatal", "warn")]
+    (log := tmp_path / "etcd.log").write_text("\n".join(map(json.dumps, lines)))
+    assert MemberProcess.last_words(SimpleNamespace(log_path=log)) == "fatal: why"
 
 
 @pytest.mark.cluster

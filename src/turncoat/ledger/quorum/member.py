@@ -226,12 +226,16 @@ class MemberProcess:
             log.seek(max(0, log.seek(0, os.SEEK_END) - LAST_WORDS_BYTES))
             tail = log.read()
         lines = tail.decode(errors="replace").splitlines()
+        last_error = ""  # other threads may still log errors after the fatal one
         for line in reversed(lines):
             with contextlib.suppress(msgspec.DecodeError):
                 entry = msgspec.json.decode(line, type=_LogLine)
-                if entry.level in ("fatal", "panic") or (entry.error and line is lines[-1]):
-                    return f"{entry.msg}: {entry.error}".removesuffix(": ")[:MAX_LAST_WORDS]
-        return lines[-1][:MAX_LAST_WORDS] if lines else "it logged nothing"
+                words = f"{entry.msg}: {entry.error}".removesuffix(": ")[:MAX_LAST_WORDS]
+                if entry.level in ("fatal", "panic"):
+                    return words
+                if entry.error and line is lines[-1]:
+                    last_error = words
+        return last_error or (lines[-1][:MAX_LAST_WORDS] if lines else "it logged nothing")
 
     def trim_log(self) -> None:
         with contextlib.suppress(OSError):
