@@ -55,3 +55,16 @@ referred to that future, so each step's inputs stayed until a garbage collection
 | The loop takes no message while the series is in Python | 167 against 179, 166 against 172, and 182 against 184 | It blocks the loop, so it was not kept |
 
 Not built: one signature for a worker's slice and its next input. It would save about 70 of 3,500 core-ms, and needs a new format of the record.
+
+## With the kernels' changes, against 0.7.0
+
+`bench/steps.py default --steps 200 --seed 5531` on 32 Zen 3 cores, in turns. Every run admitted all honest inputs, and its chain and first 12 steps verified.
+A star marks a run in which the cores together waited over 80 s for their host, where the others waited under 2 s.
+
+| | 0.7.0 | 1d7ac35d |
+| --- | --- | --- |
+| Steps a second | 4.99\*, 4.43\*, 5.76 | 4.95\*, 6.31, 6.37 |
+| p99 step, ms | 306\*, 302\*, 218 | 358\*, 215, 223 |
+| Memory, GiB | 9.2, 9.2, 8.5 | 9.2, 9.2, 9.1 |
+
+By the undisturbed runs that is 1.1 times, against a target of 1.75. The cores are still only 60% busy.
