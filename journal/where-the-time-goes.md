@@ -197,3 +197,8 @@ A host sent 9.9 MB in the median step, and 10.2 on average.
 - **Sending the crafted vector with the result gains nothing yet.** The seal comes only 6 ms before the last round ends.
 - **A host that is not robbed still takes about 20 ms to make and pack its sums**, in some 25 short parallel passes. One pass that adds, checks and packs each tile was not built.
 - **Five machines cut off at once** cost a gap of 3.8 s on 0.7.0. With four more relieved at the time it was 7.2 s: those left had no quorum, so the workers did not move at once. Neither was worked on.
+
+## All 20,000 steps
+
+The tables above cover a fortieth of the job at most. Only the whole job on separate machines can say whether its steps slow down as the run ages,
+what its checkpoints and copies add to the tail, and whether memory stays level. It takes the same 16 machines, so that the tables compare.
