@@ -65,6 +65,14 @@ The scheduler needed no change: it already gives the main job the fewest machine
 
 ## The published rules
 
+All three were first written from memory, and then held against their sources. The papers' own text was not at hand.
+
+| Rule | Source | What differed |
+| --- | --- | --- |
+| FLDetector | zaixizhang/FLDetector | It decided on less than a window of scores if `from_step` was early. The gap takes the log of the references' mean, not the mean of their logs. Both now follow that code |
+| Robust learning rate | TinfoilHat0/Defending-Against-Backdoors-with-Robust-Learning-Rate | Only that its mean is weighted by examples, which with equal shards is the same |
+| FLAME | No code by its authors was found. Quotations of the paper, and zhmzm/FLAME | Cosines are between the workers' models, and were between their updates. That kept an update that was only 20 times too long. They come from the inputs' distances and products with the model, since cosines of models are all 1 to six digits |
+
 - FLAME's HDBSCAN comes down to single linkage. On 300 random cases it gave the same members as scikit-learn's, so the project needs no such library, whose last bits might differ between hosts.
 - FLDetector at first also predicted the inputs of workers who had missed steps, from their last. Their errors were larger, and in a test with no attacker three of them were dropped. Only consecutive steps count now,
   so partial participation would leave most attackers without a score, and is refused.

@@ -1,4 +1,4 @@
-"""FLAME, FLDetector and the robust learning rate in plain NumPy, as their papers write them.
+"""FLAME, FLDetector and the robust learning rate in plain NumPy, as their papers and authors' code have them.
 
 Only the random numbers are taken from Turncoat.
 """
@@ -22,11 +22,11 @@ def flames_cluster(rows):
             return joined[joined.sum(axis=1).argmax()]
 
 
-def flame(rows, seed, step, noise=0.001):
+def flame(rows, models, seed, step, noise=0.001):
     lengths = np.linalg.norm(rows, axis=1)
     clipped = rows * np.minimum(1, np.median(lengths) / lengths)[:, None]
     normal = generator(seed, "flame", step).standard_normal(rows.shape[1], np.float32)
-    return clipped[flames_cluster(rows)].mean(axis=0) + noise * np.median(lengths) * normal
+    return clipped[flames_cluster(models)].mean(axis=0) + noise * np.median(lengths) * normal
 
 
 def hessian_times(moves, changes, vector):
@@ -51,7 +51,7 @@ def has_two_clusters(scores, uniform):
             return np.log([values.var() * len(values), two_means(values)[0]])
 
     expected = np.array([logs(each) for each in uniform])
-    gaps = expected.mean(axis=0) - logs((scores - scores.min()) / np.ptp(scores))
+    gaps = np.log(np.exp(expected).mean(axis=0)) - logs((scores - scores.min()) / np.ptp(scores))
     return gaps[0] < gaps[1] - expected[:, 1].std() * np.sqrt(1 + 1 / len(uniform))
 
 
@@ -75,7 +75,8 @@ class FLDetector:
                 self.shares.setdefault(worker, []).append(error / sum(errors.values()))
         scored = np.array(sorted(self.shares))
         self.scores = np.array([np.mean(self.shares[worker][-self.window :]) for worker in scored])
-        if step >= self.from_step and not len(self.dropped) and len(scored) > 3:
+        has_window = len(self.models) >= 2 * self.window
+        if step >= self.from_step and has_window and not len(self.dropped) and len(scored) > 3:
             uniform = generator(seed, "fldetector", step).random((10, len(scored)))
             if has_two_clusters(self.scores, uniform):
                 self.dropped = scored[two_means(self.scores)[1]]

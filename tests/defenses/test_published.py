@@ -1,5 +1,7 @@
 """The built-in rules that are written on `inputs`, against their papers' definitions."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -18,11 +20,14 @@ def test_flame_and_the_robust_learning_rate_match_their_definitions(encoding, se
     count, f = 8 + 9 * seed, 2 + 2 * seed
     pieces, values = pieces_of(attacked(count, 700, f, seed), encoding, slices=5)
     rows, start = values[:, :700], padded(pieces.layout, 0)
-    defense = defense_of(count, name="flame", noise=0.01)
-    flame = combine(defense, pieces, start, Context(4))
-    expected = published.flame(rows, defense.seed, 4, 0.01)
-    np.testing.assert_allclose(flame.aggregate.ravel()[:700], expected, atol=1e-4)
-    assert flame.suspicion.flagged.tolist() == (~published.flames_cluster(rows)).tolist()
+    model = np.random.default_rng(seed).normal(size=700).astype(np.float32)
+    for between in "models", "inputs":
+        defense = replace(defense_of(count, name="flame", noise=0.01, between=between), reach=10.0**-seed)
+        flame = combine(defense, pieces, start, Context(4, model=model.copy))
+        models = model - defense.reach * rows.astype(float) if between == "models" else rows
+        expected = published.flame(rows, models, defense.seed, 4, 0.01)
+        np.testing.assert_allclose(flame.aggregate.ravel()[:700], expected, atol=1e-4)
+        assert flame.suspicion.flagged.tolist() == (~published.flames_cluster(models)).tolist()
     for settings, threshold in ({"f": f}, f + 1), ({"threshold": 2}, 2):
         rlr = combine(defense_of(count, name="rlr", **settings), pieces, start)
         np.testing.assert_allclose(rlr.aggregate.ravel()[:700], published.rlr(rows, threshold), atol=1e-4)
@@ -64,6 +69,23 @@ def test_hosts_and_owners_get_the_same_bits_step_after_step(table):
         detector.step(rows, range(12), rows[0], defense.seed, step)
     if table["name"] == "fldetector":
         np.testing.assert_allclose(combined.suspicion.scores, detector.scores, rtol=1e-4)
+
+
+def test_flame_drops_an_update_that_is_only_longer_since_its_model_points_elsewhere():
+    random = np.random.default_rng(0)
+    model, rows = 100 * random.normal(size=50), 1 + random.normal(size=(9, 50))
+    rows[0] = 20 * rows[1:].mean(axis=0)
+    others = [turncoat.aggregate(rows * np.r_[by, [1] * 8][:, None], "flame", model=model) for by in (1, -1)]
+    np.testing.assert_array_equal(*others)
+
+
+def test_fldetector_drops_nobody_before_it_has_a_whole_window_of_scores():
+    random, state = np.random.default_rng(0), {}
+    for step in range(1, 8):
+        rows = random.normal(size=(16, 60)) * np.where(np.arange(16) < 4, 10, 1)[:, None]
+        settings = {"window": 3, "from_step": 1, "state": state, "step": step}
+        result = turncoat.aggregate(rows, "fldetector", model=random.normal(size=60), **settings)
+        np.testing.assert_allclose(result, rows[4 * (step == 7) :].mean(axis=0), atol=1e-5)
 
 
 def test_fldetector_refuses_partial_participation(tmp_path):

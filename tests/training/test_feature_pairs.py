@@ -234,7 +234,8 @@ class Plain:
             weights = 1 / (1 + ((rows - self.start) ** 2).sum(1) + abs(rows[:, -last:] @ model[-last:]))
             return 0.9**step * np.average(rows, 0, weights) + rows.max(0) / 10
         if has("flame"):
-            return published.flame(rows, task.data_seed, step)
+            models = model - (2 * LOCAL_RATE if has("local steps") else RATE) * rows.astype(float)
+            return published.flame(rows, models, task.data_seed, step)
         if has("fldetector"):
             return self.detector.step(rows, workers, model, task.data_seed, step)
         if has("rlr"):

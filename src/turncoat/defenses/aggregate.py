@@ -67,6 +67,8 @@ def aggregate(
     start = _take_start(settings, name.lower(), size)
     if name.lower() in ("foolsgold", "fldetector"):
         settings.setdefault("features", size)
+    if name.lower() == "flame" and model is None:  # so the rows' own cosines count
+        model = np.zeros(size, np.float32)
     plain = {
         key: value.item() if isinstance(value, np.generic) else value
         for key, value in {"f": f, **settings}.items()

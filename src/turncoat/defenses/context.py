@@ -28,6 +28,7 @@ class Context:
     rounding: Rounding = EXACT  # of weighted sums. `combine` sets it
     flaws: Collection[str] = ()  # the spec's. `combine` sets them
     seed: bytes | int = 0  # for what a plug-in draws. `combine` sets it
+    reach: float = 1.0  # a worker's own model is the run's less so many times its input. `combine` sets it
     has_true_slices: bool = True  # not so an attack's tries, whose numbers depend on the host
     twins: Twins = ()
     start: Floats | None = None  # all slices of it, if they are at hand

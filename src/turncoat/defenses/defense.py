@@ -44,6 +44,7 @@ from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.memory import Buffer
 from turncoat.spec.schema import DefenseSpec, Precision, Table
 from turncoat.spec.seeds import data_seed
+from turncoat.training.state import make_optimizer
 
 RULES: dict[str, type[Rule]] = {
     "mean": Mean,
@@ -92,6 +93,7 @@ class Defense:
     flaws: tuple[str, ...] = ()  # the spec's
     steps_before: int = 0  # that it made in a branch's origin
     seed: bytes | int = 0  # for what a plug-in draws
+    reach: float = 1.0  # as in `Context`
     store: Store = field(default_factory=Store, compare=False)
 
     @property
@@ -210,6 +212,11 @@ def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense
     if spec.is_partial and isinstance(defense.rule, FLDetector):
         reason = "it predicts each input from that of the step before, so all workers must take part"
         raise SpecError("worker.participation", f"accepts only 1 with fldetector: {reason}.")
+    if isinstance(defense.rule, Flame):
+        local = spec.worker.local_rate
+        defense = replace(
+            defense, reach=local * spec.worker.local_steps if local else make_optimizer(spec).full_rate
+        )
     if "unseeded_defense" not in spec.flaws:
         defense = replace(defense, seed=seed or data_seed(spec.seed))
     if exchange.precision and exchange.encoding != "float32" and defense.may_sum:
@@ -327,7 +334,11 @@ def combine(defense: Defense, pieces: Pieces, start: Floats, context: Context | 
     """Run the defense on some slices, and change nothing. `start` is their part of the last aggregate."""
     f, context = defense.assumed(len(pieces)), context or Context()
     context = replace(
-        context, step=context.step + defense.steps_before, flaws=defense.flaws, seed=defense.seed
+        context,
+        step=context.step + defense.steps_before,
+        flaws=defense.flaws,
+        seed=defense.seed,
+        reach=defense.reach,
     )
     if not defense.stages:
         return _rounded(defense, pieces, start, f, context)

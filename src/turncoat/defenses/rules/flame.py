@@ -1,29 +1,38 @@
 """FLAME (Nguyen et al., 2022): keep the majority's cluster, clip it to the median length, and add noise.
 
-The paper clusters by HDBSCAN on cosine distances, with `min_samples` 1 and clusters of more than half the
-inputs. Only one such cluster can exist. Its members are those that single linkage has joined at the distance
-at which it first has that size.
+The paper clusters the workers' models by HDBSCAN on cosine distances, with `min_samples` 1 and clusters of
+more than half of them. Only one such cluster can exist. Its members are those that single linkage has joined
+at the distance at which it first has that size.
 """
 
-from typing import Annotated
+from typing import Annotated, ClassVar, Literal
 
 import numpy as np
 from msgspec import Meta
 from numpy.typing import NDArray
 
 from turncoat.defenses.inputs import Inputs
-from turncoat.defenses.pieces import Doubles
+from turncoat.defenses.pieces import Doubles, over
 from turncoat.defenses.rule import median_of, shortening
 from turncoat.defenses.rules.on_inputs import Given, OnInputs
+from turncoat.kernels.measures import multiply
 from turncoat.spec.layout import Floats
 from turncoat.spec.seeds import generator
 
 
 class Flame(OnInputs, frozen=True):
+    wanted: ClassVar[frozenset[str]] = frozenset({"model"})
+
     noise: Annotated[float, Meta(ge=0, le=1)] = 0.001
+    between: Literal["models", "inputs"] = "models"
 
     def defend(self, inputs: Inputs, given: Given) -> Floats:
-        kept, lengths = majority(1 - inputs.cosines()), np.sqrt(inputs.distances())[None]
+        lengths = np.sqrt(squares := inputs.distances())[None]
+        model = given.context.model()[: given.layout.size]
+        if self.between == "models" and model.any():
+            kept = majority(_between_models(inputs, squares, model, given.context.reach))
+        else:
+            kept = majority(1 - inputs.cosines())
         radius = median_of(lengths)
         given.report(flagged=~kept)
         mean = inputs.sum(kept * shortening(lengths, radius)[0] / np.count_nonzero(kept))
@@ -31,6 +40,16 @@ class Flame(OnInputs, frozen=True):
             random = generator(given.context.seed, "flame", given.context.step)
             mean += np.float32(self.noise * radius[0]) * random.standard_normal(len(mean), np.float32)
         return mean
+
+
+def _between_models(inputs: Inputs, squares: Doubles, model: Floats, reach: float) -> Doubles:
+    """1 − cos between all of model − reach · input. They point nearly one way, so no cosine is formed."""
+    wide = model.astype(np.float64)
+    growth = reach * (reach * squares - 2 * inputs.products(model))  # of the squared length
+    lengths = np.sqrt(np.maximum(0, multiply(wide[None], wide)[0] + growth))
+    along = over(growth[:, None] - growth, lengths[:, None] + lengths)
+    areas = 2 * np.outer(lengths, lengths)
+    return np.where(areas > 0, over(reach * reach * inputs.pair_distances() - along * along, areas), 1)
 
 
 def majority(distances: Doubles) -> NDArray[np.bool_]:

@@ -53,7 +53,8 @@ class FLDetector(OnInputs, frozen=True):
         model = given.context.model()[columns]
         scores = self._scores(state, workers, model, inputs.sample(columns))
 
-        if step >= self.from_step and "dropped" not in state:
+        has_window = any(len(recent) == self.window for recent in state["shares"].values())
+        if step >= self.from_step and has_window and "dropped" not in state:
             uniform = generator(given.context.seed, "fldetector", step).random((REFERENCES, len(scores)))
             if (least := least_suspect_score(np.array([*scores.values()]), uniform)) is not None:
                 state["dropped"] = [worker for worker, score in scores.items() if score >= least]
@@ -107,9 +108,10 @@ def least_suspect_score(scores: Doubles, uniform: Doubles) -> float | None:
         return None
     one, two, cut = _spreads((scores - scores.min()) / extent)
     if two > 0:
-        expected = np.array([[_log(each) for each in _spreads(row)[:2]] for row in uniform]).T
-        means = total(expected) / len(uniform)
-        gaps, offsets = means - [_log(one), _log(two)], expected[1] - means[1]
+        spreads = np.array([_spreads(row)[:2] for row in uniform]).T
+        gaps = [_log(ratio) for ratio in (total(spreads) / len(uniform) / [one, two]).tolist()]
+        logs = np.array([_log(each) for each in spreads[1].tolist()])
+        offsets = logs - total(logs) / len(uniform)
         if gaps[0] >= gaps[1] - math.sqrt(_dot(offsets, offsets) / len(uniform) * (1 + 1 / len(uniform))):
             return None
     return float(np.sort(scores)[cut])
