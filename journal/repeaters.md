@@ -27,6 +27,3 @@ The model of the older test of convictions was wrong only in its worker, and a r
 
 **Left.** Code that is wrong alike in both processes, and right in a third. Attackers' workers under `run` and a device still repeat within one process,
 as do a defense's, an attack's and an optimizer's calls between their comparisons with a fresh one.
-
-A first dispute's repeats still hold their step. A conviction is part of its step's record, and decides who takes part in the next. So later steps can commit first only if a record may
-convict for an earlier step, and `simulate` would have to know how long the repeats took. Counting the repeaters' work toward the 512 would end the wait, but those are not the disputed batch.

@@ -5,7 +5,8 @@
 - **Cause:** A dispute waited for at least 512 repeats of its gradient, however long they took.
 - **A failed attempt:** A dispute waited for 1 s of them, and the rest trailed on an idle referee, with only the run's last step waiting. With gradients of 50 ms that step took 1.7 s.
   But [a restart dropped them](restart-drops-trailing-repeats.md), which weakened the check.
-- **Open:** The 512 hold their step again. Only those beyond them trail, which cuts a quick model's wait from 5 s to 1. A whole fix needs the debt in the ledger,
+- **Mostly fixed** by [counting the repeaters' work](../repeats-paid-ahead.md).
+- **Open** for a dispute before that is done: the 512 hold their step again. Only those beyond them trail, which cuts a quick model's wait from 5 s to 1. A whole fix needs the debt in the ledger,
   and a new host that rebuilds the disputed step's model and parent.
 - **Cost:** One more model and one more input stay in memory while repeats trail.
 - **Test:** The last test of tests/host/test_repeats.py is the expected failure.

@@ -60,7 +60,7 @@ def send(gradient, slots, step, model):
     flags += f"--set=compute.once={once}", plug_in(experiment, "worker", source)
     experiment.run("--machines=1", *flags, code=1)
     summary = experiment.read("summary")
-    assert "the model does not repeat itself" in summary["reason"] and 13 < summary["steps"] < 26
+    assert "the model does not repeat itself" in summary["reason"] and 19 <= summary["steps"] < 26
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
@@ -165,6 +165,26 @@ def test_no_conviction_commits_before_a_slow_models_repeats_since_a_restart_woul
     summary = experiment.read("summary")
     assert summary["steps"] == 2 and "referees got different results" in summary["reason"]
     assert summary["convicted"] == summary["void_convictions"] == []
+
+
+NEVER_REPEATED_OFTEN = """
+import collections
+repeats = collections.Counter()
+
+def is_far_in_the_repeats(x):
+    repeats[batch := float(x.sum())] += 1
+    if repeats[batch] == 40 and not any(name == "prepare.py" for name, _ in calls_so_far()):
+        time.sleep(3600)
+""" + wavering.SOURCE.format(when="is_far_in_the_repeats(x)").replace("import os", "import time, os")
+
+
+def test_a_first_dispute_does_not_wait_for_repeats_that_the_steps_before_it_have_made(experiment):
+    experiment.add('[[attack]]\nname = "sign_flip"\nids = [1]\nfrom_step = 40\n')
+    flags = "--set=audit.spot=8", "--set=exchange.late=wait", "--machines=1", ENDLESS
+    experiment._environment["TURNCOAT_HANG_LIMIT_S"] = "3600"
+    experiment.launch(plug_in(experiment, "model", NEVER_REPEATED_OFTEN), *flags)
+    experiment.await_step(40)
+    assert eventually(lambda: experiment.lines("metrics")[39:])[0]["caught"]
 
 
 ONCE_ODD = """

@@ -22,7 +22,7 @@ PLUGINS = {"audit": {"model": ModelSpec(file="own.py")}, "slice": {"defense": De
 class Bench:
     """Real `Referees` over three processes that answer at once, on a clock that stands still."""
 
-    def __init__(self, monkeypatch, **tables):
+    def __init__(self, monkeypatch, matched=0, **tables):
         self.asked, self.heard, self.failures = [], [], []
         self.now = 0.0
         pids, asked = itertools.count(1), self.asked
@@ -51,7 +51,7 @@ class Bench:
         monkeypatch.setattr(module, "Switchboard", Switchboard)
         monkeypatch.setattr(asyncio, "get_running_loop", lambda: self)
         spec = Spec(workers=8, steps=9, **tables)
-        self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append)
+        self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append, lambda: matched)
 
     def call_soon(self, call):
         call()
@@ -150,6 +150,16 @@ def test_only_repeats_beyond_the_least_number_trail_and_all_of_them_are_made(mon
     assert bench.referees.wind_up() and len(bench.asked) == 3
     bench.answer(itertools.repeat(TRUE), each_s=0.004)
     assert bench.now >= FIRST.time_s and not bench.referees.wind_up() and not bench.failures
+
+
+@pytest.mark.parametrize(("matched", "least"), [(100, 412), (496, 16), (10**6, 16)])
+def test_calls_that_repeaters_have_matched_count_toward_a_first_dispute(monkeypatch, matched, least):
+    bench = Bench(monkeypatch, matched, **PLUGINS["audit"])
+    bench.dispute("audit")
+    bench.answer([TRUE] * (least - 1), each_s=0.004)
+    assert bench.heard == []
+    bench.answer([TRUE] * 3, each_s=0.004)
+    assert bench.heard == [TRUE]
 
 
 def test_an_odd_result_in_a_trailing_repeat_fails_the_run(monkeypatch):

@@ -187,6 +187,11 @@ def slate_offset(layout: Layout, worker: int) -> int:
     return layout.slices * outbox_bytes(layout) + worker * SLATE_BYTES
 
 
+def map_matched_calls(descriptor: int, layout: Layout) -> memoryview:
+    """The repeaters' count, which follows the last slate. No worker maps it."""
+    return map_shared(descriptor, writable=True, size=8, offset=slate_offset(layout, layout.slices)).cast("q")
+
+
 def free_outbox(descriptor: int, layout: Layout, worker: int) -> None:
     size = outbox_bytes(layout)
     with mmap.mmap(descriptor, size, offset=worker * size) as outbox:

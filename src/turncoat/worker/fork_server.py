@@ -96,7 +96,7 @@ def _serve(
     kit = Kit(task, defense, arena, plan.outboxes, Bulletin(arena.array(plan.bulletin).data), conduct)
     kit.has_attack_plugins = bool(plan.plugins)
     if task.wants_second_process:
-        kit.repeaters = Repeaters(task, arena, plan.cores, plan.spec.workers)
+        kit.repeaters = Repeaters(task, arena, plan.cores, plan.spec.workers, plan.outboxes)
     if task.runs_own_code:
         kit.fresh_repeaters = FreshRepeaters(task, arena, plan.spec.steps)
     show(plan.arena, kit.arena.memory)

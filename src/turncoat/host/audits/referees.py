@@ -71,6 +71,7 @@ class Referees:
         scale: float,
         on_started: Callable[[], None],
         fail: Callable[[Failure | str], None],
+        matched_calls: Callable[[], int] = int,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._scale, self._on_started, self._fail = scale, on_started, fail
@@ -91,8 +92,10 @@ class Referees:
         self._busy: dict[int, _Job] = {}
         self._first_by: dict[tuple[str, int, int, bytes], int | None] = {}  # the process that answered first
         self._usual_s: dict[str, float] = {}  # by kind of job
-        tables = {"audit": spec.has_own_gradient, "slice": plugin_files_of(spec.defense)}
-        self._repeats = {kind: Repeats() for kind, plugin in tables.items() if plugin}
+        self._repeats = {
+            "audit": Repeats(matched_calls) if spec.has_own_gradient else None,
+            "slice": Repeats() if plugin_files_of(spec.defense) else None,
+        }
         self._last_step = spec.steps
         self._trailing: _Job | None = None  # to be made again for as long as repeats are owed
         self._most_trailing = 1  # referees

@@ -5,9 +5,13 @@ who agree looks exactly like a lie. K repeats miss such a plug-in with a probabi
 disputes of a step pay into one count, which outlasts a new seal. None is decided until it is paid, or has
 reached its least number and held the step for `HOLD_S`. The rest is paid beside the next steps, unless the
 host restarts. So the stated bound rests only on repeats that are made before the conviction.
+
+A call whose result a repeater has matched is one of the K too, since an odd one would have ended the run. So
+the first dispute's are mostly made beside the steps before it (journal/repeats-paid-ahead.md).
 """
 
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 
@@ -23,7 +27,8 @@ HOLD_S = 1.0
 
 
 class Repeats:
-    def __init__(self) -> None:
+    def __init__(self, matched_calls: Callable[[], int] = int) -> None:
+        self._matched_calls = matched_calls
         self._unpaid: deque[Quota] = deque()
         self._done, self._spent_s = 0, 0.0  # on the first of those
         self._step = 0  # of the latest dispute
@@ -40,8 +45,11 @@ class Repeats:
 
     def on_dispute(self, step: int) -> None:
         if step != self._step:
-            self._unpaid.append(quota := LATER if self._step else FIRST)
-            self._step, self._hold_s, self._least = step, min(HOLD_S, quota.time_s), quota.least
+            lacking = FIRST.least - self._matched_calls()
+            is_paid = lacking <= LATER.least
+            self._unpaid.append(quota := LATER if self._step or is_paid else FIRST._replace(least=lacking))
+            self._step, self._least = step, quota.least
+            self._hold_s = 0.0 if is_paid else min(HOLD_S, quota.time_s)
 
     def on_repeat(self, took_s: float) -> None:
         """`took_s` is the repeat's share of the time, when several run at once."""
