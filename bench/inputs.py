@@ -43,7 +43,7 @@ def serve(task, worker, models, inputs, busy_s, asked, answered):
 
 
 def measure(task, mode, models, inputs, rounds):
-    workers = task.layout.slices
+    workers = task.layout.workers
     busy_s = shared((workers,), np.float64)
     answers, answered = os.pipe()
     children = {}

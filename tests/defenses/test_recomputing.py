@@ -60,7 +60,7 @@ def test_a_default_runs_aggregate_is_that_of_the_rule_in_float64(
         assert np.linalg.norm(state_after(run, step)[0] - expected) < tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize(("edition", "arithmetic"), [(EDITION_OF_0_5, 1), (EDITION, 2)])
+@pytest.mark.parametrize(("edition", "arithmetic"), [(EDITION_OF_0_5, 1), (EDITION, 3)])
 def test_a_waiting_job_has_the_arithmetic_of_the_release_that_took_it(tmp_path, edition, arithmetic):
     bundle = prepared(tmp_path, small_spec(tmp_path), defaults_of_0_4=True, edition=edition)
     manifest, _ = read_manifest(bundle)

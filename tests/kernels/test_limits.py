@@ -14,7 +14,7 @@ from turncoat.kernels.examine import examine, shape_of
 from turncoat.kernels.notebook import Notebook, Pages
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.spec.layout import ALIGN, LARGEST_GROUP, Layout
-from turncoat.spec.schema import MAX_WORKERS
+from turncoat.spec.schema import MAX_ROWS, MAX_WORKERS
 
 OUTSIDE = [-(2**63), -3, 2**20, 2**61, 2**63 - 1]
 ON_A_SMALL_STACK = f"""
@@ -33,6 +33,7 @@ def work():
     assert np.allclose(units * out, len(slots))
     floats = Block(ones.astype(np.float32), slots, slots[None])
     assert (floats.float_sum(weights, None, None) == slots.sum()).all()
+    slots = slots[:{MAX_ROWS}]
     for subsets in None, pack_buckets(slots[None], len(slots)):
         assert (Block(ones, slots, slots[None]).middle_mean(2, False, subsets) == np.median(slots)).all()
 
@@ -57,7 +58,9 @@ def test_more_rows_or_subsets_than_workers_are_refused():
     with pytest.raises(Misfit):
         ones(MAX_WORKERS + 1).extremes()
     with pytest.raises(Misfit):
-        ones(2).middle_mean(1, False, np.ones((1, 1, MAX_WORKERS + 1), np.uint32))
+        ones(2).middle_mean(1, False, np.ones((1, 1, MAX_ROWS + 1), np.uint32))
+    with pytest.raises(Misfit):
+        ones(MAX_ROWS + 1).middle_mean(1, False)
 
 
 @pytest.mark.parametrize("index", [-1, *OUTSIDE])

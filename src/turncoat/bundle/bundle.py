@@ -52,9 +52,10 @@ from turncoat.spec.flaws import EDITION, as_of
 from turncoat.spec.frozen.boundary import PLUGINS
 from turncoat.spec.frozen.index import FOLDER, read_index
 from turncoat.spec.frozen.pinned import pin_as_submitted
-from turncoat.spec.layout import layout_of, stripes_for
+from turncoat.spec.layout import WEIGHTED_MEANS, layout_of, shares_slices, stripes_for
 from turncoat.spec.schema import (
     DECLARED,
+    MAX_ROWS,
     TASK_TABLES,
     AttackSpec,
     DataSpec,
@@ -103,7 +104,11 @@ def check_settings(spec: Spec, base: Path) -> None:
     with watching_files([spec], base):
         make_optimizer(spec).vet()
         Roster(spec, base).vet()
-        may_use_sums(spec, make_defense(spec, base), make_lab(spec, base))
+        may_use_sums(spec, make_defense(spec, base), lab := make_lab(spec, base))
+    if spec.workers > MAX_ROWS and (lab.needs_stripes or not shares_slices(spec.defense)):
+        defenses = f"{', '.join(WEIGHTED_MEANS)}, on whole vectors and with no first stage"
+        reason = f"More need one of the defenses {defenses}, and attacks that read no single input"
+        raise SpecError("workers", f"accepts at most {MAX_ROWS:,} here. {reason}.")
 
 
 def check_spec(spec: Spec, base: Path, process: CleanProcess | None = None) -> CheckedTask:

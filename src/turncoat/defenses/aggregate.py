@@ -24,7 +24,7 @@ from turncoat.plugins.renewal import retire_if_stale
 from turncoat.spec import SpecError, build
 from turncoat.spec.layout import Floats, Layout
 from turncoat.spec.memory import Memory
-from turncoat.spec.schema import MAX_WORKERS, DefenseSpec
+from turncoat.spec.schema import MAX_ROWS, DefenseSpec
 from turncoat.system.floats import with_floats
 from turncoat.system.room import usable_cores
 
@@ -59,10 +59,8 @@ def aggregate(
     that asks for them.
     """
     given = _as_array(rows, "rows")
-    if given.ndim != 2 or not given.size or len(given) > MAX_WORKERS:
-        raise SpecError(
-            "rows", f"accepts an n × d array with 1 to {MAX_WORKERS} rows, not shape {given.shape}."
-        )
+    if given.ndim != 2 or not given.size or len(given) > MAX_ROWS:
+        raise SpecError("rows", f"accepts an n × d array with 1 to {MAX_ROWS} rows, not shape {given.shape}.")
     name, size = os.fspath(name), given.shape[1]
     start = _take_start(settings, name.lower(), size)
     if name.lower() in ("foolsgold", "fldetector"):

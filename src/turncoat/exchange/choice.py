@@ -137,7 +137,7 @@ def are_stripes_quicker(layout: Layout, defense: Defense, machines: int, held: i
     sum_bytes = moments * MOMENT_BYTES + sums * SUM_BYTES + (sums - 1) * POINT_BYTES
     if not is_coarse:
         sum_bytes = moments * FINE_MOMENT_BYTES + sums * FINE_SUM_BYTES + (sums - 1) * FINE_POINT_BYTES
-    piece_bytes = (layout.slices - held) / machines + bool(held)
+    piece_bytes = (layout.workers - held) / machines + bool(held)
     saved_bytes = (sum_bytes - piece_bytes) * layout.padded * (machines - 1) / machines
     more_rounds = SPARED_ROUNDS + SPARED_FOR_THE_LAB * bool(held) - 2 * (sums - 1)
     return saved_bytes > more_rounds * ROUND_BYTES_PER_PEER * (machines - 1)

@@ -17,6 +17,7 @@ from turncoat.worker.frames import PiecesWork, Work
 class Handout(NamedTuple):
     work: Work
     holds: Any  # the blocks that it refers to
+    for_others: "Handout | None" = None  # who own the same slice, if it is enough for one to do this
 
 
 def hand_out_pieces(

@@ -52,7 +52,7 @@ class Gathered(NamedTuple):
 
 def reserved_bytes(layout: Layout, slices: int) -> int:
     """The size of the blocks to get in advance for matrices of up to this many slices, or 0 for none."""
-    size = layout.slices * slices * layout.width * layout.dtype.itemsize
+    size = layout.workers * slices * layout.width * layout.dtype.itemsize
     return size if MATRICES * size <= RESERVED_SHARE * free_memory_bytes() else 0
 
 
@@ -66,8 +66,8 @@ class Stripes(PiecesExchange):
         self.gathered: Gathered | None = None  # for the next exchange. None while a gather is under way
         self._matrix: Array | None = None
         self._lock = threading.Lock()
-        self._row_of = np.zeros(layout.slices, np.int64)  # for each worker of the last gather
-        self._scales = np.empty((len(slices), layout.slices), np.float32)
+        self._row_of = np.zeros(layout.workers, np.int64)  # for each worker of the last gather
+        self._scales = np.empty((len(slices), layout.workers), np.float32)
         self._sent: dict[int, Bytes] = {}
 
     @property
@@ -75,7 +75,7 @@ class Stripes(PiecesExchange):
         """Taken by the first gather, since a host whose loop waited for memory would fall silent."""
         with self._lock:
             if self._matrix is None:
-                shape = self.layout.slices, len(self._slices), self.layout.width
+                shape = self.layout.workers, len(self._slices), self.layout.width
                 self._matrix = self.arena.take(shape, self.layout.dtype, self._reserved)
             return self._matrix
 
@@ -155,7 +155,7 @@ class Stripes(PiecesExchange):
         like = None
         if before:  # a piece whose sender had none like it ignores its row here
             workers, sources = np.concatenate(announced, axis=1)
-            senders, old_rows = workers[workers == sources], np.zeros(layout.slices, np.int64)
+            senders, old_rows = workers[workers == sources], np.zeros(layout.workers, np.int64)
             old_rows[self._row_of[senders]] = before.row_of[senders]
             like_rows = old_rows[:, None] * count + np.arange(count)
             like = Like(before.matrix.reshape(-1, layout.width), like_rows.ravel())

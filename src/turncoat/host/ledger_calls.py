@@ -24,7 +24,7 @@ from turncoat.protocol.stalls import AWAITS_SCORER
 from turncoat.protocol.statements import hash_of
 from turncoat.protocol.timing import Timing
 from turncoat.spec import Spec
-from turncoat.spec.layout import Bytes
+from turncoat.spec.layout import Bytes, slices_for
 from turncoat.spec.memory import logged, logged_bytes
 
 ANNOUNCE_S = 10.0  # again while a peer is sought, since a dead host's late write may have hidden its port
@@ -146,7 +146,7 @@ class LedgerCalls:
         self._offered = version.standing.basis
 
         def work(keeper: int) -> None:
-            slices = self._spec.workers
+            slices = slices_for(self._spec)
             shape = (slices, version.state.shape[1] // slices) if keeper in self._distant else None
             try:
                 put = partial(self._ledger.put_aggregate, keeper, step, logged(version.state), shape)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from turncoat.lab.attacks import make_attack
 from turncoat.lab.attacks.copies import Delayed
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.layout import Layout
+from turncoat.spec.layout import Layout, slices_for
 from turncoat.spec.memory import MAX_MEMORY_BYTES
 
 USUAL_BYTES = 8 << 20
@@ -48,7 +48,7 @@ def check_exact_delays(spec: Spec, size: int) -> None:
 
 
 def _mean_bytes(spec: Spec, size: int) -> int:
-    return Layout(spec.workers, size, "int8").input_bytes
+    return Layout(slices_for(spec), size, "int8").input_bytes
 
 
 def _delayed(spec: Spec) -> Iterator[tuple[int, Delayed]]:

@@ -22,6 +22,7 @@ from turncoat.lab.roster import Coalition, Roster
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.record import Record, decode_lab
 from turncoat.protocol.statements import Hash, Kind
+from turncoat.spec.layout import slices_for
 from turncoat.system.adding import add_in_order
 from turncoat.worker.hooks import Seen
 
@@ -126,7 +127,7 @@ class StepMeasures:
 def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = False) -> StepMeasures:
     """`as_before` is as releases up to 0.4.0 did, which missed nothing but crafted vectors."""
     notes = Notes(lab_file)
-    parts = _final_observations(notes, record, roster.spec.workers)
+    parts = _final_observations(notes, record, slices := slices_for(roster.spec))
     deviation = sum((part.deviation for part in parts), Deviation())
     weights = [part.attacker_weight for part in parts if part.attacker_weight is not None]
     active = {entry.worker for entry in record.entries}.union(record.left_out)  # the rest took no part
@@ -140,7 +141,7 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
         loss=_honest_loss(notes),
         distance=deviation.distance if parts else None,
         bound=deviation.bound if parts else None,
-        attacker_weight=add_in_order(weights) / roster.spec.workers if weights else None,
+        attacker_weight=add_in_order(weights) / slices if weights else None,
         struck=sorted(set(record.caught).intersection(roster.attackers).union(*strikes)),
         tables=[index for index, workers in enumerate(strikes) if workers],
         not_delivered=bool(missed) or _lacked_company(notes, record, roster, lies or {}),

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from turncoat.protocol.record import Admitted, Draw, Entry, contents_of
+from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import derive
 
@@ -66,7 +67,7 @@ def make_draw(
 
 def redone_slices(spec: Spec, basis: bytes) -> list[int]:
     """The slices whose owners get all pieces on the sums exchange. That audits hosts, so needs no key."""
-    return _first(np.arange(spec.workers), _count(spec.audit.slices, basis, "slices"), basis, "slices")
+    return _first(np.arange(slices_for(spec)), _count(spec.audit.slices, basis, "slices"), basis, "slices")
 
 
 def owned_slices(basis: bytes, held: range, owners: int) -> list[int]:

@@ -23,7 +23,7 @@ from turncoat.lab.attacks.encoded import zero_input
 from turncoat.protocol.statements import hash_of
 from turncoat.spec import Spec, SpecError, build, choose
 from turncoat.spec.flaws import flaws_of
-from turncoat.spec.layout import Bytes, Floats, Layout
+from turncoat.spec.layout import SHARED_SLICES, Bytes, Floats, Layout, slices_for
 from turncoat.spec.memory import fixed_rows, memory_of, next_state
 from turncoat.spec.schema import DataSpec, Origin
 from turncoat.training.state import MODEL_ROW, make_optimizer, state_rows
@@ -79,6 +79,7 @@ class Inheritance:
             defenses_before=step + before.defenses_before if "defense" in self.kept else 0,
             sends_from=before.sends_from if "worker" in self.kept else step + before.steps_before,
             planned_updates=(had.settings.decay_steps or had.planned_updates) if keeps_plan else None,
+            slices=slices_for(theirs) if theirs.workers > SHARED_SLICES else None,
         )
         overruled = set()  # a setting that is changed must take effect
         if spec.optimizer.settings != theirs.optimizer.settings:

@@ -19,6 +19,7 @@ from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of
 from turncoat.results.files import Caught, Convicted, Evaluation, Metrics, StepLine, Summary
 from turncoat.spec.flaws import flaws_of
+from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
 from turncoat.system.adding import add_in_order
 from turncoat.training.state import make_optimizer
@@ -164,7 +165,7 @@ def summarize(
         uncaught_strikes=sum(len(step.uncaught) for step in metrics),
         honest_included=_share(total("honest_admitted"), total("honest_possible")),
         attackers_included=_share(total("attackers_admitted"), total("attackers_possible")),
-        slices_by_owners=_share(total("slices_by_owners"), spec.workers * len(metrics)),
+        slices_by_owners=_share(total("slices_by_owners"), slices_for(spec) * len(metrics)),
         audits_by_peers=_share(total("audits_by_peers"), total("peer_audits")),
         steps_not_delivered=undelivered,
         steps_over_bound=sum(over_bound(step.distance, step.bound) for step in metrics),

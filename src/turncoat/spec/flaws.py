@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
+from turncoat.spec.layout import SHARED_SLICES
 from turncoat.spec.schema import TASK_TABLES, AttackSpec, Spec
 
 Part = Literal["model", "data", "loss", "optimizer", "defense", "attack"]
@@ -508,6 +509,7 @@ FLAWS = (
     ),
     Flaw("assumed_strikes", "attack", lambda spec: bool(spec.attack), ""),  # this changes only the measures
     Flaw("rows_named_inputs", "defense", lambda spec: bool(spec.defense.file), ""),
+    Flaw("slice_for_each", "model", lambda spec: spec.workers > SHARED_SLICES, ""),  # arithmetic version 2
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat.spec.schema import Encoding, Spec
+from turncoat.spec.schema import DefenseSpec, Encoding, Spec
 
 Bytes = NDArray[np.uint8]
 Floats = NDArray[np.float32]
@@ -23,6 +23,25 @@ ALIGN = 64  # a cache line, and one 512-bit vector of 8-bit values
 LARGEST_GROUP = 8
 FEW_STRIPES, MAX_STRIPES = 64, 256
 SLICES_PER_STRIPE = 16  # beyond a few stripes: each has its own partial sums, which cost time
+SHARED_SLICES = 1024  # more would be too narrow beside their scales and fingerprints
+WEIGHTED_MEANS = "mean", "centered_clip", "norm_clip"
+
+
+def slices_for(spec: Spec) -> int:
+    """One for each worker. Very many share slices, if an owner need only add up the machines' sums."""
+    if spec.origin and spec.origin.slices:
+        return spec.origin.slices
+    return most_shared(spec) if shares_slices(spec.defense) else spec.workers
+
+
+def shares_slices(table: DefenseSpec) -> bool:
+    is_summed = table.name in WEIGHTED_MEANS and not (table.file or table.settings.get("before"))
+    return is_summed and (table.scope != "slice" or table.name == "mean")
+
+
+def most_shared(spec: Spec) -> int:
+    """The fewest slices that any defense leaves its run."""
+    return spec.workers if "slice_for_each" in spec.flaws else min(spec.workers, SHARED_SLICES)
 
 
 def stripes_for(workers: int) -> int:
@@ -41,7 +60,7 @@ def aligned(count: int, to: int = ALIGN) -> int:
 
 @dataclass(frozen=True)
 class Layout:
-    slices: int  # equal to the number of workers
+    slices: int
     size: int  # parameters, without padding
     encoding: Encoding = "int8"
     most_stripes: int = FEW_STRIPES
@@ -50,6 +69,11 @@ class Layout:
     slots: int = 0  # vectors that a worker's own step keeps
     norms: tuple[Norm, ...] = field(default=(), compare=False)  # none under the flaw `median_statistics`
     attackers: int = field(default=0, compare=False)  # reports in doubt, under `doubted_statistics`
+    sharers: int = field(default=0, compare=False)  # the workers, if they are more than the slices
+
+    @property
+    def workers(self) -> int:
+        return max(self.sharers, self.slices)
 
     @cached_property
     def width(self) -> int:
@@ -132,7 +156,18 @@ def layout_of(
     named = {worker for table in spec.attack for worker in table.ids or ()}
     others = sum(table.count or int((table.share or 0) * spec.workers + 0.5) for table in spec.attack)
     slots, attackers = spec.worker.slots, (len(named) + others) * ("doubted_statistics" in spec.flaws)
-    return Layout(spec.workers, size, encoding, most_stripes, statistics, group, slots, norms, attackers)
+    return Layout(
+        slices_for(spec),
+        size,
+        encoding,
+        most_stripes,
+        statistics,
+        group,
+        slots,
+        norms,
+        attackers,
+        spec.workers,
+    )
 
 
 def layout_in(step: int, layout: Layout, spec: Spec) -> Layout:

@@ -17,7 +17,8 @@ Decay = Annotated[float, Meta(ge=0, lt=1)]
 Encoding = Literal["int8", "float32"]
 Precision = Literal["exact", "short", "grid"]
 
-MIN_WORKERS, MAX_WORKERS = 4, 8192
+MIN_WORKERS, MAX_WORKERS = 4, 32_768
+MAX_ROWS = 8192  # inputs that a kernel can sort, or compare in pairs
 MAX_STEPS = 10_000_000
 MAX_LOCAL_STEPS = 10_000
 MAX_SLOTS = 16
@@ -173,6 +174,7 @@ class Origin(Table, frozen=True, kw_only=True):
     defenses_before: Count = 0
     sends_from: Count = 0  # how many of `steps_before` came before the workers' plug-in
     planned_updates: Positive | None = None  # the length of its origin's schedule, if it goes on with that
+    slices: Positive | None = None  # its origin's, if another defense could change their number
 
 
 class Spec(Table, frozen=True, kw_only=True):

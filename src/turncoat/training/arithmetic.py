@@ -18,7 +18,7 @@ from turncoat.system.plugin_process import OURS, first_surroundings
 from turncoat.system.processes.programs import UNPINNED
 
 VERSION = (
-    2  # of the bits of inputs, aggregates and states. A run of an earlier one keeps its own, by its flaws
+    3  # of the bits of inputs, aggregates and states. A run of an earlier one keeps its own, by its flaws
 )
 
 ONE_THREAD = {"OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}

@@ -24,12 +24,12 @@ RESIDUE = 2.0**-11  # of the noise: what float32 leaves of a bias's gradient tha
 
 
 def why_not_int8(
-    network: Network, batches: Iterable[tuple[Tensor, Tensor]], workers: int, momentum: float
+    network: Network, batches: Iterable[tuple[Tensor, Tensor]], slices: int, momentum: float
 ) -> str:
     """Nothing if 8 bits will do."""
-    layout = Layout(workers, network.size, statistics=network.statistics.size)
+    layout = Layout(slices, network.size, statistics=network.statistics.size)
     gradient, squares = np.zeros((2, layout.padded), np.float32)
-    counts, largest = np.zeros(layout.padded, np.uint8), np.zeros(workers, np.float32)
+    counts, largest = np.zeros(layout.padded, np.uint8), np.zeros(slices, np.float32)
     places = [
         slice(at, at + each.numel()) for at, each in zip(network.offsets, network.parameters, strict=True)
     ]
@@ -40,11 +40,11 @@ def why_not_int8(
                 gradient[place] = 0 if each.grad is None else each.grad.to_dense().reshape(-1).numpy()
             counts += gradient != 0
             squares += np.square(gradient, out=gradient)
-            largest += gradient.reshape(workers, -1).max(axis=1)
+            largest += gradient.reshape(slices, -1).max(axis=1)
         # Rounding at random adds a sixth of a squared step, and a worker's momentum keeps it.
         noise = np.sqrt(largest) / 127 / math.sqrt(6 * (1 - momentum**2))
         sizes = np.sqrt(squares, out=squares)  # in units of the noise, from here on
-        sizes.reshape(workers, -1)[noise > 0] /= noise[noise > 0, None]
+        sizes.reshape(slices, -1)[noise > 0] /= noise[noise > 0, None]
     names = {each: name for name, each in network.module.named_parameters()}
     for each, place in zip(network.parameters, places, strict=True):
         own, seen = sizes[place], counts[place]

@@ -27,7 +27,7 @@ from torch import Tensor
 
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.frozen.boundary import only_trying
-from turncoat.spec.layout import Floats
+from turncoat.spec.layout import Floats, most_shared, slices_for
 from turncoat.spec.plugins import load_plugin, running
 from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
@@ -194,6 +194,7 @@ def prepare_task(
 
     description = Description(
         workers=spec.workers,
+        slices=slices_for(spec),
         size=0,
         encoding=encoding,
         batch=spec.data.batch,
@@ -419,7 +420,7 @@ def _why_not_int8(spec: Spec, plugins: Path, examples: Examples) -> str:
 def _tried_in_8_bits(spec: Spec, examples: Examples, network: Network) -> str:
     with seeded(NO_SEED), running():
         batches = _drawn_batches(spec, examples)
-        return why_not_int8(network, batches, spec.workers, spec.optimizer.worker_momentum)
+        return why_not_int8(network, batches, most_shared(spec), spec.optimizer.worker_momentum)
 
 
 def _drawn_batches(spec: Spec, examples: Examples) -> Iterator[tuple[Tensor, Tensor]]:

@@ -71,6 +71,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
 
     format: int = FORMAT
     workers: int
+    slices: int = 0  # if they may be fewer than the workers
     size: int
     encoding: Encoding
     batch: int
@@ -111,9 +112,8 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def layout(self) -> Layout:
-        return Layout(
-            self.workers, self.size, self.encoding, statistics=self.statistics, slots=self.worker.slots
-        )
+        sizes = self.slices or self.workers, self.size, self.encoding
+        return Layout(*sizes, statistics=self.statistics, slots=self.worker.slots, sharers=self.workers)
 
 
 class BranchStart(NamedTuple):

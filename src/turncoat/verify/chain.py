@@ -17,6 +17,7 @@ from turncoat.protocol.record import (
     stores_snapshot,
 )
 from turncoat.protocol.statements import NOTHING, is_authentic
+from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
 
 _KINDS = {"false_input": "input", "false_accusation": "audit", "cover_up": "audit", "false_slice": "slice"}
@@ -46,12 +47,10 @@ def record_problems(
         yield "its draw is not the one that its inputs give"
     if record.assumed != assumed:
         yield f"it says that the defense assumed {record.assumed} attackers, and the defense says {assumed}"
-    tally = record.tally
-    if not (
-        0 <= tally.slices_by_owners <= spec.workers and 0 <= tally.audits_by_peers <= len(record.draw.peers)
-    ):
+    tally, slices = record.tally, slices_for(spec)
+    if not (0 <= tally.slices_by_owners <= slices and 0 <= tally.audits_by_peers <= len(record.draw.peers)):
         yield "it counts more checks than there were"
-    if record.owned and not _counts_its_owners(record, admitted, spec.workers):
+    if record.owned and not _counts_its_owners(record, admitted, slices):
         yield "its owners' signatures are not of distinct slices, by admitted workers, as many as it counts"
     if (record.snapshot != NOTHING) != stores_snapshot(spec, record.step) and not (
         was_end and record.snapshot != NOTHING
@@ -112,7 +111,8 @@ def _conviction_problems(
         yield "rests on a true statement"
     if (statement.step, statement.basis) != (record.step, before.basis):
         yield "rests on a statement about another step or model"
-    if statement.kind != _KINDS[conviction.reason] or not 0 <= statement.subject < spec.workers:
+    subjects = slices_for(spec) if statement.kind == "slice" else spec.workers
+    if statement.kind != _KINDS[conviction.reason] or not 0 <= statement.subject < subjects:
         yield "rests on a statement of another kind"
     elif statement.kind == "slice":
         if statement.given != contents_of(conviction.seal or record.entries):

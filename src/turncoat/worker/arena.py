@@ -48,7 +48,7 @@ class _Lease(weakref.ref[Bytes]):
 class Arena:
     def __init__(self, layout: Layout) -> None:
         self._input_bytes = layout.input_bytes
-        size = aligned(ADDRESS_FACTOR * (layout.slices + 64) * layout.input_bytes + (1 << 32), mmap.PAGESIZE)
+        size = aligned(ADDRESS_FACTOR * (layout.workers + 64) * layout.input_bytes + (1 << 32), mmap.PAGESIZE)
         descriptor = shared_file("turncoat-arena", size)
         self._memory = map_shared(descriptor, writable=True)
         seal(descriptor)
@@ -184,12 +184,14 @@ def outbox_bytes(layout: Layout) -> int:
 
 def slate_offset(layout: Layout, worker: int) -> int:
     """The slates follow the outboxes in their file."""
-    return layout.slices * outbox_bytes(layout) + worker * SLATE_BYTES
+    return layout.workers * outbox_bytes(layout) + worker * SLATE_BYTES
 
 
 def map_matched_calls(descriptor: int, layout: Layout) -> memoryview:
     """The repeaters' count, which follows the last slate. No worker maps it."""
-    return map_shared(descriptor, writable=True, size=8, offset=slate_offset(layout, layout.slices)).cast("q")
+    return map_shared(descriptor, writable=True, size=8, offset=slate_offset(layout, layout.workers)).cast(
+        "q"
+    )
 
 
 def free_outbox(descriptor: int, layout: Layout, worker: int) -> None:

@@ -20,6 +20,6 @@ def combine_slices(
     by_row = np.empty((len(slices), len(matrix)), np.float32)
     by_row[:, rows] = arena.array(work.scales)[cut]
     values = (matrix[..., : layout.width] if matrix.ndim == 3 else layout.pieces(matrix)).swapaxes(0, 1)[cut]
-    layout = replace(layout, group=group_for(layout.slices, defense.flaws))
+    layout = replace(layout, group=group_for(layout.workers, defense.flaws))
     pieces = LocalPieces(layout, slices, values, by_row, rows, arena.array(work.workers))
     return redo_slice(defense, pieces, arena.array(work.start)[cut], step, map(arena.array, work.plans))

@@ -32,7 +32,7 @@ class Redo(Struct, array_like=True):
 
 def serve(task: "Task", arena: ArenaView, sock: socket.socket) -> None:
     """Answer each order with the digest, until the host has gone. The full replay reports what raises."""
-    give_way(task.layout.slices)
+    give_way(task.layout.workers)
     if not (descriptors := socket.recv_fds(sock, 1, 1)[1]):
         return
     inputs = np.frombuffer(map_shared(descriptors[0], writable=True), np.uint8).reshape(2, -1)

@@ -48,7 +48,7 @@ class FLDetector(OnInputs, frozen=True):
             given.context.step,
             given.layout.size,
         )
-        count = min(size, AUTO_VALUES // given.layout.slices if self.features == "auto" else self.features)
+        count = min(size, AUTO_VALUES // given.layout.workers if self.features == "auto" else self.features)
         columns = np.arange(count) * size // count
         model = given.context.model()[columns]
         scores = self._scores(state, workers, model, inputs.sample(columns))

@@ -42,7 +42,7 @@ class FoolsGold(Rule, frozen=True):
         size, workers = pieces.layout.size, pieces.workers
         # A run has one slice for each worker.
         features = min(
-            size, AUTO_VALUES // pieces.layout.slices if self.features == "auto" else self.features
+            size, AUTO_VALUES // pieces.layout.workers if self.features == "auto" else self.features
         )
 
         def choose(sample: Floats) -> Array:

@@ -124,7 +124,8 @@ class AuditRequests:
         self._handed_out = self.handouts.pop(ticket)
         self._claims += claims
         on_answer = partial(self._on_answer, then)
-        self._ask([self._slice(claim, on_answer) for claim in claims])
+        firsts = {claim.subject: claim for claim in reversed(claims)}
+        self._ask([self._slice(claim, on_answer, firsts[claim.subject] is claim) for claim in claims])
 
     def recheck_slice(self, step: int, index: int, then: Callable[[bytes], None]) -> None:
         claim = Statement("slice", -1, step, NOTHING, index, NOTHING, NOTHING)
@@ -206,8 +207,11 @@ class AuditRequests:
         request = AuditRequest(next(self._services.host_workers.numbers), claim, *refs)
         return Live(request, (version.state, parent), on_answer)
 
-    def _slice(self, claim: Statement, on_answer: Callable[[Live, Answer], None]) -> Live:
+    def _slice(
+        self, claim: Statement, on_answer: Callable[[Live, Answer], None], is_first: bool = True
+    ) -> Live:
         handout = self._handed_out[claim.subject]
+        handout = handout if is_first else handout.for_others or handout
         request = SliceRequest(next(self._services.host_workers.numbers), claim, handout.work)
         return Live(request, handout.holds, on_answer)
 

@@ -9,7 +9,8 @@
 #define LINE_BYTES 64
 #define LANES 16
 #define CHUNK 4096 /* columns whose running sums stay in the first-level cache */
-#define MOST_ROWS 8192 /* and subsets of them, whose places take 16 bits in order_mixing.h */
+#define MOST_WORKERS 32768
+#define MOST_ROWS 8192 /* to sort or to pair, and subsets of them, whose places take 16 bits in order_mixing.h */
 #define ROWS_AHEAD 16 /* how early a short run of a piece is prefetched */
 
 #define LEAST(a, b) ((a) < (b) ? (a) : (b))
@@ -21,7 +22,7 @@
 /* Whether the slices from `first` up to `end` can be read. */
 static inline int block_fits(const struct block *block, int64_t first, int64_t end) {
     int64_t rows = block->rows, border = block->tail_from;
-    if (!is_range(first, end, INT64_MAX) || border < 0 || rows > MOST_ROWS) return 0;
+    if (!is_range(first, end, INT64_MAX) || border < 0 || rows > MOST_WORKERS) return 0;
     if (block->width <= 0 || block->width % LINE_BYTES || !HOLDS(block->slots, rows) || !HOLDS(block->scales, end, rows)) return 0;
     __int128 bytes = (__int128)block->width * (block->is_float ? sizeof(float) : 1);
     Axis slots = picked(block->slots, rows, block->slot_stride), tail_slots = {slots.lowest, slots.highest, block->tail_slot_stride};

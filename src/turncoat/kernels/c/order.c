@@ -44,7 +44,7 @@ Status middle_mean(const struct block *block, int64_t slices, int64_t runs, cons
                    int64_t stride, int64_t count, int64_t keep, int by_value, float *out, End out_end) {
     REQUIRE(block_fits(block, 0, slices) && (!subsets || subsets_fit(block, slices, subsets, subsets_end, stride, count)));
     REQUIRE(keep > 0 && keep <= (subsets ? count : block->rows) && HOLDS(out, slices, block->width));
-    REQUIRE(is_range(1, runs, slices ?: 1));
+    REQUIRE(is_range(1, runs, slices ?: 1) && block->rows <= MOST_ROWS);
     struct subsets given = {subsets, stride, count};
     struct middles job = {block, slices, runs, keep, subsets ? &given : NULL, by_value, out, DONE};
     spread(find_middles, &job, runs, 1);
@@ -61,6 +61,6 @@ Status extremes(const struct block *block, int64_t first, int64_t end, float *lo
 Status subset_means(const struct block *block, int64_t first, int64_t end, const uint32_t *subsets, End subsets_end,
                     int64_t stride, int64_t count, float *out, End out_end) {
     REQUIRE(block_fits(block, first, end) && subsets_fit(block, end, subsets, subsets_end, stride, count));
-    REQUIRE(HOLDS(out, end, count, block->width));
+    REQUIRE(HOLDS(out, end, count, block->width) && block->rows <= MOST_ROWS);
     return DISPATCH(subset_means)(block, first, end, &(struct subsets){subsets, stride, count}, out) ? NO_MEMORY : DONE;
 }

@@ -34,7 +34,7 @@ static int keys_fit(const int16_t *keys, End keys_end, int64_t rows) {
 Status pair_distances(const struct block *block, int64_t first, int64_t end, int fine, double *pairs, End pairs_end,
                       const int16_t *keys, End keys_end, double *again, End again_end) {
     int64_t rows = block->rows, count = pair_index(rows, 0);
-    REQUIRE(block_fits(block, first, end) && HOLDS(pairs, count));
+    REQUIRE(block_fits(block, first, end) && rows <= MOST_ROWS && HOLDS(pairs, count));
     REQUIRE(!again || (!block->is_float && HOLDS(again, count) && keys_fit(keys, keys_end, rows)));
     double *outs[2] = {pairs, again};
     int ways = again ? 2 : 1, failed = 0;
