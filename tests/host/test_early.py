@@ -79,6 +79,36 @@ def test_inputs_that_are_asked_early_give_the_bits_of_a_simulation(experiment, f
     experiment.turncoat("verify", experiment.out, "--cores", 2)
 
 
+# With the collector off, the host logs how much of its arena is in use as each step is adopted.
+UNCOLLECTED = """
+import gc, sys
+
+if "host_main" in " ".join(sys.orig_argv) or "starter" in " ".join(sys.orig_argv):
+    from turncoat.host.daemon import HostDaemon
+    from turncoat.host.real_ports import RealPorts
+
+    def adopt(self, version, sound=RealPorts.adopt):
+        gc.disable()
+        sound(self, version)
+        with open(LOG, "a") as file:
+            print(sum(lease() is not None for lease in list(self._arena._leases.values())), file=file)
+
+    RealPorts.adopt, HostDaemon._collect_garbage = adopt, lambda self: None
+"""
+
+
+@pytest.mark.cluster
+def test_a_steps_inputs_and_buffers_are_freed_without_the_garbage_collector(experiment):
+    log, workers, steps = experiment.spec.parent / "blocks", 8, 80
+    experiment.machines = None
+    experiment.plant(UNCOLLECTED.replace("LOG", repr(str(log))))
+    sets = f"workers={workers}", f"steps={steps}", "audit.expel=false", "attack=[{name='alie', ids=[1, 2]}]"
+    experiment.run(*(f"--set={each}" for each in (*sets, "exchange.late=wait")))
+    in_use = list(map(int, log.read_text().split()))
+    assert len(in_use) >= steps
+    assert max(in_use) < 300  # a step takes about 18, and at most six are in flight
+
+
 def asked_at_ten(workers):
     early = EarlyRequests(b"basis", 10.0)
     for worker in range(workers):

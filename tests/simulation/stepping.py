@@ -4,6 +4,7 @@ A thread is a generator. It yields the size of some work to do, or None while it
 `take_step` here takes the turns of the real one in the same order, on digests in place of vectors.
 """
 
+import operator
 from concurrent.futures import Future
 from types import SimpleNamespace
 
@@ -37,13 +38,15 @@ class Mesh:
 class Threads:
     """Stands for `Jobs`."""
 
-    inbox = SimpleNamespace(post=lambda call, *args: call(*args))
+    inbox = SimpleNamespace(post=operator.call, post_first=operator.call)
 
     def __init__(self, node):
         self._node, self._waiting, self.pool = node, [], self
 
     def submit(self, call, *args):
         self._node.work(0.01, call, *args)
+
+    submit_first = submit
 
     def later(self, delay_s, call, *args):
         calls = [call]

@@ -28,10 +28,19 @@ class Inbox:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self._calls: deque[tuple[Callable[..., object], tuple[Any, ...]]] = deque()
+        self._first = self._calls.copy()
         self._scheduled = False
 
     def post(self, call: Callable[..., object], *args: Any) -> None:
         self._calls.append((call, args))
+        self._schedule()
+
+    def post_first(self, call: Callable[..., object], *args: Any) -> None:
+        """Ahead of all that `post` has left."""
+        self._first.append((call, args))
+        self._schedule()
+
+    def _schedule(self) -> None:
         if not self._scheduled:
             self._scheduled = True
             self._loop.call_soon_threadsafe(self._drain)
@@ -44,8 +53,11 @@ class Inbox:
 
     def _drain(self) -> None:
         self._scheduled = False
-        for _ in range(len(self._calls)):
-            call, args = self._calls.popleft()
+        left = len(self._calls)
+        while left or self._first:
+            calls = self._first or self._calls
+            left -= calls is self._calls
+            call, args = calls.popleft()
             call(*args)
 
 

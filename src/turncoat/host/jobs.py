@@ -16,6 +16,7 @@ from turncoat.protocol.messages import Attempt
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.errors import Hindered, Unanswered
 from turncoat.system.failures import Failure
+from turncoat.system.right_of_way import RightOfWay
 
 THREADS = MOST_AHEAD + 4  # for those steps, the next two, a hashing, and a job that is just abandoned
 
@@ -46,6 +47,10 @@ class Jobs:
         else:
             self._failures.append((step, tell))
 
+    def submit_first(self, work: Callable[[], None]) -> None:
+        """With the right of way."""
+        self.pool.submit(RightOfWay(self.inbox.post_first).run, work)
+
     def later(self, delay_s: float, call: Callable[..., None], *args: Any) -> asyncio.TimerHandle:
         return asyncio.get_running_loop().call_later(delay_s, call, *args)
 
@@ -54,11 +59,15 @@ class TicketJob:
     def __init__(self, jobs: Jobs, group: Group, step: int = 0) -> None:
         self._jobs, self.group, self._step, self._is_abandoned = jobs, group, step, False
 
-    def reporter(self, handler: Callable[..., None], waits: bool = True) -> Callable[..., None]:
+    def reporter(
+        self, handler: Callable[..., None], waits: bool = True, goes_first: bool = False
+    ) -> Callable[..., None]:
         """A function for the job's thread that calls `handler` on the loop, unless abandoned by then.
 
-        If it `waits` for that, the rest of the job does not take the GIL from the handler.
+        If it `waits` for that, the rest of the job does not take the GIL from the handler. The loop's
+        own thread never waits.
         """
+        post = self._jobs.inbox.post_first if goes_first else self._jobs.inbox.post
 
         def deliver(delivered: threading.Event, *args: Any) -> None:
             if not self._is_abandoned:
@@ -67,14 +76,15 @@ class TicketJob:
 
         def report(*args: Any) -> None:
             delivered = threading.Event()
-            self._jobs.inbox.post(deliver, delivered, *args)
-            if waits:
+            post(deliver, delivered, *args)
+            if waits and threading.current_thread() is not threading.main_thread():
                 delivered.wait()
 
         return report
 
-    def start(self, work: Callable[[], None]) -> None:
-        self._jobs.pool.submit(self._run, work)
+    def start(self, work: Callable[[], None], goes_first: bool = False) -> None:
+        submit = self._jobs.submit_first if goes_first else self._jobs.pool.submit
+        submit(partial(self._run, work))
 
     def abandon(self) -> None:
         self._is_abandoned = True

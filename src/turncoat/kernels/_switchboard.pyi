@@ -48,13 +48,16 @@ def ask(
     """
 
 def flush(board: object, /) -> None:
-    """Have the threads send what is queued."""
+    """Have the threads send what is queued, first to the lines that are asked for an audit."""
 
 def slow_floods(board: object, frame_s: float, /) -> None:
     """From now on, a line that floods is not read for this long after each unasked frame."""
 
 def pace(board: object, most_awake: int, /) -> None:
     """From now on, a line gets its requests only while fewer than so many have had theirs for under 6 ms."""
+
+def is_queued(board: object, line: int, /) -> bool:
+    """Whether all of its requests still wait for their turn."""
 
 def state(board: object, line: int, number: int, /) -> int: ...
 def withdraw(board: object, line: int, number: int, /) -> int:

@@ -18,6 +18,7 @@ from turncoat.kernels.combine import Array, Doubles, Marks
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads
 from turncoat.spec.layout import ALIGN, Floats
+from turncoat.system.right_of_way import lending
 
 Checksums = NDArray[np.uint64]  # they add up as their values do, modulo 2^64
 Ids = NDArray[np.int64]
@@ -73,7 +74,8 @@ class Rows:
         borders = np.array([*(run.start for run in runs), runs[-1].stop] if runs else range(self.slices + 1))
         out = np.zeros((2, len(borders) - 1, self.count))
         given = *input_span(point, np.float32, self.slices, self.width), *span(borders), len(borders) - 1
-        call(lib.measure_twice, self.struct, *given, *span(out))
+        with lending():
+            call(lib.measure_twice, self.struct, *given, *span(out))
         return out
 
 
@@ -135,7 +137,8 @@ class Adding:
 def add_up(addings: Sequence[Adding], places: range) -> None:
     """Make the sums at these places of each one's `out`, in one reading of the rows that they share."""
     jobs = ffi.new("struct adding *[]", [each._job for each in addings])
-    call(lib.add_up, *with_end(jobs), len(jobs), places.start, places.stop)
+    with lending():
+        call(lib.add_up, *with_end(jobs), len(jobs), places.start, places.stop)
 
 
 @lru_cache(maxsize=16)

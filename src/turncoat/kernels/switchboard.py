@@ -27,6 +27,7 @@ class Switchboard:
         self.flush = partial(_switchboard.flush, self._board)
         self.slow_floods = partial(_switchboard.slow_floods, self._board)
         self.pace = partial(_switchboard.pace, self._board)
+        self.is_queued = partial(_switchboard.is_queued, self._board)
         self.state = partial(_switchboard.state, self._board)
         self.withdraw = partial(_switchboard.withdraw, self._board)
 

@@ -7,7 +7,6 @@ from asyncio import TimerHandle
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 from functools import partial
-from itertools import islice
 from typing import Any
 
 from turncoat.defenses.rounding import twins_of
@@ -26,7 +25,6 @@ from turncoat.host.jobs import Jobs, TicketJob
 from turncoat.host.requests.intake import Intake
 from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined, examine
-from turncoat.kernels.parallel import thread_count
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
@@ -181,7 +179,10 @@ class Runner:
         # Once the peers are named, and not yet woken.
         self._jobs.later(0, self._at, step, "audit")
         reports = report(on_combined, waits=False), report(on_built), report(on_noted)
-        sealed.set_result(Sealed(seal.entries, sent, *reports))
+        result = Sealed(seal.entries, sent, *reports)
+        if guess and not exchange:
+            guess.on_sealed(result)
+        sealed.set_result(result)
         if exchange:
             inputs = {each.worker: each.data for each in sent}
             twins = twins_of((entry.digest for entry in seal.entries), self._services.manifest.layout.group)
@@ -250,7 +251,7 @@ class Runner:
         def on_crafted(crafted: Sequence[Bytes], seen: Seen) -> None:
             """Only the held workers need the hashes, so the combine does not wait for them."""
             self._phases.end(step, "craft")
-            report = job.reporter(on_examined, waits=False)
+            report = job.reporter(on_examined, waits=False, goes_first=True)
             job.start(lambda: report([examine(services.manifest.layout, data) for data in crafted], seen))
 
         ranks = {member.machine: rank for rank, member in enumerate(guess.begin.members)}
@@ -259,43 +260,37 @@ class Runner:
         if guess.copies is not None:
             work.on_crafted, work.copies, work.drafts = on_crafted, copies, drafts
         if self._asks_early and guess.sealed:
-            work.on_guessed = job.reporter(on_guessed, waits=False)
+            work.on_guessed = job.reporter(on_guessed, waits=False, goes_first=True)
+            if not job.group.others and services.lab.may_craft_in_vain:
+                work.when_sealed = job.reporter(guess.report, waits=False)
             guess.holds_back = job.group.is_on_one_computer
-        self._run(job, work)
+        self._run(job, work, goes_first=guess.holds_back and not job.group.others)
 
-    def _run(self, job: TicketJob, work: Work) -> None:
+    def _run(self, job: TicketJob, work: Work, goes_first: bool = False) -> None:
         job.group.on_joining, work.await_lull = self.lull.begin, self.lull.wait
-        job.start(partial(self._take_step, work))
+        job.start(partial(self._take_step, work), goes_first)
 
     def _go_on(self, guess: Guess) -> None:
-        """Once it has its preview: release the held workers, and ask for the next inputs on its state.
-
-        One worker for each core comes before the held, and the others after them, since the seal waits.
-        """
+        """Once it has its preview: release the held workers, and ask for the next inputs on its state."""
         is_shown = guess.copies is None or (guess.crafted and guess.on_released)
         if guess is not self._guess or guess.holds_back or not is_shown:
             return
-        ask_early = self._asker_after(guess)
-        ask_early(thread_count())
         if not guess.is_released and guess.crafted and guess.on_released:
             guess.is_released = True
             self._intake.release(*guess.crafted)
             guess.on_released(guess.undrafted)
-        ask_early(None)
+        self._ask_early(guess)
 
-    def _asker_after(self, guess: Guess) -> Callable[[int | None], None]:
-        """What asks so many more of the workers here for their next inputs, if that may be done now."""
-        services, agent, version = self._services, self._agent(), None
-        if (built := guess.built) and guess.step < services.manifest.spec.steps and agent.host.has_room:
-            shown = agent.relay.entries_of(guess.preview) if guess.preview else ()
-            guess.built, digests = None, {entry.worker: entry.digest for entry in shown} or guess.here
-            version = guess.version_after(built, digests)
-        if version is None:
-            return lambda count: None
-        due = self._present(guess.begin, version).difference(services.lab.held(guess.step + 1))
-        workers = (worker for worker in sorted(due) if guess.begin.placement[worker] == self._machine)
-        notebook = self._exchanges.notebook_for(version)
-        return lambda count: self._intake.ask_early(version, islice(workers, count), notebook)
+    def _ask_early(self, guess: Guess) -> None:
+        services, agent, built = self._services, self._agent(), guess.built
+        if not (built and guess.step < services.manifest.spec.steps and agent.host.has_room):
+            return
+        shown = agent.relay.entries_of(guess.preview) if guess.preview else ()
+        guess.built, digests = None, {entry.worker: entry.digest for entry in shown} or guess.here
+        if version := guess.version_after(built, digests):
+            due = self._present(guess.begin, version).difference(services.lab.held(guess.step + 1))
+            workers = (worker for worker in sorted(due) if guess.begin.placement[worker] == self._machine)
+            self._intake.ask_early(version, workers, self._exchanges.notebook_for(version))
 
     def _drop(self, guess: Guess | None) -> None:
         if guess and guess is self._guess:

@@ -300,13 +300,13 @@ class Workers:
 
     def _look(self, gap_s: float) -> None:
         all_ns = cache(lambda: sum(processor_ns(pid) or 0 for pid in self.pids.values()))
-        for member in self._watched.values():
+        for worker, member in self._watched.items():
             if member.sleep:
                 self._fail_for(member.sleep.on_tick(gap_s, member.child.pid))
             elif member.live and (watch := member.watch):
                 if all(map(watch.slate.is_up_to_script, member.live)):
                     watch.on_answer()
-                else:
+                elif not self._switchboard.is_queued(worker):
                     self._fail_for(watch.on_tick(gap_s, member.child.pid, all_ns))
 
     def _call(self, worker: int) -> None:

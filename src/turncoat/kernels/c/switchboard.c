@@ -50,7 +50,7 @@ static PyObject *board_start(PyObject *module, PyObject *arguments) {
         (board->soon_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) < 0 ||
         (board->pace_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0 ||
         watch(board, EPOLL_CTL_ADD, board->pace_bell, EPOLLIN | EPOLLET, NULL) ||
-        watch(board, EPOLL_CTL_ADD, board->work_bell, EPOLLIN, NULL))
+        watch(board, EPOLL_CTL_ADD, board->work_bell, EPOLLIN | EPOLLET, NULL))
         return PyErr_SetFromErrno(PyExc_OSError);
     sigset_t all, before; /* signals are for the threads of Python */
     sigfillset(&all);
@@ -104,7 +104,7 @@ static PyObject *board_ask(PyObject *module, PyObject *arguments) {
     while (*end) end = &(*end)->next;
     *end = copy_of(&given, sizeof given);
     pthread_mutex_lock(&board->lock);
-    if (given.claim) board->open[given.kind]++;
+    if (given.claim) board->open[given.kind]++, line->goes_first |= given.kind == AUDIT;
     if (!line->is_due) line->is_due = 1, line->next_due = NULL, *board->asked_end = line, board->asked_end = &line->next_due;
     pthread_mutex_unlock(&board->lock);
     pthread_mutex_unlock(&line->lock);
@@ -118,6 +118,7 @@ static PyObject *board_flush(PyObject *module, PyObject *capsule) {
     pthread_mutex_lock(&board->lock);
     *board->due_end = board->asked, board->due_end = board->asked_end;
     board->asked = NULL, board->asked_end = &board->asked;
+    sort_due(board);
     pthread_mutex_unlock(&board->lock);
     Py_BEGIN_ALLOW_THREADS /* the thread that it wakes may take this core */
     eventfd_write(board->work_bell, 1);
@@ -141,6 +142,19 @@ static PyObject *board_pace(PyObject *module, PyObject *arguments) {
     board->most_awake = Py_MAX(1, most_awake);
     pthread_mutex_unlock(&board->lock);
     Py_RETURN_NONE;
+}
+
+static PyObject *board_is_queued(PyObject *module, PyObject *arguments) {
+    Board *board;
+    Line *line;
+    int index;
+    if (!PyArg_ParseTuple(arguments, "O&i", as_board, &board, &index) || !(line = line_at(board, index))) return NULL;
+    pthread_mutex_lock(&line->lock);
+    pthread_mutex_lock(&board->lock);
+    int is_queued = line->is_due && line->socket >= 0 && line->calls && line->calls->state == UNSENT;
+    pthread_mutex_unlock(&board->lock);
+    pthread_mutex_unlock(&line->lock);
+    return PyBool_FromLong(is_queued);
 }
 
 static PyObject *find_call(PyObject *arguments, int withdraws) {
@@ -229,6 +243,7 @@ static PyMethodDef functions[] = {
     {"flush", board_flush, METH_O},
     {"slow_floods", board_slow_floods, METH_VARARGS},
     {"pace", board_pace, METH_VARARGS},
+    {"is_queued", board_is_queued, METH_VARARGS},
     {"state", board_state, METH_VARARGS},
     {"withdraw", board_withdraw, METH_VARARGS},
     {"collect", board_collect, METH_VARARGS},

@@ -23,6 +23,8 @@
 #define MAX_CLAIM_BYTES 192
 #define MAX_ANSWER_BYTES 4096
 #define KINDS 3                /* of statement */
+#define AUDIT 1                /* the kind whose lines go first, since a referee may have to follow */
+#define LINES_ALONE 8          /* that a thread serves in a row before it calls for another */
 #define GATHER_NS 4000000      /* the longest that an answer waits for others, before Python is told */
 #define PACE_NS 6000000        /* after which a process that has not answered holds up no other */
 #define FRAMES_AT_ONCE 32      /* in one system call */
@@ -65,6 +67,7 @@ typedef struct Line {
     int64_t muted_until;   /* 0 while frames are read as they come. After it, only if an answer is owed */
     struct Line *next_due; /* the rest is under the board's lock */
     int is_due;            /* or among the asked */
+    int goes_first;
     uint64_t woken_in;     /* a period of the board's, or 0 if it has answered */
 } Line;
 
@@ -258,7 +261,18 @@ static void serve_line(Board *board, Line *line, uint32_t events) {
     pthread_mutex_unlock(&board->lock);
 }
 
-/* The bell rings on until no line may be woken, so one thread after another joins in. */
+/* Moves the lines that go first to the front, and keeps the order of all others. */
+static void sort_due(Board *board) {
+    Line *first = NULL, **first_end = &first, **place = &board->due;
+    for (Line *line; (line = *place);)
+        if (line->goes_first)
+            *place = line->next_due, *first_end = line, first_end = &line->next_due;
+        else
+            place = &line->next_due;
+    board->due_end = board->due ? place : first_end;
+    *first_end = board->due, board->due = first;
+}
+
 static Line *next_due(Board *board) {
     pthread_mutex_lock(&board->lock);
     if (board->due && now_ns() >= board->period_ends) {
@@ -267,21 +281,23 @@ static Line *next_due(Board *board) {
     }
     Line *line = board->awake < board->most_awake ? board->due : NULL;
     if (line) {
-        line->is_due = 0, board->due = line->next_due;
+        line->is_due = line->goes_first = 0, board->due = line->next_due;
         board->awake += line->woken_in != board->period, line->woken_in = board->period;
     }
     if (!board->due) board->due_end = &board->due;
-    if (!line) eventfd_read(board->work_bell, &(eventfd_t){0});
     pthread_mutex_unlock(&board->lock);
     return line;
 }
 
+/* A ring of the bell wakes one thread. To wake them all would cost more than the sending. */
 static void *serve(void *argument) {
     Board *board = argument;
     for (struct epoll_event event;;) {
         if (epoll_wait(board->epoll, &event, 1, -1) < 1) continue;
         if (event.data.ptr) serve_line(board, event.data.ptr, event.events);
-        for (Line *line; (line = next_due(board));) serve_line(board, line, 0);
+        int served = 0;
+        for (Line *line; (line = next_due(board)); serve_line(board, line, 0))
+            if (++served % LINES_ALONE == 0) eventfd_write(board->work_bell, 1);
     }
     return NULL;
 }
