@@ -31,6 +31,7 @@ from turncoat.report.tables import grid_rows, run_rows, step_rows
 from turncoat.results import files as results
 from turncoat.results.events import Event, read_events
 from turncoat.results.files import Summary
+from turncoat.results.suspicions import read_suspicions
 from turncoat.simulate.batch import simulate_all
 from turncoat.simulate.command import simulate
 from turncoat.spec import Spec, SpecError, read_toml
@@ -126,6 +127,11 @@ class Run:
         columns = read_run(self.folder).manifest.columns
         rows = list(step_rows(results.read_metrics(self.folder), columns))
         return _frame(rows, results.Metrics, [each.name for each in columns]).set_index("step")
+
+    @property
+    def suspicion(self) -> pd.DataFrame:
+        """The defense's `score` and whether it `flagged`, for each `step` and admitted `worker`."""
+        return pd.DataFrame(read_suspicions(self.folder))
 
     @property
     def convictions(self) -> pd.DataFrame:

@@ -19,6 +19,7 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 import turncoat
 from tests.defenses import published
 from tests.lab.small_runs import record_of, simulated, verdict
+from tests.lab.suspects import assert_reported
 from turncoat.replay.rebuild import state_after
 from turncoat.training.state import MODEL_ROW
 from turncoat.training.task import Task
@@ -41,6 +42,7 @@ RULES = {
     "flame": {"name": "flame"},
     "fldetector": {"name": "fldetector", "window": 1, "from_step": 1},
     "rlr": {"name": "rlr"},
+    "told multi_krum": {"name": "multi_krum", "f": "attackers", "neighbours": 2},
 }
 FEATURES = (*PLAIN, *KINDS, *ATTACKS, *OWN, *RULES)
 REFUSED = [*product(["regression"], [*FLIPS, "ignored label"]), *product(["token file"], ["groups", "data"])]
@@ -89,9 +91,10 @@ def send(gradient, slots):
 """,
     "defense": "def defend(rows): return (rows / (1 + abs(rows).mean(1, keepdims=True))).mean(0)",
     "inputs": """
-def defend(inputs, start, model, state):
+def defend(inputs, start, model, state, report):
     state["fade"] = 0.9 * state.get("fade", 1)
     weights = 1 / (1 + inputs.distances(start) + abs(inputs.products(model, by_layer=True)[:, -1]))
+    report(-weights, weights < weights.mean())
     return state["fade"] * inputs.mean(weights) + inputs.by_coordinate(lambda rows: rows.max(0)) / 10
 """,
     "stage": "def stage(norms): return 1 / (1 + norms)",
@@ -135,6 +138,7 @@ class Plain:
         self.model = self.own["model"]["build"]((6,), self.classes, self.words, self.has("batchnorm"))
         self.sent, self.slots = torch.zeros(2, WORKERS, len(parameters_to_vector(self.model.parameters())))
         self.velocity = np.zeros_like(self.sent[:1].numpy())
+        self.suspects = []
         self.start, self.detector = 0, published.FLDetector(window=1, from_step=1)
 
     def written_labels(self, x):
@@ -232,7 +236,14 @@ class Plain:
         if has("own inputs"):
             last = [*self.model.parameters()][-1].numel()
             weights = 1 / (1 + ((rows - self.start) ** 2).sum(1) + abs(rows[:, -last:] @ model[-last:]))
+            self.suspects.append((workers, -weights, weights < weights.mean()))
             return 0.9**step * np.average(rows, 0, weights) + rows.max(0) / 10
+        if has("told multi_krum"):
+            scores = np.sort(((rows[:, None] - rows.astype("f8")) ** 2).sum(2))[:, :3].sum(1)
+            f = len(ATTACKERS) * has(*ATTACKS) * len(rows) // WORKERS
+            flagged = scores.argsort(kind="stable").argsort() >= len(rows) - f
+            self.suspects.append((workers, scores, flagged))
+            return rows[~flagged].mean(0)
         if has("flame"):
             models = model - (2 * LOCAL_RATE if has("local steps") else RATE) * rows.astype(float)
             return published.flame(rows, models, task.data_seed, step)
@@ -307,4 +318,6 @@ def test_a_run_has_the_weights_statistics_and_scores_of_plain_pytorch(tmp_path, 
         scores["perplexity"] = functional.cross_entropy(logits, y).exp().item()
     assert summary.loss == pytest.approx(plain.loss(logits, y).item(), 1e-4)
     assert (summary.metrics or {}) == pytest.approx(scores, 1e-4)
+    if plain.suspects:
+        assert_reported(folder, plain.suspects, ATTACKERS * has("flipped shards"))
     assert verdict(folder)[0]

@@ -74,6 +74,8 @@ def aggregate(
     common = {"file": name} if name.endswith(".py") else {"name": name.lower()}
     common |= {"scope": plain.pop("scope", "whole"), "f": plain.pop("f")}
     table = build(DefenseSpec, {**common, "settings": plain}, "defense")
+    if table.f == "attackers":
+        raise SpecError("f", "accepts a number here. Only a run knows its attackers.")
     for file in plugin_files_of(table).values():
         retire_if_stale(plugin_at(Path(file)))
     defense = defense_for(table, len(given), Path())

@@ -206,6 +206,8 @@ class Defense:
 def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense:
     """The spec's defense. A plug-in's file lies in `folder`. Without its secrets it needs the data `seed`."""
     defense, exchange = defense_for(spec.defense, spec.drawn, folder, spec.flaws), spec.exchange
+    if spec.defense.f == "attackers":
+        defense = replace(defense, f=min(spec.attackers_drawn, defense.most_assumed(spec.drawn)))
     defense = replace(
         defense, flaws=tuple(spec.flaws), steps_before=spec.origin.defenses_before if spec.origin else 0
     )
@@ -222,6 +224,14 @@ def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense
     if exchange.precision and exchange.encoding != "float32" and defense.may_sum:
         return replace(defense, precision=exchange.precision)
     return defense
+
+
+def without_attacks(spec: Spec, folder: Path) -> Spec:
+    """With the same defense, although that may follow from the number of attackers."""
+    table = spec.defense
+    if table.f == "attackers":
+        table = structs.replace(table, f=make_defense(spec, folder).f)
+    return structs.replace(spec, attack=[], defense=table)
 
 
 def with_scope_to_store(spec: Spec, folder: Path) -> DefenseSpec:
@@ -260,7 +270,7 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path, flaws: Collectio
         build(RootSet, root, "defense").root_size if uses_root else 0,
     )
     most = defense.most_assumed(workers)
-    if table.f is not None and table.f > most and (stages or not isinstance(rule, Mean)):
+    if isinstance(table.f, int) and table.f > most and (stages or not isinstance(rule, Mean)):
         what = f"{table.name} after these first stages" if stages else table.name
         raise SpecError(
             "defense.f", f"is {table.f}, but {what} can assume at most {most} attackers among {workers}."
@@ -270,7 +280,7 @@ def defense_for(table: DefenseSpec, workers: int, folder: Path, flaws: Collectio
 
 
 def assumed_by(table: DefenseSpec, workers: int) -> int:
-    return (workers - 1) // 3 if table.f is None else table.f
+    return table.f if isinstance(table.f, int) else (workers - 1) // 3
 
 
 def _traits(rule: Rule, stages: tuple[Stage, ...]) -> list[Rule | Stage | Hook]:
@@ -376,7 +386,7 @@ def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: C
 
 
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context: Context) -> Combined:
-    pulls = []
+    pulls, workers = [], pieces.workers
     memory: dict[str, Buffer] = {}
     for index, stage in enumerate(defense.stages):
         store = defense.store if index < defense.stored_stages else None
@@ -392,6 +402,8 @@ def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context
         weights = None if weights is None or pull is None else pull(weights)
     if any(isinstance(stage, Bucketing) for stage in defense.stages):  # no bucket is a worker
         combined = replace(combined, suspicion=None)
+    elif combined.suspicion and len(pieces) < len(workers):
+        combined = replace(combined, suspicion=combined.suspicion.among(workers))
     return replace(combined, weights=weights, distances=None, memory={**memory, **combined.memory})
 
 

@@ -5,13 +5,28 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat.defenses.pieces import Doubles
+from turncoat.defenses.pieces import Doubles, Pieces, Scope
 
 
 class Suspicion(NamedTuple):
     workers: NDArray[np.int64]  # those whose inputs reached the rule
     scores: Doubles | None  # higher is more suspect
     flagged: NDArray[np.bool_] | None
+
+    def among(self, workers: NDArray[np.int64]) -> "Suspicion":
+        """Of these workers, of whom a first stage has dropped the others. Those are the most suspect."""
+        reached = np.isin(workers, self.workers)
+
+        def filled(values: NDArray[Any], dropped: float) -> NDArray[Any]:
+            everyone = np.full(len(workers), dropped, values.dtype)
+            everyone[reached] = values
+            return everyone
+
+        return Suspicion(
+            workers,
+            None if self.scores is None else filled(self.scores, np.inf),
+            None if self.flagged is None else filled(self.flagged, True),
+        )
 
 
 class Report:
@@ -30,6 +45,24 @@ class Report:
             if (marks := np.asarray(flagged)).shape != shape or marks.dtype != np.bool_:
                 raise ValueError(f"`flagged` is a mask of {shape[0]} booleans")
             self.figures[1] = marks
+
+
+def suspected(
+    pieces: Pieces, scope: Scope, scores: Doubles | None, flagged: NDArray[np.bool_] | None
+) -> Suspicion | None:
+    """A built-in rule's report. Slice by slice it decides nothing about a whole input.
+
+    Its scores keep the digits of float32, in which they take half the disk.
+    """
+    if scope != "whole":
+        return None
+    with np.errstate(over="ignore", under="ignore"):
+        rounded = None if scores is None else scores.ravel().astype(np.float32).astype(np.float64)
+    return Suspicion(pieces.workers, rounded, None if flagged is None else flagged.ravel())
+
+
+def suspected_by_weight(pieces: Pieces, weights: Doubles) -> Suspicion | None:
+    return suspected(pieces, "whole", 0 - weights, weights == 0)
 
 
 def suspicion_of(workers: NDArray[np.int64], figures: Doubles) -> Suspicion | None:

@@ -26,7 +26,7 @@ from turncoat.lab.company import Made, with_company
 from turncoat.lab.conduct import Attacker
 from turncoat.lab.crafting import crafted, learnt, remember
 from turncoat.lab.innocence import is_innocent, suspects
-from turncoat.lab.notes import FORMAT, Note, Observed, Sight, pack
+from turncoat.lab.notes import FORMAT, Note, Observed, Sight, Suspected, pack, suspected_in
 from turncoat.lab.plugin.hooks import Traits
 from turncoat.lab.roster import Coalition, Crafting, Roster
 from turncoat.protocol.draw import make_draw, without_secrets
@@ -41,6 +41,9 @@ from turncoat.worker.hooks import AT_FIRST, Before, Conduct, Lab, Seen, Sent
 
 if TYPE_CHECKING:
     from turncoat.training.task import Task
+
+
+_Observations = tuple[Observed | None, Suspected | None]
 
 
 class _Briefing(Struct, frozen=True, array_like=True):
@@ -220,9 +223,20 @@ class Adversary(Lab):
         combined: Combined,
         honest_mean: Callable[[], Floats] | None = None,
     ) -> bytes:
+        suspected = suspected_in(self._spec, combined) if 0 in pieces.slices else None
+        return msgspec.msgpack.encode((self._observed(step, pieces, start, combined, honest_mean), suspected))
+
+    def _observed(
+        self,
+        step: int,
+        pieces: Pieces,
+        start: Floats,
+        combined: Combined,
+        honest_mean: Callable[[], Floats] | None,
+    ) -> Observed | None:
         honest = _positions(pieces, self.roster.honest)
         if not len(honest):
-            return b""
+            return None
         selected = pieces.select(honest)
         mean = (honest_mean or self.begin_honest_mean(step, pieces))()
         for coalition, attack in self._crafters:
@@ -235,9 +249,7 @@ class Adversary(Lab):
             weights = weights_to_average(self.defense, pieces, combined.weights)
             weight = float(np.delete(weights, honest, axis=1).sum(axis=1).mean()) * len(pieces.slices)
         slices = pieces.slices
-        return msgspec.msgpack.encode(
-            Observed(pack(pieces.workers), slices.start, slices.stop, deviation, weight)
-        )
+        return Observed(pack(pieces.workers), slices.start, slices.stop, deviation, weight)
 
     def note(self, step: int, sent: Sequence[Sent], observed: bytes) -> bytes:
         plan = self.roster.plan(step)
@@ -250,6 +262,9 @@ class Adversary(Lab):
             if one.worker in plan.stored and one.digest not in stored:
                 stored[one.digest] = one.data.tobytes()
         writers = [one for one in sent if one.worker in plan.writers]
+        measured, suspected = (
+            msgspec.msgpack.decode(observed, type=_Observations) if observed else (None, None)
+        )
         return Note(
             format=FORMAT,
             honest=pack(one.worker for one in honest),
@@ -261,9 +276,10 @@ class Adversary(Lab):
                 for seen, workers in held.items()
             ],
             stored=stored,
-            observed=msgspec.msgpack.decode(observed, type=Observed) if observed else None,
+            observed=measured,
             lied=pack(one.worker for one in writers if one.loss != TOLD_TRUTH),
             told_truth=pack(one.worker for one in writers if one.loss == TOLD_TRUTH),
+            suspected=suspected,
         ).encode()
 
     def view(

@@ -2,7 +2,8 @@
 
 A note says what the host's held workers had been shown, which is enough to craft their inputs again. It holds
 the bytes only of inputs that cannot be replayed. It also carries the host's share of the step's measurements.
-Sets of workers are bitmaps, so a note is a few hundred bytes.
+Sets of workers are bitmaps, so a note is a few hundred bytes. That of the first slice's host has the
+defense's report too, which all hosts know alike.
 """
 
 from collections.abc import Iterable
@@ -13,16 +14,19 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from turncoat.defenses import Deviation
+from turncoat.defenses import Combined, Deviation
+from turncoat.defenses.suspicion import Suspicion
 from turncoat.lab.attacks.base import Attack, CraftedAttack
 from turncoat.lab.attacks.disruption import BadOwner
 from turncoat.lab.attacks.solo import Gaussian, NotFinite, Rush
+from turncoat.lab.detection import Detection, detection_of
 from turncoat.lab.plugin.worker_calls import has_own_input
 from turncoat.lab.roster import Coalition, Roster
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.record import Record, decode_lab
 from turncoat.protocol.statements import Hash, Kind
 from turncoat.spec.layout import slices_for
+from turncoat.spec.schema import Spec
 from turncoat.system.adding import add_in_order
 from turncoat.worker.hooks import Seen
 
@@ -55,6 +59,42 @@ class Observed(Struct, frozen=True, array_like=True):
     attacker_weight: float | None
 
 
+class Suspected(Struct, frozen=True, array_like=True):
+    """The defense's report on a seal."""
+
+    sealed: bytes
+    scores: bytes | None  # float32 if that loses nothing, and else float64
+    flagged: bytes | None
+
+    @classmethod
+    def of(cls, suspicion: Suspicion) -> "Suspected":
+        workers, scores, flagged = suspicion
+        stored = None
+        if scores is not None:
+            with np.errstate(over="ignore", under="ignore"):
+                stored = (
+                    short if np.array_equal(short := scores.astype("<f4"), scores) else scores
+                ).tobytes()
+        return cls(
+            pack(workers.tolist()), stored, None if flagged is None else pack(workers[flagged].tolist())
+        )
+
+    def read(self) -> Suspicion:
+        workers, scores = np.array(unpack(self.sealed), np.int64), None
+        if self.scores is not None:
+            if (kind := {4 * len(workers): "<f4", 8 * len(workers): "<f8"}.get(len(self.scores))) is None:
+                raise FormatError("a lab note does not have one score for each input")
+            scores = np.frombuffer(self.scores, kind).astype(np.float64)
+        flagged = None if self.flagged is None else np.isin(workers, unpack(self.flagged))
+        return Suspicion(workers, scores, flagged)
+
+
+def suspected_in(spec: Spec, combined: Combined) -> Suspected | None:
+    """What a run keeps of its defense's report."""
+    is_kept = "unreported_suspects" not in spec.flaws
+    return Suspected.of(combined.suspicion) if combined.suspicion and is_kept else None
+
+
 class Note(Struct, frozen=True, array_like=True):
     format: int
     honest: bytes  # the honest workers whose inputs this host accepted
@@ -64,6 +104,7 @@ class Note(Struct, frozen=True, array_like=True):
     observed: Observed | None
     lied: bytes | None = None  # those among the accepted whose input an attack decided. None before 0.4.0
     told_truth: bytes = b""  # in place of those, if it decided on the true input
+    suspected: Suspected | None = None
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -105,6 +146,15 @@ class Notes:
             lies |= dict.fromkeys(unpack(note.lied), True) | dict.fromkeys(unpack(note.told_truth), False)
         return lies
 
+    def suspected(self, record: Record) -> Suspected | None:
+        sealed = pack(entry.worker for entry in record.entries)
+        reports = (note.suspected for note in self.newest_first)
+        return next((each for each in reports if each and each.sealed == sealed), None)
+
+    def suspicion(self, record: Record) -> Suspicion | None:
+        found = self.suspected(record)
+        return found.read() if found else None
+
     def sights(self, worker: int) -> list[Seen | None]:
         """What a held worker's inputs in this step were crafted from, newest first. None is nothing."""
         return self._sights.get(worker, [None])
@@ -122,6 +172,8 @@ class StepMeasures:
     misseen: list[
         int
     ]  # whose inputs an attack saw although they were left out, or did not see and should have
+    detection: Detection
+    attackers_flagged: list[int] | None  # if the defense gave flags
 
 
 def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = False) -> StepMeasures:
@@ -137,15 +189,20 @@ def measure(lab_file: bytes, record: Record, roster: Roster, as_before: bool = F
         missed |= absent_strikers(roster, record.step, record.left_out, record.caught)
     lies = notes.lies()
     strikes = _strikes(record, roster, active, missed, lies, as_before)
+    struck = sorted(set(record.caught).intersection(roster.attackers).union(*strikes))
+    suspicion = notes.suspicion(record)
+    flagged = None if not suspicion or suspicion.flagged is None else suspicion.workers[suspicion.flagged]
     return StepMeasures(
         loss=_honest_loss(notes),
         distance=deviation.distance if parts else None,
         bound=deviation.bound if parts else None,
         attacker_weight=add_in_order(weights) / slices if weights else None,
-        struck=sorted(set(record.caught).intersection(roster.attackers).union(*strikes)),
+        struck=struck,
         tables=[index for index, workers in enumerate(strikes) if workers],
         not_delivered=bool(missed) or _lacked_company(notes, record, roster, lies or {}),
         misseen=_misseen(notes, record, roster, active),
+        detection=detection_of(suspicion, roster.poisoned.union(struck) if suspicion else ()),
+        attackers_flagged=None if flagged is None else sorted(set(flagged.tolist()) - roster.honest),
     )
 
 

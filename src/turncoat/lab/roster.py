@@ -219,6 +219,12 @@ class Roster:
         return self.changed_rows is None or self.changed_rows.are_drawn(step, worker)
 
     @cached_property
+    def poisoned(self) -> frozenset[int]:
+        """The workers who hold data that a poison has changed."""
+        holders = frozenset[int]().union(*(each.members for each in self.coalitions if each.poisons))
+        return holders if (rows := self.changed_rows) is None else frozenset(filter(rows.are_held, holders))
+
+    @cached_property
     def changed_rows(self) -> ChangedRows | None:
         """If the bundle has them. Raises `Rotten` for a file that has changed."""
         if "assumed_strikes" in self.spec.flaws or not any(c.poisons and c.members for c in self.coalitions):

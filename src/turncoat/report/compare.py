@@ -81,6 +81,10 @@ def _convicted_share(summary: Summary) -> float | None:
     return len(convicted) / len(summary.attackers) if summary.attackers else None
 
 
+def _never_flagged(summary: Summary) -> float | None:
+    return len(summary.never_flagged) if summary.strikes and summary.never_flagged is not None else None
+
+
 def steps_to_conviction(summary: Summary) -> float | None:
     """The median over the convicted, from each one's first strike."""
     waits = [c.steps_to_conviction for c in summary.convicted if c.steps_to_conviction is not None]
@@ -97,6 +101,15 @@ ATTACKER_SHARE = Measure(
     False,
     lambda s: s.worst_attacker_share if s.attackers else None,
 )
+DETECTION = (
+    Measure("detection_tpr", "True positive rate, %", True, True, lambda s: s.detection_tpr),
+    Measure("detection_fpr", "False positive rate, %", True, False, lambda s: s.detection_fpr),
+    Measure("detection_auc", "AUC of the defense's scores, %", True, True, lambda s: s.detection_auc),
+    Measure(
+        "detection_delay", "Steps from first strike to first flag", False, False, lambda s: s.detection_delay
+    ),
+    Measure("never_flagged", "Attackers never flagged", False, False, _never_flagged),
+)
 MEASURES = (
     ACCURACY,
     BACKDOOR,
@@ -107,6 +120,7 @@ MEASURES = (
     ),
     Measure("honest_included", "Honest inputs admitted, %", True, True, lambda s: s.honest_included),
     ATTACKER_SHARE,
+    *DETECTION,
 )
 
 

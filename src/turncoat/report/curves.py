@@ -41,6 +41,15 @@ CHARTS = (
         "share",
         {"attacker_weight": "weight in the aggregate", "attacker_share": "share of admitted inputs"},
     ),
+    Chart(
+        "Detection by the defense",
+        "share",
+        {
+            "detection_tpr": "true positive rate",
+            "detection_fpr": "false positive rate",
+            "detection_auc": "AUC",
+        },
+    ),
     Chart("Inputs left out", "linear", {"honest_left_out": "honest", "attackers_left_out": "attackers'"}),
     Chart(
         "Drawn audits",
@@ -103,6 +112,9 @@ class _Point(Struct, gc=False):
     caught: list[int]
     convicted: list[Convicted]
     metrics: dict[str, float | None] = {}
+    detection_tpr: float | None = None
+    detection_fpr: float | None = None
+    detection_auc: float | None = None
 
     @property
     def attacker_share(self) -> float:

@@ -20,6 +20,7 @@ from msgspec.structs import asdict
 from turncoat.protocol.lead import Status
 from turncoat.report.compare import (
     BACKDOOR,
+    DETECTION,
     LOSS,
     WORST_CASE,
     Grid,
@@ -152,6 +153,9 @@ def _tiles(run: StoredRun, summary: Summary) -> Iterator[tuple[str, str]]:
         yield "Attackers' inputs admitted", _percent(summary.attackers_included)
         yield "Attackers' share of the inputs", _percent(summary.attacker_share)
         yield "Their largest share of a step's", _percent(summary.worst_attacker_share)
+    for each in DETECTION:
+        if (value := each.of(summary)) is not None:
+            yield each.title.removesuffix(", %"), (_percent if each.is_share else _number)(value)
     yield "Slices done by owners", _percent(summary.slices_by_owners)
     yield "Audits done by peers", _percent(summary.audits_by_peers)
 

@@ -94,6 +94,10 @@ class Metrics(Evaluation, frozen=True, kw_only=True):
     misseen: list[int] | None = None
     drawn: list[int] | UnsetType = UNSET  # only if not everyone takes part
     attacks_struck: list[int] | UnsetType = UNSET  # the tables by which anybody struck, if the run has any
+    detection_tpr: float | None = None
+    detection_fpr: float | None = None
+    detection_auc: float | None = None
+    attackers_flagged: list[int] | UnsetType = UNSET  # only if the defense gave flags
 
 
 class Caught(Convicted, frozen=True, kw_only=True):
@@ -133,6 +137,11 @@ class Summary(Scores, frozen=True, kw_only=True):
     worst_attacker_share: float | None = None
     steps_misseen: list[int] | None = None
     attacks_never_struck: list[int] = []  # the tables, in a run that has its result
+    detection_tpr: float | None = None
+    detection_fpr: float | None = None
+    detection_auc: float | None = None
+    detection_delay: float | None = None
+    never_flagged: list[int] | None = None  # None if the defense gave no flags
 
 
 # Those of the columns and measures beside which a metric's are shown.

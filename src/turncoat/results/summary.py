@@ -4,6 +4,7 @@ The scorer writes their results, and `verify` calls them again to check what was
 """
 
 import math
+import statistics
 from collections.abc import Callable, Collection, Sequence
 from itertools import pairwise
 
@@ -88,6 +89,10 @@ def step_metrics(
         misseen=measures.misseen,
         drawn=record.drawn if roster.spec.is_partial else msgspec.UNSET,
         attacks_struck=measures.tables if _counts_by_table(roster.spec) else msgspec.UNSET,
+        detection_tpr=measures.detection.tpr,
+        detection_fpr=measures.detection.fpr,
+        detection_auc=measures.detection.auc,
+        attackers_flagged=msgspec.UNSET if measures.attackers_flagged is None else measures.attackers_flagged,
     )
 
 
@@ -140,6 +145,11 @@ def summarize(
     def total(field: str) -> int:
         return sum(getattr(step, field) for step in metrics)
 
+    def mean(field: str) -> float | None:
+        values = [value for step in metrics if (value := getattr(step, field)) is not None]
+        return _share(math.fsum(values), len(values))
+
+    delays = _delays_of_detection(metrics, first_strikes)
     return Summary(
         name=spec.name,
         state=status.state,
@@ -185,7 +195,26 @@ def summarize(
         worst_attacker_share=_attacker_share(worst) if worst else None,
         steps_misseen=misseen,
         attacks_never_struck=idle,
+        detection_tpr=mean("detection_tpr"),
+        detection_fpr=mean("detection_fpr"),
+        detection_auc=mean("detection_auc"),
+        detection_delay=float(statistics.median(delays.values())) if delays else None,
+        never_flagged=None if delays is None else sorted(first_strikes.keys() - delays),
     )
+
+
+def _delays_of_detection(
+    metrics: Sequence[Metrics], first_strikes: dict[int, Metrics]
+) -> dict[int, int] | None:
+    """For each attacker that was flagged in or after its first strike. None if no step has flags."""
+    if all(step.attackers_flagged is msgspec.UNSET for step in metrics):
+        return None
+    return {
+        worker: step.step - first.step
+        for step in reversed(metrics)
+        for worker in step.attackers_flagged or ()
+        if (first := first_strikes.get(worker)) and first.step <= step.step
+    }
 
 
 def failed_to_repeat(ending: Status | Summary) -> bool:
@@ -329,6 +358,12 @@ def _notes(spec: Spec, attackers: int, tolerated: int, steps: int, measured: int
         notes.append(
             f"The run's convictions are void ({void} in all). Its code {NOT_REPEATABLE}, "
             "so a statement that recomputation contradicts proves nothing."
+        )
+    if spec.defense.f == "attackers":
+        among = f"their mean number in a draw, rounded up, is {spec.attackers_drawn}"
+        notes.append(
+            f"The defense was told how many attack: {among if spec.is_partial else attackers}. "
+            "It assumes as many, or the most that it can."
         )
     if not spec.audit.expel:
         notes.append(

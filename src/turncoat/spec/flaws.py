@@ -510,6 +510,13 @@ FLAWS = (
     Flaw("assumed_strikes", "attack", lambda spec: bool(spec.attack), ""),  # this changes only the measures
     Flaw("rows_named_inputs", "defense", lambda spec: bool(spec.defense.file), ""),
     Flaw("slice_for_each", "model", lambda spec: spec.workers > SHARED_SLICES, ""),  # arithmetic version 2
+    # So that the figures of a stored run that goes on are not those of its later steps alone.
+    Flaw(
+        "unreported_suspects",
+        "attack",
+        lambda spec: spec.defense.name not in BY_COORDINATE or bool(spec.defense.file),
+        "",
+    ),
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -96,7 +96,7 @@ class DefenseSpec(Table, frozen=True, kw_only=True):
     name: str = "centered_clip"
     file: str | None = None
     scope: Literal["slice", "whole"] | None = None  # None: a new run works on whole vectors
-    f: Count | None = None  # the number of attackers that the defense assumes
+    f: Count | Literal["attackers"] | None = None  # the number of attackers that the defense assumes
     settings: dict[str, Any] = {}
 
 
@@ -214,6 +214,13 @@ class Spec(Table, frozen=True, kw_only=True):
     def drawn(self) -> int:
         """How many workers take part in a step, unless it is topped up."""
         return int(self.worker.participation * self.workers + 0.5)
+
+    @property
+    def attackers_drawn(self) -> int:
+        """How many attack, or how many of those a draw has on average, rounded up."""
+        named = {worker for table in self.attack for worker in table.ids or ()}
+        counts = (table.count or int((table.share or 0) * self.workers + 0.5) for table in self.attack)
+        return -(-(len(named) + sum(counts)) * self.drawn // self.workers)
 
     @property
     def is_partial(self) -> bool:

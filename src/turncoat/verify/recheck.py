@@ -10,6 +10,7 @@ import numpy as np
 
 from turncoat.defenses import Combined, from_honest_only
 from turncoat.host.aggregation.step import Step, hash_slices
+from turncoat.lab.notes import Notes, suspected_in
 from turncoat.process.clean_process import tell, watched
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.record import Record
@@ -59,6 +60,8 @@ class _Recheck(Replayer):
         tell(f"replaying {len(plan)} steps")
 
     def on_combined(self, record: Record, step: Step, combined: Combined) -> None:
+        if Notes(self.history.lab(record.step)).suspected(record) != suspected_in(self.engine.spec, combined):
+            self._problems.append(f"step {record.step}: its defense suspects others than its lab file says")
         if record.step not in self._named:
             return
         self._check_audits(record)

@@ -15,6 +15,7 @@ from turncoat.defenses.neighbours import decide_on_neighbours, drown_sums, selec
 from turncoat.defenses.pieces import Array, Doubles, Pieces, Scope
 from turncoat.defenses.rule import Combined, Honest, Rule
 from turncoat.defenses.rules.mean_around_median import bound_around_median
+from turncoat.defenses.suspicion import suspected
 from turncoat.spec.layout import Floats
 
 
@@ -35,7 +36,7 @@ class Bulyan(Rule, frozen=True):
             return part.select(np.flatnonzero(marks)).mean_around_median(inputs - 4 * f)
 
         if scope == "whole":
-            return Combined(finish(here, chosen[0]))
+            return Combined(finish(here, chosen[0]), suspicion=suspected(pieces, scope, None, chosen == 0))
         return Combined(np.concatenate(here.each_slice(lambda k: finish(here.part(k), chosen[k]))))
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:

@@ -16,6 +16,7 @@ from turncoat.defenses.local import local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope, total
 from turncoat.defenses.rule import Combined, Honest, Rule
 from turncoat.defenses.spectrum import widest_spread
+from turncoat.defenses.suspicion import suspected_by_weight
 from turncoat.spec.layout import Floats
 
 
@@ -24,7 +25,7 @@ class CovarianceFilter(Rule, frozen=True):
 
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         weights = local(pieces).decide_on_pairs(scope, partial(_filter, f), context.fine_pairs)
-        return Combined(pieces.weighted_sum(weights), weights)
+        return Combined(pieces.weighted_sum(weights), weights, suspicion=suspected_by_weight(pieces, weights))
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         """The honest lose less weight than the bad until the variance is under 2hσ²/(h − b).

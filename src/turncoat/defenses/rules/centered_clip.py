@@ -15,6 +15,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.pieces import Doubles, Pieces, Scope, total
 from turncoat.defenses.rounding import EXACT, Rounding
 from turncoat.defenses.rule import Combined, Honest, Length, Rule, radius_for, shortening
+from turncoat.defenses.suspicion import suspected
 from turncoat.spec.layout import Floats
 
 MAX_ITERATIONS = 1000
@@ -56,7 +57,9 @@ class CenteredClip(Rule, frozen=True):
             keep = 1 - total(weights)
             point = pieces.weighted_sum(weights, point, keep, rounding, scope)
             reach = weights + keep[:, None] * reach if iteration else weights
-        return Combined(point, reach, radius, from_start)
+        lengths = np.sqrt(distances)
+        suspicion = suspected(pieces, scope, lengths, lengths > decision[:, -1:])
+        return Combined(point, reach, radius, from_start, suspicion=suspicion)
 
     def first_weights(self, distances: Doubles) -> Doubles:
         return self._weigh(None, distances)[:, : distances.size]

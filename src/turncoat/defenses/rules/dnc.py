@@ -20,6 +20,7 @@ from turncoat.defenses.local import LocalPieces, local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
 from turncoat.defenses.rule import Combined, Honest, Rule, shares_of
 from turncoat.defenses.spectrum import ranks_beside_far, widest_spread
+from turncoat.defenses.suspicion import suspected
 from turncoat.defenses.whole import cosines_of, decide_on_columns, norms_of
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Positive
@@ -39,14 +40,17 @@ class DivideAndConquer(Rule, frozen=True):
         here, size = local(pieces), pieces.layout.size
         keep = partial(_nearest, len(pieces) - math.floor(self.fraction * f), context)
         if self.coordinates >= size:
-            kept = keep(here)
+            decisions = [keep(here)]
         else:
-            norms, kept = norms_of(here), np.ones(len(pieces), np.bool_)
+            norms, decisions = norms_of(here), []
             for iteration in range(self.iterations):
                 drawn = partial(draw_coordinates, norms, iteration, size, self.coordinates)
-                kept &= decide_on_columns(here, drawn, lambda part: keep(LocalPieces.of_rows(part)))[0]
+                decisions += decide_on_columns(here, drawn, lambda part: keep(LocalPieces.of_rows(part)))
+        marks, offsets = np.swapaxes(decisions, 0, 1)
+        kept = marks.all(axis=0)
         weights = shares_of(kept.astype(np.float64))[None]
-        return Combined(pieces.weighted_sum(weights), weights)
+        suspicion = suspected(pieces, scope, offsets.max(axis=0), ~kept)
+        return Combined(pieces.weighted_sum(weights), weights, suspicion=suspicion)
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         return honest.times(math.inf)
@@ -63,13 +67,14 @@ def draw_coordinates(norms: Doubles, iteration: int, size: int, count: int) -> N
         draws *= 2
 
 
-def _nearest(count: int, context: Context, pieces: LocalPieces) -> NDArray[np.bool_]:
+def _nearest(count: int, context: Context, pieces: LocalPieces) -> Doubles:
+    """(2, m): which inputs those are, and the squared offsets."""
     inputs = len(pieces)
 
-    def lowest(offsets: Doubles) -> NDArray[np.bool_]:
-        return np.isin(np.arange(inputs), np.argsort(offsets, kind="stable")[:count])
+    def lowest(offsets: Doubles) -> Doubles:
+        return np.stack([np.isin(np.arange(inputs), np.argsort(offsets, kind="stable")[:count]), offsets])
 
-    def by_distances(distances: Doubles) -> NDArray[np.bool_]:
+    def by_distances(distances: Doubles) -> Doubles:
         return lowest(widest_spread(distances, np.full(inputs, 1 / inputs))[1])
 
     if "drowned_offsets" not in context.flaws and (norms := norms_of(pieces)).max() > FAR * np.median(norms):

@@ -12,6 +12,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.local import local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope, over
 from turncoat.defenses.rule import Combined, Honest, Rule, shares_of
+from turncoat.defenses.suspicion import suspected
 from turncoat.defenses.whole import norms_of, products_with
 from turncoat.spec.layout import Floats
 
@@ -26,7 +27,8 @@ class FLTrust(Rule, frozen=True):
         norms, (products, root_norm) = norms_of(here), products_with(here, context.root)
         trust = shares_of(np.maximum(over(products, norms), 0))
         weights = over(trust * root_norm, norms)[None]
-        return Combined(pieces.weighted_sum(weights), weights, np.array([root_norm]))
+        suspicion = suspected(pieces, scope, 0 - over(products, norms * root_norm), trust == 0)
+        return Combined(pieces.weighted_sum(weights), weights, np.array([root_norm]), suspicion=suspicion)
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         """The result is no longer than the root's gradient, however many are bad."""

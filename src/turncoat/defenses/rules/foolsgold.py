@@ -19,6 +19,7 @@ from turncoat.defenses.context import Context, split_section, with_section
 from turncoat.defenses.local import LocalPieces, local
 from turncoat.defenses.pieces import Array, Doubles, Pieces, Scope, over
 from turncoat.defenses.rule import Combined, Honest, Rule, shares_of
+from turncoat.defenses.suspicion import suspected_by_weight
 from turncoat.defenses.whole import cosines_of, decide_on_columns
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import pack_state, unpack_state
@@ -55,7 +56,8 @@ class FoolsGold(Rule, frozen=True):
 
         (decision,) = decide_on_columns(local(pieces), lambda: np.arange(size - features, size), choose)
         weights, section = split_section(decision, len(pieces), np.float64)
-        return Combined(pieces.weighted_sum(weights[None]), weights[None], memory={SECTION: section})
+        aggregate, suspicion = pieces.weighted_sum(weights[None]), suspected_by_weight(pieces, weights)
+        return Combined(aggregate, weights[None], memory={SECTION: section}, suspicion=suspicion)
 
     def _weigh(self, cosines: Doubles) -> Doubles:
         np.fill_diagonal(cosines, 0)

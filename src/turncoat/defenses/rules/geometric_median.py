@@ -18,6 +18,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.local import local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope, total
 from turncoat.defenses.rule import Combined, Honest, Length, Rule, median_of
+from turncoat.defenses.suspicion import suspected
 from turncoat.spec.layout import Floats
 
 MAX_ITERATIONS = 1000
@@ -52,7 +53,8 @@ class GeometricMedian(Rule, frozen=True):
                 break
             widest = decision[:, -1] if widest is None else widest
             point = partial(here.weighted_sum, decision[:, :-1])
-        return Combined(point(), decision[:, :-1], widest)
+        weights = decision[:, :-1]
+        return Combined(point(), weights, widest, suspicion=suspected(pieces, scope, 0 - weights, None))
 
     def _weigh(self, before: Doubles, share: float, distances: Doubles) -> Doubles:
         """The weights, and the smoothing as one more column. A row that has settled stays as it was."""

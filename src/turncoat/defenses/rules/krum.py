@@ -16,6 +16,7 @@ from turncoat.defenses.local import local
 from turncoat.defenses.neighbours import Distances, decide_on_neighbours, drown_sums, nearest
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
 from turncoat.defenses.rule import Combined, Honest, Rule
+from turncoat.defenses.suspicion import suspected
 from turncoat.spec import SpecError
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Positive
@@ -44,19 +45,24 @@ class Krum(Rule, frozen=True):
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
         is_drowned = partial(drown_sums, self._neighbours(len(pieces), f) + 1)
         here = local(pieces)
-        weights = decide_on_neighbours(here, scope, context, is_drowned, partial(self._weigh, f))
+        decision = decide_on_neighbours(here, scope, context, is_drowned, partial(self._weigh, f))
+        weights, scores = map(np.ascontiguousarray, np.hsplit(decision, 2))
         if scope == "whole" or self.kept(len(here), f) > 1 or "slices_at_hand" in context.flaws:
-            return Combined(_mean_of_chosen(here, weights), weights)
+            suspicion = suspected(pieces, scope, scores, weights == 0)
+            return Combined(_mean_of_chosen(here, weights), weights, suspicion=suspicion)
         winners = here.each_slice(lambda at: _mean_of_chosen(here.part(at), weights[at : at + 1]))
         return Combined(np.concatenate(winners), weights)
 
     def _weigh(self, f: int, distances: Distances) -> Doubles:
+        """The weights, and then the scores. Integers have no unit, so their ranks stand for them."""
         inputs = len(distances)
         _, scores = nearest(distances, self._neighbours(inputs, f) + 1)  # with itself, at zero
         best = np.argsort(scores, kind="stable")[: self.kept(inputs, f)]
         weights = np.zeros(inputs)
         weights[best] = 1 / len(best)
-        return weights
+        return np.concatenate(
+            (weights, np.unique(scores, return_inverse=True)[1] if scores.dtype == object else scores)
+        )
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         """The winners score no worse than honest inputs do on average, and have honest neighbours."""

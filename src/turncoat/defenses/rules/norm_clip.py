@@ -8,6 +8,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.pieces import Doubles, Pieces, Scope
 from turncoat.defenses.rule import Combined, Honest, Length, Rule
 from turncoat.defenses.stages.clipping import NormClipping
+from turncoat.defenses.suspicion import suspected
 from turncoat.spec.layout import Floats
 
 
@@ -18,9 +19,10 @@ class NormClip(Rule, frozen=True):
     radius: Length = "auto"
 
     def apply(self, pieces: Pieces, start: Floats, f: int, scope: Scope, context: Context) -> Combined:
-        factors, radius = NormClipping(radius=self.radius).factors(pieces, f, scope)
+        factors, radius, lengths = NormClipping(radius=self.radius).factors(pieces, f, scope)
         weights = factors / len(pieces)
-        return Combined(pieces.weighted_sum(weights, rounding=context.rounding, scope=scope), weights, radius)
+        aggregate = pieces.weighted_sum(weights, rounding=context.rounding, scope=scope)
+        return Combined(aggregate, weights, radius, suspicion=suspected(pieces, scope, lengths, factors < 1))
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         """What is clipped off the honest inputs, and what the bad ones pull."""

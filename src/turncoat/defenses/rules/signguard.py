@@ -15,6 +15,7 @@ from turncoat.defenses.context import Context
 from turncoat.defenses.local import local
 from turncoat.defenses.pieces import Doubles, Pieces, Scope, over, total
 from turncoat.defenses.rule import Combined, Honest, Rule, median_of, shares_of, shortening
+from turncoat.defenses.suspicion import suspected_by_weight
 from turncoat.defenses.whole import norms_of
 from turncoat.kernels.measures import count_signs, multiply
 from turncoat.spec.layout import Floats
@@ -42,7 +43,9 @@ class SignGuard(Rule, frozen=True):
             return shares_of(trusted.astype(np.float64)) * shortening(norms, median)
 
         weights = here.decide_on_totals(lambda: count_signs(here.block), choose)
-        return Combined(pieces.weighted_sum(weights), weights, median)
+        return Combined(
+            pieces.weighted_sum(weights), weights, median, suspicion=suspected_by_weight(pieces, weights)
+        )
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         """The result is no longer than the median length, which the honest inputs cap."""

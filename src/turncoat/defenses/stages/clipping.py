@@ -24,21 +24,22 @@ class Clipping(Stage, frozen=True):
         """The radius for each row of lengths."""
         raise NotImplementedError
 
-    def factors(self, pieces: Pieces, f: int, scope: Scope) -> tuple[Doubles, Doubles]:
-        """What each input is multiplied by, and the radius."""
+    def factors(self, pieces: Pieces, f: int, scope: Scope) -> tuple[Doubles, Doubles, Doubles]:
+        """What each input is multiplied by, the radius, and the inputs' lengths."""
 
         def choose(norms: Doubles) -> Doubles:
             lengths = np.sqrt(norms)
             radius = self.limit(lengths, f)
-            return np.concatenate((shortening(lengths, radius), radius[:, None]), axis=1)
+            return np.concatenate((shortening(lengths, radius), lengths, radius[:, None]), axis=1)
 
         decision = pieces.decide_on_distances(scope, lambda: None, choose)
-        return decision[:, :-1], decision[:, -1]
+        factors, lengths = np.hsplit(decision[:, :-1], 2)
+        return factors, decision[:, -1], lengths
 
     def apply(
         self, pieces: LocalPieces, start: Floats, f: int, scope: Scope, context: Context, store: Store | None
     ) -> Staged:
-        factors, _ = self.factors(pieces, f, scope)
+        factors, _, _ = self.factors(pieces, f, scope)
         return Staged(pieces.scaled(factors), lambda weights: weights * factors)
 
 

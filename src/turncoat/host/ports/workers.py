@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from turncoat.defenses.defense import without_attacks
 from turncoat.host.audits.referees import Referees
 from turncoat.host.catching_up.untold_steps import UntoldSteps
 from turncoat.host.health.gauges import Gauges
@@ -31,7 +32,7 @@ class WorkerPorts(BasePorts):
         super().__init__(config, on_started, leave)
         manifest, spec = self._manifest, self._manifest.spec
         self._outboxes = outboxes = Outboxes(manifest.layout)
-        public = msgspec.structs.replace(without_secrets(spec), attack=[], fault=[])
+        public = msgspec.structs.replace(without_secrets(without_attacks(spec, config.bundle)), fault=[])
         self._workers = set[int]()
         descriptors = self._arena.read_only_descriptor, outboxes.descriptor
         bulletin = self._arena.share(np.zeros(BULLETIN_BYTES, np.uint8))

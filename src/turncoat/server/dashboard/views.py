@@ -18,7 +18,7 @@ from turncoat.protocol.lead import Lead
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import hash_of, is_authentic
-from turncoat.report.compare import LOSS, metric_measures
+from turncoat.report.compare import DETECTION, LOSS, metric_measures
 from turncoat.report.curves import Curve, Scale, Trace, charts_for, drawn_columns, thin
 from turncoat.report.labels import shared_settings
 from turncoat.report.runs import StoredRun
@@ -65,6 +65,7 @@ class Result(Struct):
     notes: list[str]
     infinite: dict[str, str] = {}  # by the name of each figure that has overflowed
     shown_metrics: list[tuple[str, float | None, bool]] = []  # with whether each is a share
+    detection: list[tuple[str, float, bool]] = []  # likewise
     doubts: list[str] = []  # as its report has them
     attackers_by_attack: list[tuple[str, list[int]]] = []
 
@@ -257,6 +258,11 @@ def _result(run: StoredRun, summary: Summary) -> Result:
         shown_metrics=[
             (each.name, summary.figures.get(each.name), each.is_share)
             for each in drawn_columns(run.manifest.columns)
+        ],
+        detection=[
+            (each.title.removesuffix(", %"), value, each.is_share)
+            for each in DETECTION
+            if (value := each.of(summary)) is not None
         ],
         never_caught=run.never_caught,
         doubts=list(run.doubts()),

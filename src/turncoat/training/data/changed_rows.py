@@ -59,6 +59,9 @@ class ChangedRows:
         masks = np.split(rows, np.cumsum(shards[:, 1:])[:-1])
         self._masks = {worker: masks[2 * at : 2 * at + 2] for at, worker in enumerate(shards[:, 0].tolist())}
 
+    def are_held(self, worker: int) -> bool:
+        return any(mask.any() for mask in self._masks[worker])
+
     def are_drawn(self, step: int, worker: int) -> bool:
         """By the draws of `Task.batch`."""
         task = self._task

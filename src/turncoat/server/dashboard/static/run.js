@@ -91,6 +91,7 @@ function drawResult({ result, convicted }) {
     ["Honest inputs admitted", percent(result.honest_included)],
     attacked && ["Strikes not caught", `${count(result.uncaught_strikes)} of ${count(result.strikes)}`],
     attacked && ["Attackers' largest share of a step", percent(result.worst_attacker_share)],
+    ...result.detection.map(([title, value, isShare]) => [title, (isShare ? percent : number)(value)]),
   ];
   const groups = [
     ["Attackers", result.attackers],
