@@ -118,7 +118,10 @@ def pytest_runtest_protocol(item, nextitem):
     try:
         return (yield)
     finally:
-        if cores and (group_of(item) is None or group_of(item) != group_of(nextitem)):
+        goes_on = (
+            group_of(item) and group_of(item) == group_of(nextitem) and not item.session.shouldfail
+        )  # -x
+        if cores and not goes_on:
             cores.release()
 
 

@@ -92,7 +92,7 @@ class Experiment:
 
     def sweep(self, out: AnyPath, cores: int | None = None) -> "Runs":
         """Run or resume every cell with no cluster."""
-        endings = simulate_all(self._cells, self._base, Path(out).absolute(), cores)
+        endings = simulate_all(self._cells, self._base, Path(out).absolute(), cores, tables=self._tables)
         for ending in endings:
             _warn_unless_finished(ending.cell.spec.name, ending.state, ending.reason)
         return Runs(*(ending.folder for ending in endings if ending.has_run), Path(out, PLANNED_FILE))

@@ -49,14 +49,6 @@ def test_a_folder_without_a_run_is_named(experiment, command):
     assert "is not the folder of a run" in experiment.turncoat(command, experiment.spec.parent, code=2)
 
 
-def test_verify_names_a_run_of_the_sweep_that_it_is_given(experiment):
-    experiment.add("[sweep]\nseed = [1]")
-    experiment.turncoat("sweep", experiment.spec, "--out", experiment.out, "--set=steps=1", "--cores=1")
-    [summary] = experiment.out.rglob("summary.json")
-    said = experiment.turncoat("verify", experiment.out, code=2)
-    assert "is the folder of a sweep" in said and str(summary.parent) in said
-
-
 def test_verify_refuses_steps_that_make_no_sense_and_run_refuses_a_simulation(experiment):
     experiment.simulated_hash()
     experiment.out = experiment.out.with_name("simulated")

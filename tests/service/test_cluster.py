@@ -11,6 +11,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from tests.cli.test_tracking import tensorboard_losses
 from tests.command import COMMAND
 from tests.service.lasting import ENDLESS, Lasting, lasting_cluster
 from tests.support import eventually, spare_port
@@ -70,13 +71,16 @@ def test_a_job_with_a_plugin_runs_beside_one_that_fails(tmp_path):
 
 
 @pytest.mark.quick
-def test_a_sweep_is_one_submission_and_one_report(tmp_path):
+def test_a_sweep_is_one_submission_and_one_report(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     with with_cores(tmp_path, 1, cores=4) as cluster:
         cluster.add("[sweep]\nseed = [1, 2]\n")
         first = cluster.on("submit", cluster.spec).splitlines()[-1]
-        assert cluster.on("follow", first, "--all").count("finished") == 2
+        assert cluster.on("follow", first, "--all", "--track=tensorboard").count("finished") == 2
+        assert [step for step, _ in tensorboard_losses(tmp_path)] == [*range(1, 11)] * 2
         cluster.on("fetch", first, "--all", "--out", tmp_path / "sweep")
         assert sorted(path.name for path in (tmp_path / "sweep").iterdir()) == ["1", "2", "report.html"]
+        assert "report.html: its tables follow" in cluster.turncoat("verify", tmp_path / "sweep", "--steps=1")
 
 
 def test_a_long_run_pauses_for_a_newcomer_and_loses_nothing(tmp_path):

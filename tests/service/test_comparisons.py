@@ -12,10 +12,12 @@ from turncoat.bundle.planned import plan, write_planned
 from turncoat.protocol.statements import hash_of
 from turncoat.report.compare import ACCURACY, BACKDOOR, WORST_CASE
 from turncoat.report.contents import gather
+from turncoat.report.estimates import critical_t
 from turncoat.report.exports import export
 from turncoat.report.figures import UNRANKED, heat_colours
 from turncoat.report.latex import latex_table
 from turncoat.report.page import render_report
+from turncoat.report.tables import grid_rows
 from turncoat.results.causes import cause_of
 from turncoat.spec import spec_from_dict
 
@@ -93,12 +95,42 @@ def test_the_worst_case_is_over_the_attacks_and_only_a_limit_while_one_has_no_re
     assert latex_table(grid, ACCURACY).decode().splitlines()[3:-2] == [
         r"{} & mean & median \\",
         r"\midrule",
-        r"{no attack} & 5.0 & \textbf{90.0} \\",
-        r"{alie} & 10.0 & \textbf{80.0} \\",
+        r"{no attack} & 5.0 & 90.0 \\",
+        r"{alie} & 10.0 & 80.0 \\",
         r"{ipm} & 30.0 & -- {\scriptsize(1 failed)} \\",
         r"\midrule",
         r"{worst case, without the control} & 10.0 & $\le$ 80.0 {\scriptsize(1 failed)} \\",
     ]
+
+
+@pytest.mark.parametrize(
+    ("medians", "best"),
+    [
+        ((0.51, 0.611, 0.712), "median"),  # far within the spread, and ahead on every seed
+        ((0.60, 0.58, 0.85), None),  # further ahead, by luck
+        ((0.49, 0.589, 0.688), "mean"),
+    ],
+)
+def test_a_cell_is_best_only_if_a_paired_test_agrees(tmp_path, medians, best):
+    accuracies = {"mean": (0.5, 0.6, 0.7), "median": medians}
+    runs = [
+        {"defense": {"name": name}, "seed": seed, "accuracy": accuracy}
+        for name, each in accuracies.items()
+        for seed, accuracy in enumerate(each)
+    ]
+    [grid] = make_runs(tmp_path, *runs).grids
+    [line] = (line for line in latex_table(grid, ACCURACY).decode().splitlines() if "no attack" in line)
+    assert ["textbf" in cell for cell in line.split("&")[1:]] == [best == "mean", best == "median"]
+    assert r"{\scriptsize[35.2, 84.8]}" in line  # 60 ± 4.303 × 10 / √3
+    assert Page(render_report([tmp_path])).texts.count("best") == bool(best)
+    rows = [row for row in grid_rows([grid]) if row["measure"] == "accuracy"]
+    assert [row["defense"] for row in rows if row["best"]] == [best] * bool(best)
+    assert (rows[0]["low"], rows[0]["high"]) == pytest.approx((0.351586, 0.848414))
+
+
+def test_the_critical_values_are_those_of_students_table():
+    table = {1: 12.706, 2: 4.303, 4: 2.776, 9: 2.262, 30: 2.042, 999: 1.962}
+    assert {freedom: round(critical_t(freedom), 3) for freedom in table} == table
 
 
 @pytest.mark.parametrize("began", [False, True])

@@ -1,5 +1,6 @@
 """Runs are grouped by what they really ran, and no missing or stale figure improves a rank."""
 
+import itertools
 import json
 import math
 import shutil
@@ -69,7 +70,7 @@ def test_a_seed_whose_loss_overflowed_counts_against_its_defense(tmp_path):
     [grid] = gather([tmp_path / "runs"]).grids
     table = latex_table(grid, LOSS).decode()
     for row in ("alie", "worst case"):
-        assert rf"{{{row}}} & $\infty$ {{\scriptsize(1 diverged)}} & \textbf{{" in table
+        assert rf"{{{row}}} & $\infty$ {{\scriptsize(1 diverged)}} & " in table
     colours = heat_colours(grid.outcomes(LOSS), LOSS)
     assert colours["alie", "mean"] != colours["alie", "median"] == colours["ipm", "mean"]
     export([tmp_path / "runs"], tmp_path / "out")
@@ -89,7 +90,7 @@ def test_a_cell_in_which_only_some_seeds_have_a_figure_is_not_ranked(tmp_path):
 def test_only_all_is_shown_as_100_percent_in_a_table(tmp_path):
     cells = ({"defense": MEAN, "accuracy": 0.9996}, {"defense": MEDIAN, "accuracy": 1.0})
     [grid] = make_runs(tmp_path, *cells).grids
-    assert r"& \textgreater{}99.9 & \textbf{100.0}" in latex_table(grid, ACCURACY).decode()
+    assert r"& \textgreater{}99.9 & 100.0" in latex_table(grid, ACCURACY).decode()
 
 
 def test_a_finished_run_that_was_given_more_steps_has_no_result_yet(tmp_path):
@@ -288,17 +289,24 @@ def test_a_job_that_has_a_result_and_was_not_fetched_is_named_in_its_cell(base, 
 def test_a_model_that_diverged_or_was_wrecked_is_not_the_best_against_a_backdoor(tmp_path):
     attack = [{"name": "backdoor", "count": 1}]
     real, _ = simulated(tmp_path, "real", 1, workers=4, steps=1)
-    for name, accuracy, state, rate in [
-        ("mean", 0.9, "diverged", 0.0),
-        ("krum", 0.35, "finished", 0.0),
-        ("median", 0.9, "finished", 0.08),
-    ]:
-        run = make_run(tmp_path / "runs" / name, accuracy, state, defense={"name": name}, attack=attack)
+    for (name, accuracy, state, rate), seed in itertools.product(
+        [
+            ("mean", 0.9, "diverged", 0.0),
+            ("krum", 0.35, "finished", 0.0),
+            ("median", 0.9, "finished", 0.08),
+            ("trimmed_mean", 0.9, "finished", 0.5),
+        ],
+        (1, 2),
+    ):
+        run = make_run(
+            tmp_path / f"runs/{name}{seed}", accuracy, state, defense={"name": name}, attack=attack, seed=seed
+        )
         shutil.copytree(real / "bundle/arrays", run / "bundle/arrays")
         shutil.copy(real / "bundle/task.json", run / "bundle")
         change_summary(run, backdoor_rate=rate)
     table = latex_table(gather([tmp_path / "runs"]).grids[0], BACKDOOR).decode()
-    assert r"0.0 {\scriptsize(1 diverged)} & 0.0 {\scriptsize(1 wrecked)} & \textbf{8.0}" in table
+    assert "(2 diverged)" in table and "(2 wrecked)" in table
+    assert table.count("textbf") == 1 and r"\textbf{8.0 " in table
 
 
 def test_a_job_of_an_earlier_release_that_never_began_has_that_releases_flaws(tmp_path):

@@ -102,7 +102,7 @@ def test_a_sweep_of_regressions_is_ranked_by_their_error_even_if_one_diverges(tm
     [worst] = (
         line for line in (tmp_path / "files/grid-rmse.tex").read_text().splitlines() if "worst" in line
     )
-    assert ["infty" in worst.split("&")[1], "textbf" in worst.split("&")[2]] == [True, True]
+    assert ["infty" in cell for cell in worst.split("&")[1:]] == [True, False]
     runs[0].export(tmp_path / "files")
     assert not list(tmp_path.glob("files/grid-*"))
 

@@ -167,10 +167,13 @@ def with_encoding(spec: Spec, base: Path) -> Spec:
         return spec.or_encoding(encoding_of(spec, base, trials_of(spec, base, watcher)))
 
 
-def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
+def open_bundle(
+    spec: Spec, base: Path, folder: Path, hashes: dict[str, bytes] | None = None
+) -> Manifest | None:
     """The manifest in `folder`, if there is one. Raises SpecError if it is another experiment's.
 
     A spec that only has more steps is the same experiment, to be extended.
+    `hashes` stand for its plug-ins' files, where those are not at hand.
     """
     if not folder.exists():
         return None
@@ -206,7 +209,9 @@ def open_bundle(spec: Spec, base: Path, folder: Path) -> Manifest | None:
             continue
         raise SpecError(field, f"is {given}, but the run in {folder.parent} has {stored}. {advice}")
     for where, file in plugin_files(spec).items():
-        if _hash_file(base / file) != manifest.files.get(_place(where, file)):
+        if (_hash_file(base / file) if hashes is None else hashes.get(file)) != manifest.files.get(
+            _place(where, file)
+        ):
             raise SpecError(f"{where}.file", f"has changed since the run in {folder.parent} began. {advice}")
     return manifest
 

@@ -11,8 +11,10 @@ import typer
 from turncoat.cli.display import FetchDisplay, plain
 from turncoat.cli.flags import AsJson, Sets, stoppable
 from turncoat.cli.remote import Cluster, Token, connect
+from turncoat.cli.tracking import Track, tracking_jobs
 from turncoat.queue.errors import BadRequest, NotNow
 from turncoat.queue.job import JobView
+from turncoat.results.files import REPORT_FILE
 
 if TYPE_CHECKING:
     from turncoat.client.client import Client
@@ -92,6 +94,7 @@ def follow(
         int, typer.Option(min=0, metavar="STEP", help="Leave out the steps up to this one.")
     ] = 0,
     everything: All = False,
+    track: Track = None,
 ) -> None:
     """Print each committed step and each change of state. Exits 1 unless the job finishes.
 
@@ -99,22 +102,30 @@ def follow(
     With --all it prints only how each job ends.
     """
     client = connect(cluster, token, FOLLOW_PATIENCE_S)
-    if everything:
-        jobs = []
-        for job in client.siblings(job_id):
-            jobs.append(client.wait(job.id))
-            _print_state(jobs[-1], as_json)
-    else:
-        shown = None
-        for update in client.follow(job_id, after):
-            for line in update.steps:
-                text = f"step {line.step}  inputs {line.inputs}  model {line.model_hash[:16]}"
-                print(msgspec.json.encode(line).decode() if as_json else text)
-            if shown != (shown := (update.job.state, update.job.reason)):
-                _print_state(update.job, as_json)
-            sys.stdout.flush()
-        jobs = [update.job]
+    ids = [job.id for job in client.siblings(job_id)] if everything else [job_id]
+    with tracking_jobs(track, ids, cluster, token):
+        jobs = [
+            _await(client, each, as_json) if everything else _follow(client, each, after, as_json)
+            for each in ids
+        ]
     raise typer.Exit(any(job.state != "finished" for job in jobs))
+
+
+def _await(client: "Client", job_id: str, as_json: bool) -> JobView:
+    _print_state(job := client.wait(job_id), as_json)
+    return job
+
+
+def _follow(client: "Client", job_id: str, after: int, as_json: bool) -> JobView:
+    shown = None
+    for update in client.follow(job_id, after):
+        for line in update.steps:
+            text = f"step {line.step}  inputs {line.inputs}  model {line.model_hash[:16]}"
+            print(msgspec.json.encode(line).decode() if as_json else text)
+        if shown != (shown := (update.job.state, update.job.reason)):
+            _print_state(update.job, as_json)
+        sys.stdout.flush()
+    return update.job
 
 
 def fetch(
@@ -148,7 +159,6 @@ def fetch(
         what = "holds another run than its job's, or only a part of it"
         raise BadRequest(f"{', '.join(others)}: {what}. Move it away, and fetch again.")
     client.write_planned(job_id, out)
-    from turncoat.cli.report import REPORT_FILE
     from turncoat.report.page import write_report
 
     write_report([out], out / REPORT_FILE)

@@ -5,9 +5,9 @@ from typing import Annotated
 
 import typer
 
+from turncoat.cli.flags import stoppable
+from turncoat.results.files import REPORT_FILE
 from turncoat.spec import SpecError
-
-REPORT_FILE = "report.html"
 
 
 def report(
@@ -43,5 +43,21 @@ def report(
     print(page)
 
 
+def pack(
+    folder: Annotated[
+        Path, typer.Argument(metavar="DIR", help="The folder of a sweep, or of `fetch --all`.")
+    ],
+    out: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="The archive. Default: DIR.tar.gz.")
+    ] = None,
+) -> None:
+    """Pack a sweep's spec, runs and tables into one archive, which stores shared files once."""
+    from turncoat.report import packing
+
+    with stoppable("Stopped."):
+        print(packing.pack(folder, out))
+
+
 def register(app: typer.Typer) -> None:
-    app.command()(report)
+    for command in (report, pack):
+        app.command()(command)

@@ -11,10 +11,12 @@ import typer
 
 from turncoat.cli import flags
 from turncoat.cli.display import ProgressDisplay, plain, summary_text
+from turncoat.cli.tracking import Track, tracking_folders
 from turncoat.protocol.lead import Status
 from turncoat.results.files import BUNDLE, Progress, Summary
 from turncoat.spec import Spec, SpecError, load_spec
 from turncoat.spec.schema import MAX_STEPS
+from turncoat.tracking.order import Name
 
 if TYPE_CHECKING:
     from turncoat.replay.branching import Fork
@@ -38,13 +40,14 @@ def run(
     cores: flags.MachineCores = None,
     sets: flags.Sets = None,
     origin: From = None,
+    track: Track = None,
 ) -> None:
     """Run an experiment on a whole cluster, started on this computer. With more steps, extend it."""
     spec = load_spec(spec_file, sets or ())
     from turncoat.launch import local
 
     base, sizes, fork = spec_file.absolute().parent, flags.parse_cores(cores), _fork(origin)
-    _conduct(spec, out, lambda show: local.run(spec, base, out, machines, sizes, show, fork))
+    _conduct(spec, out, track, lambda show: local.run(spec, base, out, machines, sizes, show, fork))
 
 
 def simulate(
@@ -53,6 +56,7 @@ def simulate(
     cores: flags.Cores = None,
     sets: flags.Sets = None,
     origin: From = None,
+    track: Track = None,
 ) -> None:
     """Run an experiment with the same arithmetic and audits, and no cluster."""
     spec = load_spec(spec_file, sets or ())
@@ -62,6 +66,7 @@ def simulate(
     _conduct(
         spec,
         out,
+        track,
         lambda show: simulate(spec, base, out, lambda progress: show(running, progress), cores, fork),
     )
 
@@ -72,8 +77,10 @@ def _fork(text: str | None) -> "Fork | None":
     return None if text is None else parse_fork(text)
 
 
-def _conduct(spec: Spec, out: Path, work: Callable[[Callable[[Status, Progress], None]], Summary]) -> None:
-    with flags.stoppable(), ProgressDisplay(spec) as display:
+def _conduct(
+    spec: Spec, out: Path, track: Name | None, work: Callable[[Callable[[Status, Progress], None]], Summary]
+) -> None:
+    with flags.stoppable(), tracking_folders(track, out, [out]), ProgressDisplay(spec) as display:
         say_cost = cache(partial(_say_cost, out / BUNDLE, display))
 
         def show(status: Status, progress: Progress) -> None:
@@ -114,22 +121,19 @@ def verify(
     ] = None,
     cores: flags.Cores = None,
 ) -> None:
-    """Check a run's chain and convictions, and recompute steps bit for bit."""
+    """Check a run's chain and convictions, and recompute steps. Of a sweep, check the tables too."""
     from turncoat.bundle.planned import PLANNED_FILE
     from turncoat.process.clean_process import CannotReproduce
-    from turncoat.verify.command import verify
 
-    if not any((folder / name).is_dir() for name in (BUNDLE, "machines")):
-        if (folder / PLANNED_FILE).is_file():
-            from turncoat.simulate.batch import RUNS
-
-            first = min(folder.glob(f"{RUNS}/*/{BUNDLE}"), default=None)
-            advice = f"Name one of its runs, such as {first.parent}" if first else "It holds no run yet."
-            raise SpecError(str(folder), f"is the folder of a sweep. {advice}")
-        raise SpecError(str(folder), "is not the folder of a run.")
+    if any((folder / name).is_dir() for name in (BUNDLE, "machines")):
+        from turncoat.verify.command import verify as check
+    elif (folder / PLANNED_FILE).is_file() or any(folder.glob(f"*/{BUNDLE}")):
+        from turncoat.report.sweep_check import verify_sweep as check  # type: ignore[assignment]
+    else:
+        raise SpecError(str(folder), "is not the folder of a run, nor of a sweep.")
     chosen = None if steps is None else flags.parse_steps(steps, MAX_STEPS)
     try:
-        sound = verify(folder, chosen, lambda line: print(plain(line), flush=True), cores)
+        sound = check(folder, chosen, lambda line: print(plain(line), flush=True), cores)
     except CannotReproduce as error:
         print(plain(str(error)), file=sys.stderr)
         raise typer.Exit(EXIT_CANNOT_REPRODUCE) from None

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path, PurePosixPath
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -35,6 +35,9 @@ from turncoat.spec.frozen.index import ADVICE
 from turncoat.spec.sweep import expand, load_sweep
 from turncoat.system.files import lock_folder, make_folder, names_in, sync, sync_tree
 from turncoat.training.likeness import may_differ
+
+if TYPE_CHECKING:
+    from turncoat.report.live import Stretch
 
 FOLLOW_WAIT_S = 1.0
 ARCHIVE_SILENCE_S = 30.0
@@ -184,6 +187,12 @@ class Client:
             after += len(update.steps)
             if update.job.over and after >= update.job.step:
                 return
+
+    def curves(self, job_id: str, after: int = 0) -> "Stretch":
+        """The figures of up to 1,000 measured steps after `after`."""
+        from turncoat.report.live import Stretch
+
+        return self._connection.ask("GET", f"{_path_of(job_id)}/curves?after={after}", Stretch)
 
     def wait(self, job_id: str) -> JobView:
         """Return once the job has ended."""

@@ -5,7 +5,7 @@ repeats of one seed are averaged first. A diverged run counts with its last comm
 leaving it out would flatter the defense. A run that failed, was stopped or never began does not count.
 Its cell says so, and is not ranked: the seeds that survived may be the lucky ones. The same holds for a
 cell in which only some runs have a figure, or an attack never struck.
-A cell with a diverged or wrecked model is never marked best.
+A cell is marked best only if paired tests over the seeds agree, and never with a diverged or wrecked model.
 """
 
 import math
@@ -13,12 +13,13 @@ import re
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 
 import numpy as np
 
 from turncoat.report.curves import Curve, drawn_columns
+from turncoat.report.estimates import BySeed, Estimate, estimate, paired_difference
 from turncoat.report.labels import NO_ATTACK, Place, Variant, label_order, variant_label, variant_order
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Summary
@@ -51,6 +52,15 @@ class Measure:
     def level(self, value: float) -> str:
         """Of a mean, and not a spread or a difference."""
         return percent(value) if self.is_share else self.shown(value)
+
+    def text(self, found: Estimate, sign: str = "") -> str:
+        """A difference has a `sign`."""
+        spread = "" if found.spread is None else f" ± {self.shown(found.spread)}"
+        return (self.shown(found.mean, sign) if sign else self.level(found.mean)) + spread
+
+    def interval(self, found: Estimate, sign: str = "") -> str:
+        ends = found.interval
+        return f"[{self.shown(ends[0], sign)}, {self.shown(ends[1], sign)}]" if ends else ""
 
     def rank(self, value: float) -> float:
         """Higher is better, and cells that read the same have the same."""
@@ -169,21 +179,6 @@ def headline_of(runs: Sequence[StoredRun], measures: Sequence[Measure]) -> Measu
 
 
 @dataclass(frozen=True)
-class Estimate:
-    mean: float
-    spread: float | None  # None with one seed, or an endless mean
-    seeds: int
-
-    @property
-    def basis(self) -> str:
-        return f"{self.seeds} seed{'s' * (self.seeds != 1)}"
-
-    def text(self, measure: Measure, sign: str = "") -> str:
-        spread = "" if self.spread is None else f" ± {measure.shown(self.spread)}"
-        return (measure.shown(self.mean, sign) if sign else measure.level(self.mean)) + spread
-
-
-@dataclass(frozen=True)
 class Outcome:
     """What one cell of a table says."""
 
@@ -193,11 +188,21 @@ class Outcome:
     attack: str = ""  # of a worst case: the one that gave it
     is_limit: bool = False  # of a worst case: an attack without any result may do more harm
     is_ruined: bool = False  # whether one of its models diverged or was wrecked
+    by_seed: BySeed = field(default_factory=dict)
 
     def text(self, measure: Measure) -> str:
         if self.estimate is None:
             return "–"
-        return f"{self.limit(measure)} {self.estimate.text(measure)}".lstrip()
+        return f"{self.limit(measure)} {measure.text(self.estimate)}".lstrip()
+
+    def interval(self, measure: Measure) -> str:
+        return measure.interval(self.estimate) if self.estimate else ""
+
+    def beats(self, other: "Outcome", measure: Measure) -> bool:
+        difference = paired_difference(self.by_seed, other.by_seed)
+        return bool(
+            difference and difference.interval and min(map(measure.goodness, difference.interval)) > 0
+        )
 
     def note(self, with_seeds: bool) -> str:
         return ", ".join(
@@ -206,13 +211,6 @@ class Outcome:
 
     def limit(self, measure: Measure) -> str:
         return ("≤" if measure.higher_is_better else "≥") if self.is_limit else ""
-
-
-def estimate(values: Sequence[float]) -> Estimate | None:
-    if not values:
-        return None
-    spread = statistics.stdev(values) if len(values) > 1 and all(map(math.isfinite, values)) else None
-    return Estimate(statistics.fmean(values), spread, len(values))
 
 
 @dataclass(frozen=True)
@@ -233,9 +231,7 @@ class Group:
 
     def difference(self, other: "Group", measure: Measure) -> Estimate | None:
         """This minus `other`, seed by seed."""
-        ours, theirs = self.by_seed(measure), other.by_seed(measure)
-        differences = [value - theirs[seed] for seed, value in ours.items() if seed in theirs]
-        return estimate(differences) if all(map(math.isfinite, differences)) else None
+        return paired_difference(self.by_seed(measure), other.by_seed(measure))
 
     def outcome(self, measure: Measure) -> Outcome:
         found = self.estimate(measure)
@@ -246,7 +242,8 @@ class Group:
         notes = [self.caveat, *(f"{count} {words}" for words, count in counts.items() if count)]
         is_ruined = bool(wrecked) or any(run.state == "diverged" for run in ended)
         is_whole = len(ended) - without == len(self.runs) and not any(it.attacks_never_struck for it in ended)
-        return Outcome(found, is_whole, ", ".join(filter(None, notes)), is_ruined=is_ruined)
+        caveat = ", ".join(filter(None, notes))
+        return Outcome(found, is_whole, caveat, is_ruined=is_ruined, by_seed=self.by_seed(measure))
 
     @property
     def caveat(self) -> str:
@@ -370,7 +367,20 @@ def _worst(against: Mapping[str, Outcome | None], caveat: str, measure: Measure)
     is_limit = len(known) < len(against)
     whole = not is_limit and all(found and found.whole for found in against.values())
     is_ruined = any(found and found.is_ruined for found in against.values())
-    return Outcome(known[attack], whole, caveat, attack, is_limit, is_ruined)
+    worst = against[attack]
+    assert worst
+    return Outcome(known[attack], whole, caveat, attack, is_limit, is_ruined, worst.by_seed)
+
+
+def best_cells(outcomes: Mapping[tuple[str, str], Outcome], measure: Measure) -> set[tuple[str, str]]:
+    """Those that beat every rival in their row. To ask that of all needs no correction for many tests."""
+    ranked = {cell: it for cell, it in outcomes.items() if it.estimate and it.whole and not it.is_ruined}
+    return {
+        cell
+        for cell, outcome in ranked.items()
+        if (rivals := [it for other, it in ranked.items() if other[0] == cell[0] and other != cell])
+        and all(outcome.beats(rival, measure) for rival in rivals)
+    }
 
 
 def make_grids(runs: Sequence[StoredRun], places: Sequence[Place], to_read: bool = False) -> list[Grid]:

@@ -14,8 +14,6 @@ from turncoat.report.tables import grid_rows, run_rows, step_rows, to_csv, worst
 from turncoat.results.files import read_metrics
 from turncoat.system.files import PARTIAL_SUFFIX
 
-TENSORBOARD_FOLDER = "tensorboard"
-
 
 def export(folders: Iterable[Path | str], out: Path) -> list[Path]:
     """Write the files into the folder `out`, and return their paths."""
@@ -41,11 +39,11 @@ def summary_files(contents: Contents) -> dict[str, bytes]:
 def _write_events(contents: Contents, out: Path) -> Iterator[str]:
     for number, (run, place) in enumerate(zip(contents.begun, contents.places, strict=False), 1):
         labels = [place.defense, place.attack, variant_label(place.variant), f"seed={run.spec.seed}"]
-        folder = out / TENSORBOARD_FOLDER / tensorboard.folder_name(number, labels)
+        folder = out / tensorboard.FOLDER / tensorboard.folder_name(number, labels)
         yield str(tensorboard.write_events(run, folder).relative_to(out))
 
 
-def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:
+def table_files(contents: Contents) -> Iterator[tuple[str, bytes]]:
     yield from summary_files(contents).items()
     for index, run in enumerate(contents.begun):
         yield (
@@ -55,6 +53,10 @@ def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:
     for index, grid in enumerate(contents.grids):
         for measure in grid.measured():
             yield f"{contents.grid_prefix(index)}{measure.name}.tex", latex_table(grid, measure)
+
+
+def _files(contents: Contents) -> Iterator[tuple[str, bytes]]:
+    yield from table_files(contents)
     for name, figure in _figures(contents):
         yield f"{name}.svg", save(figure, "svg")
         yield f"{name}.pdf", save(figure, "pdf")

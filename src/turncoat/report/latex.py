@@ -1,9 +1,6 @@
 """A grid as a LaTeX table. It needs the `booktabs` package, and no user's text in it is a command."""
 
-import math
-from collections.abc import Iterable, Mapping
-
-from turncoat.report.compare import WORST_CASE, Grid, Measure, Outcome
+from turncoat.report.compare import WORST_CASE, Grid, Measure, Outcome, best_cells
 
 MISSING = "--"
 ESCAPES = str.maketrans(
@@ -24,12 +21,14 @@ ESCAPES = str.maketrans(
 
 
 def latex_table(grid: Grid, measure: Measure) -> bytes:
-    """The best whole result of each row is bold. What a cell lacks or includes follows it in small type."""
+    """A row's best is bold. What a cell lacks or includes, and its interval, follow in small type."""
     outcomes, basis = grid.outcomes(measure), grid.shared_basis(measure)
+    best = best_cells(outcomes, measure)
 
     def row(label: str) -> str:
-        found = {column: outcomes[label, column] for column in grid.columns if (label, column) in outcomes}
-        return _line([_escaped(grid.label(label)), *_cells(grid.columns, found, measure, not basis)])
+        cells = [(label, column) for column in grid.columns]
+        texts = (_cell(outcomes.get(cell), measure, cell in best, not basis) for cell in cells)
+        return _line([_escaped(grid.label(label)), *texts])
 
     worst = [r"\midrule", row(WORST_CASE)] if grid.has_worst_case(measure) else []
     lines = [
@@ -46,22 +45,15 @@ def latex_table(grid: Grid, measure: Measure) -> bytes:
     return "".join(f"{line}\n" for line in lines).encode()
 
 
-def _cells(
-    columns: Iterable[str], outcomes: Mapping[str, Outcome], measure: Measure, with_seeds: bool
-) -> Iterable[str]:
-    means = {column: each.estimate.mean for column, each in outcomes.items() if each.estimate and each.whole}
-    ranks = {
-        column: measure.rank(mean)
-        for column, mean in means.items()
-        if len(means) > 1 and math.isfinite(mean) and not outcomes[column].is_ruined
-    }
-    for column in columns:
-        outcome = outcomes.get(column)
-        text = _escaped(outcome.text(measure)) if outcome and outcome.estimate else MISSING
-        if column in ranks and ranks[column] == max(ranks.values()):
-            text = rf"\textbf{{{text}}}"
-        note = outcome.note(with_seeds) if outcome else ""
-        yield rf"{text} {{\scriptsize({_escaped(note)})}}" if note else text
+def _cell(outcome: Outcome | None, measure: Measure, is_best: bool, with_seeds: bool) -> str:
+    if outcome is None:
+        return MISSING
+    text = _escaped(outcome.text(measure)) if outcome.estimate else MISSING
+    note = outcome.note(with_seeds)
+    small = filter(None, [note and f"({note})", outcome.interval(measure)])
+    return " ".join(
+        [rf"\textbf{{{text}}}" if is_best else text, *(rf"{{\scriptsize{_escaped(it)}}}" for it in small)]
+    )
 
 
 def _line(cells: list[str]) -> str:

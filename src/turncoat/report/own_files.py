@@ -24,7 +24,7 @@ RECORD_FILE = ".turncoat-export.json"  # the hashes by name
 def move_in(draft: Path, names: Sequence[str], out: Path) -> None:
     """Replace the last export in `out` by these files of `draft`."""
     new = {name: digest_of(draft / name) for name in names}
-    for name, digest in [*_recorded(out).items(), *new.items()]:
+    for name, digest in [*recorded_in(out).items(), *new.items()]:
         if digest_of(out / name) == digest:
             (out / name).unlink()
             with suppress(OSError):
@@ -38,7 +38,7 @@ def move_in(draft: Path, names: Sequence[str], out: Path) -> None:
     _move(draft, names, out)
 
 
-def _recorded(out: Path) -> dict[str, str]:
+def recorded_in(out: Path) -> dict[str, str]:
     """None if the record is lost or damaged."""
     with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         record = msgspec.json.decode((out / RECORD_FILE).read_bytes(), type=dict[str, str])

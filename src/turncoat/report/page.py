@@ -26,6 +26,7 @@ from turncoat.report.compare import (
     Grid,
     Measure,
     baseline_of,
+    best_cells,
     headline_of,
     metric_measures,
     percent,
@@ -62,7 +63,9 @@ class PageCell:
 
     text: str
     note: str
+    interval: str
     style: str = ""
+    is_best: bool = False
 
 
 @dataclass(frozen=True)
@@ -218,16 +221,18 @@ def _grouped(notes: Iterable[str]) -> list[str]:
 
 def _heat_table(grid: Grid, measure: Measure, prominent: bool) -> PageTable:
     outcomes, entries = grid.outcomes(measure), {}
+    best = best_cells(outcomes, measure)
     for cell, (fill, ink) in heat_colours(outcomes, measure).items():
         found = outcomes[cell]
         note = ", ".join(filter(None, (found.attack, found.note(with_seeds=True))))
-        entries[cell] = PageCell(found.text(measure), note, f"background:{fill};color:{ink}")
+        style = f"background:{fill};color:{ink}"
+        entries[cell] = PageCell(found.text(measure), note, found.interval(measure), style, cell in best)
     return PageTable(measure.title, grid.rows_for(measure), entries, prominent)
 
 
 def _difference_table(grid: Grid, baseline: Grid) -> PageTable:
     entries = {
-        cell: PageCell(found.text(grid.headline, "+"), found.basis)
+        cell: PageCell(grid.headline.text(found, "+"), found.basis, grid.headline.interval(found, "+"))
         for cell, found in grid.differences(baseline, grid.headline).items()
     }
     against = variant_label(tuple(set(baseline.variant) - set(grid.variant)))

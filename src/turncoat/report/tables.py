@@ -7,7 +7,8 @@ from typing import Any
 
 import msgspec
 
-from turncoat.report.compare import LOSS, WORST_CASE, Estimate, Grid, baseline_of, metric_measures
+from turncoat.report.compare import LOSS, WORST_CASE, Grid, baseline_of, best_cells, metric_measures
+from turncoat.report.estimates import Estimate
 from turncoat.report.labels import Place
 from turncoat.report.runs import StoredRun
 from turncoat.results.files import Metrics, Summary
@@ -52,6 +53,7 @@ def grid_rows(grids: Sequence[Grid]) -> Iterator[Row]:
         baseline = baseline_of(grid, grids)
         for measure in grid.measures:
             differences = grid.differences(baseline, measure) if baseline else {}
+            best = best_cells(grid.outcomes(measure), measure)
             for cell, group in sorted(grid.groups.items()):
                 found, difference = group.estimate(measure), differences.get(cell)
                 if found or measure is grid.headline:
@@ -65,6 +67,9 @@ def grid_rows(grids: Sequence[Grid]) -> Iterator[Row]:
                         "difference": difference.mean if difference else None,
                         "difference_spread": difference.spread if difference else None,
                         "caveat": group.outcome(measure).caveat,
+                        **_interval_columns(found),
+                        **_interval_columns(difference, "difference_"),
+                        "best": cell in best,
                     }
 
 
@@ -72,6 +77,7 @@ def worst_rows(grids: Sequence[Grid]) -> Iterator[Row]:
     for grid in grids:
         for measure in filter(grid.has_worst_case, grid.measured()):
             outcomes = grid.outcomes(measure)
+            best = best_cells(outcomes, measure)
             for column in grid.columns:
                 worst = outcomes[WORST_CASE, column]
                 labels = {"variant": grid.title, "defense": column, "measure": measure.name}
@@ -80,11 +86,18 @@ def worst_rows(grids: Sequence[Grid]) -> Iterator[Row]:
                     **_estimate_columns(worst.estimate),
                     "caveat": worst.caveat,
                     "limit": worst.limit(measure),
+                    **_interval_columns(worst.estimate),
+                    "best": (WORST_CASE, column) in best,
                 }
 
 
 def _estimate_columns(found: Estimate | None) -> Row:
     return vars(found) if found else {"mean": None, "spread": None, "seeds": 0}
+
+
+def _interval_columns(found: Estimate | None, prefix: str = "") -> Row:
+    low, high = (found and found.interval) or (None, None)
+    return {f"{prefix}low": low, f"{prefix}high": high}
 
 
 def to_csv(rows: Iterable[Row]) -> bytes:

@@ -6,17 +6,16 @@ run at once as there are cores, memory and disk for. A cell that fails harms no 
 cell's folder is its data, which cells with the same seed share on disk.
 """
 
-import filecmp
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
 from turncoat.bundle.bundle import (
     check_settings,
@@ -30,22 +29,21 @@ from turncoat.bundle.bundle import (
 )
 from turncoat.bundle.disk import disk_of, in_gb, with_storage_that_fits
 from turncoat.bundle.needs import check_folder, estimate
-from turncoat.bundle.planned import PLANNED_FILE, plan, read_planned, write_planned
+from turncoat.bundle.planned import plan
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.process.clean_process import CleanProcess, Crashed, despite_kills
 from turncoat.protocol.manifest import FormatError, flaws_in, read_manifest
-from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary
+from turncoat.results.files import BUNDLE, SUMMARY_FILE, Progress, Summary, read_summary
 from turncoat.simulate.command import final_summary, simulate
+from turncoat.simulate.sweep_folder import Shard, SweepFolder, folder_of, refuse_if_in_use, share_files
 from turncoat.spec import PluginError, Spec, SpecError
 from turncoat.spec.sweep import Cell
 from turncoat.spec.task import task_of
-from turncoat.system.files import PARTIAL_SUFFIX, FolderBusy, lock_folder
+from turncoat.system.files import FolderBusy
 from turncoat.system.room import free_disk_bytes, free_memory_bytes, usable_cores
 from turncoat.training.checked_task import CheckedTask
 
-RUNS = "runs"
 MEMORY_SHARE = 0.8  # of what is free
-MIN_SHARED_BYTES = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -87,11 +85,18 @@ def simulate_all(
     cores: int | None = None,
     ended: Callable[[Ending], None] = lambda ending: None,
     checked: Callable[[SweepNeeds], None] = lambda needs: None,
+    tables: Mapping[str, Any] | None = None,
+    shard: Shard | None = None,
 ) -> list[Ending]:
-    """Run or resume every cell below `out`. The calling thread hears of each as it ends."""
-    checked(needs := check_sweep(cells, base, out, cores))
+    """Run or resume every cell below `out`, or those of a shard. The calling thread hears of each as it ends.
+
+    `tables` are those of the spec that expands to the cells.
+    """
+    planned = [plan(cell.spec, base, str(folder_of(cell, Path())), "waiting") for cell in cells]
+    cells = shard.of(cells) if shard else cells
+    checked(needs := check_sweep(cells, base, out, cores, shard))
     cores = usable_cores(cores)
-    folders = [_folder_of(cell, out) for cell in cells]
+    folders = [folder_of(cell, out) for cell in cells]
     at_once, abandoned = needs.at_once, threading.Event()
 
     def go_on(_: Progress) -> None:
@@ -107,23 +112,17 @@ def simulate_all(
 
     out.mkdir(parents=True, exist_ok=True)
     originals: dict[bytes, Path] = {}
-    planned = {
-        folder: plan(cell.spec, base, str(folder.relative_to(out)), "waiting")
-        for cell, folder in zip(cells, folders, strict=True)
-    }
-    with lock_folder(out), ThreadPoolExecutor(at_once, "cell") as pool:
-        _keep_earlier_cells(out, {cell.key for cell in cells})
-        write_planned(out, planned.values())
+    with (sweep := SweepFolder(out, shard)).held(), ThreadPoolExecutor(at_once, "cell") as pool:
+        sweep.describe(planned, {str(folder.relative_to(out)) for folder in folders}, tables)
+        if not all(map(_has_result, folders)):
+            sweep.note_libraries()
         try:
             futures = [pool.submit(run, cell, folder) for cell, folder in zip(cells, folders, strict=True)]
             for future in as_completed(futures):
                 ending = future.result()
-                _share_files(ending.folder / BUNDLE, originals)
+                share_files(ending.folder / BUNDLE, originals)
                 if not ending.has_run:
-                    planned[ending.folder] = replace(
-                        planned[ending.folder], state=ending.state, reason=ending.reason
-                    )
-                    write_planned(out, planned.values())
+                    sweep.note_lack(ending.folder, ending.state, ending.reason)
                 ended(ending)
         finally:
             abandoned.set()
@@ -131,24 +130,13 @@ def simulate_all(
     return [future.result() for future in futures]
 
 
-def _keep_earlier_cells(out: Path, keys: set[str]) -> None:
-    """List other sweeps' cells that never began beside the runs, for reports of the whole folder."""
-    lacking = {}
-    for file in (kept := out / RUNS / PLANNED_FILE, out / PLANNED_FILE):
-        with suppress(FileNotFoundError, FormatError):
-            for each in read_planned(file):
-                if (key := Path(each.folder).name) not in keys and not (out / RUNS / key / BUNDLE).exists():
-                    lacking[key] = replace(each, folder=key)
-    if lacking:
-        kept.parent.mkdir(exist_ok=True)
-        write_planned(kept.parent, lacking.values())
-    else:
-        kept.unlink(missing_ok=True)
-
-
-def check_sweep(cells: Sequence[Cell], base: Path, out: Path, cores: int | None = None) -> SweepNeeds:
+def check_sweep(
+    cells: Sequence[Cell], base: Path, out: Path, cores: int | None = None, shard: Shard | None = None
+) -> SweepNeeds:
     """Refuse the sweep if `out` or a cell is wrong, or if the disk cannot hold it."""
     _check_out(out)
+    if not shard:
+        refuse_if_in_use(out)
     check = partial(_check_cells, cells, base, out, cores)
     return check() if any(plugin_files(cell.spec) for cell in cells) else despite_kills(check)
 
@@ -157,10 +145,10 @@ def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None
     sizes, new = {}, []
     for cell in cells:
         with _naming(cell):
-            if manifest := open_bundle(cell.spec, base, _folder_of(cell, out) / BUNDLE):
+            if manifest := open_bundle(cell.spec, base, folder_of(cell, out) / BUNDLE):
                 with suppress(FormatError):  # a spoilt summary fails only its own cell
-                    if not final_summary(cell.spec, manifest, _folder_of(cell, out)):
-                        refuse_rotten(_folder_of(cell, out) / BUNDLE, manifest)
+                    if not final_summary(cell.spec, manifest, folder_of(cell, out)):
+                        refuse_rotten(folder_of(cell, out) / BUNDLE, manifest)
                 sizes[cell.key] = manifest.spec, manifest.size
             else:
                 check_settings(cell.spec, base)
@@ -169,7 +157,7 @@ def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None
         for cell in cells:
             with _naming(cell):
                 if cell.key in sizes:
-                    bundle = _folder_of(cell, out) / BUNDLE
+                    bundle = folder_of(cell, out) / BUNDLE
                     if "unpinned_numpy" in flaws_in(bundle):
                         check_sources(cell.spec, base, bundle)
                     else:
@@ -182,7 +170,7 @@ def _check_cells(cells: Sequence[Cell], base: Path, out: Path, cores: int | None
                 new.append((sizes[cell.key][0], tasks[task]))
     memory_bytes = max(estimate(spec, size, machines=1).memory_bytes for spec, size in sizes.values())
     memory_bytes += max((task.activation_bytes for task in tasks.values()), default=0)
-    pending = sum(not (_folder_of(cell, out) / SUMMARY_FILE).exists() for cell in cells)
+    pending = sum(not (folder_of(cell, out) / SUMMARY_FILE).exists() for cell in cells)
     at_once = min(usable_cores(cores), pending, int(MEMORY_SHARE * free_memory_bytes() / memory_bytes))
     return _within_disk(new, max(1, at_once), out)
 
@@ -207,6 +195,12 @@ def _within_disk(new: Sequence[tuple[Spec, CheckedTask]], most_at_once: int, out
     raise SpecError("sweep", f"{shortfall}. Use fewer cells or steps, or another --out.")
 
 
+def _has_result(folder: Path) -> bool:
+    with suppress(OSError, FormatError):
+        return read_summary(folder).state in ("finished", "diverged")
+    return False
+
+
 def _result(folder: Path, summary: Summary) -> str:
     column = next((each for each in read_manifest(folder / BUNDLE)[0].columns if each.ranks), None)
     if (value := summary.figures.get(column.name) if column else summary.accuracy) is None:
@@ -218,13 +212,6 @@ def _check_out(out: Path) -> None:
     check_folder(out)
     if (out / BUNDLE).exists():
         raise SpecError("--out", f"{out} holds a single run. Name another folder for the sweep.")
-    if out.exists():
-        with lock_folder(out):  # refuses one that is in use
-            pass
-
-
-def _folder_of(cell: Cell, out: Path) -> Path:
-    return out / RUNS / cell.key
 
 
 @contextmanager
@@ -233,17 +220,3 @@ def _naming(cell: Cell) -> Iterator[None]:
         yield
     except SpecError as error:
         raise SpecError(error.field, f'{error.message} (In the cell "{cell.spec.name}".)') from error
-
-
-def _share_files(bundle: Path, originals: dict[bytes, Path]) -> None:
-    """Turn each large file that another cell has too into a hard link. Bundles never change."""
-    with suppress(OSError, FormatError):  # no bundle, or no hard links here: it only costs disk
-        for name, digest in read_manifest(bundle)[0].files.items():
-            path = bundle / name
-            original = originals.setdefault(digest, path)
-            is_copy = path.stat().st_size >= MIN_SHARED_BYTES and not path.samefile(original)
-            if is_copy and filecmp.cmp(path, original, shallow=False):
-                link = bundle.with_name(f".link{PARTIAL_SUFFIX}")
-                link.unlink(missing_ok=True)
-                link.hardlink_to(original)
-                link.replace(path)

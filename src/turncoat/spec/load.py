@@ -168,7 +168,7 @@ def _spelling(table: dict[str, Any], key: str, where: str) -> str:
     return next((name for name in table if name.lower() == key.lower()), key)
 
 
-def spec_from_dict(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> Spec:
+def spec_from_dict(tables: Mapping[str, Any], base: Path | None, sets: Iterable[str] = ()) -> Spec:
     """Validate the tables of a spec whose files lie relative to `base`, after each KEY=VALUE of `sets`."""
     tables = copy.deepcopy(dict(tables))
     for assignment in sets:
@@ -230,13 +230,13 @@ def check_path(field: str, path: Any) -> None:
             raise SpecError(field, f"accepts a path of at most {limits}, and no NUL.")
 
 
-def _check_file(field: str, file: Any, base: Path) -> None:
+def _check_file(field: str, file: Any, base: Path | None) -> None:
     check_path(field, file)
-    if isinstance(file, str) and not (base / file).is_file():
+    if base and isinstance(file, str) and not (base / file).is_file():
         raise SpecError(field, f"{base / file} is not a file.")
 
 
-def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
+def _open_table(cls: type[Table], table: Any, where: str, base: Path | None) -> Table:
     if not isinstance(table, dict):
         raise SpecError(
             where, f'accepts a table, such as [{where.split(".")[0]}] with name = "..." below it.'
@@ -258,7 +258,8 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path) -> Table:
     if where == "data":
         check_path("data.path", settings.get("path"))
     if isinstance(file, str):
-        check_defaults(cls, common, where, base / file, base)
+        if base:
+            check_defaults(cls, common, where, base / file, base)
         common.setdefault("name", Path(file).stem)
         if cls is OptimizerSpec and common.get("momentum") == 0:  # which the plug-in is given, unlike none
             settings["momentum"] = 0

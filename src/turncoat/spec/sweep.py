@@ -92,8 +92,11 @@ def _override(tables: dict[str, Any], key: str, value: Any) -> None:
         tables["sweep"] = grids
 
 
-def expand(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> list[Cell]:
-    """The cells of a sweep, all of one seed before the next, so that a whole table exists early."""
+def expand(tables: Mapping[str, Any], base: Path | None, sets: Iterable[str] = ()) -> list[Cell]:
+    """The cells of a sweep, all of one seed before the next, so that a whole table exists early.
+
+    Without a `base`, no plug-in is read.
+    """
     common = copy.deepcopy(dict(tables))
     override_all(common, map(parse_assignment, sets))
     grids = _take_grids(common)
@@ -101,7 +104,7 @@ def expand(tables: Mapping[str, Any], base: Path, sets: Iterable[str] = ()) -> l
         return [Cell(spec_from_dict(common, base))]
     cells: dict[tuple[str, str, str], Cell] = {}
     keys: set[str] = set()
-    parameters = cache(lambda file, function: settings_in(base / file, function, base))
+    parameters = cache(lambda file, function: settings_in(base / file, function, base) if base else set())
 
     def order_of(spec: Spec) -> str:
         keywords = keywords_of(spec, lambda where, function: parameters(files_of(spec)[where], function))
@@ -244,7 +247,7 @@ def _choices(grid: dict[str, Any]) -> Iterator[Choice]:
         yield choice
 
 
-def _spec_of(common: dict[str, Any], choice: Choice, base: Path) -> Spec:
+def _spec_of(common: dict[str, Any], choice: Choice, base: Path | None) -> Spec:
     tables = copy.deepcopy(common)
     done: list[str] = []
     try:
@@ -285,6 +288,11 @@ def _text(value: Any) -> str:
     if isinstance(value, list | tuple):
         return f"[{', '.join(map(_text, value))}]" if value else "none"
     return json.dumps(value) if isinstance(value, bool) else str(value)
+
+
+def experiment_of(spec: Spec) -> str:
+    """The same for two cells that differ only in their names."""
+    return _fingerprint(msgspec.structs.replace(spec, name=""))
 
 
 def _fingerprint(spec: Spec) -> str:

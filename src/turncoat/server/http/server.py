@@ -16,6 +16,7 @@ from turncoat.server import dashboard
 from turncoat.server.http import (
     archive,
     checking,
+    curves,
     jobs,
     last_grants,
     machines,
@@ -128,7 +129,7 @@ def make_app(context: Context, disk_problem: Callable[[], str]) -> web.Applicati
     app[tokens.SESSIONS] = Sessions()
     app.cleanup_ctx.extend([own_disk.watching, last_grants.keeping])
     app.on_response_prepare.append(add_headers)
-    for module in (jobs, submit, checking, planned, archive, machines, tokens, last_grants, peers):
+    for module in (jobs, submit, checking, planned, archive, curves, machines, tokens, last_grants, peers):
         app.add_routes(module.routes)
     dashboard.add_routes(app)
     return app

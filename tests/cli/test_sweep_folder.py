@@ -1,0 +1,165 @@
+"""A sweep's folder, from the shards that fill it to the reviewer who unpacks and verifies it."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.command import COMMAND
+from turncoat.report import sweep_check
+from turncoat.report.packing import pack
+from turncoat.simulate.sweep_folder import Shard, SweepFolder
+from turncoat.spec import SpecError
+from turncoat.spec.sweep import expand, load_sweep
+from turncoat.spec.toml_text import toml_text
+from turncoat.system.files import FolderBusy
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+SPEC = """
+name = "checked"
+workers = 6
+steps = 3
+model.hidden = [4]
+data = { name = "arrays", path = "blobs.npz" }
+attack = [{ name = "ipm", count = 1, factor = 50 }]
+audit.expel = false
+
+[sweep]
+defense = [{ name = "mean" }, { file = "mine.py" }]
+seed = [1, 2]
+"""
+
+
+def turncoat(*arguments):
+    done = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True)
+    return done.returncode, done.stdout + done.stderr
+
+
+@pytest.fixture(scope="module")
+def made(tmp_path_factory):
+    """By the Slurm example: three shards at once, and then the tables."""
+    base = tmp_path_factory.mktemp("author")
+    random = np.random.default_rng(0)
+    np.savez(base / "blobs.npz", x=random.normal(size=(4000, 100)).astype(np.float32), y=np.arange(4000) % 2)
+    (base / "mine.py").write_text("def defend(inputs):\n    return inputs.median()\n")
+    (base / "spec.toml").write_text(SPEC)
+    command = ["bash", EXAMPLES / "cluster/sweep.sbatch", base / "spec.toml", base / "out"]
+    env = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    array = {"SLURM_ARRAY_TASK_COUNT": "3"}
+    shards = [subprocess.Popen(command, env=env | array | {"SLURM_ARRAY_TASK_ID": str(i)}) for i in range(3)]
+    assert [shard.wait() for shard in shards] == [0, 0, 0]
+    summaries = {file: file.stat().st_mtime_ns for file in base.glob("out/runs/*/summary.json")}
+    assert len(summaries) == 4 and not (base / "out/report.html").exists()
+    subprocess.run(command, env=env, check=True)
+    assert summaries == {file: file.stat().st_mtime_ns for file in summaries}
+    return base / "out"
+
+
+@pytest.fixture
+def copy(made, tmp_path):
+    return shutil.copytree(made, tmp_path / "copy", symlinks=True)  # without the hard links, and the plug-in
+
+
+def test_a_reviewer_verifies_the_archive_which_has_shared_files_once(copy, tmp_path):
+    (copy / "notes.txt").write_text("mine")
+    archive = pack(copy)
+    with pytest.raises(SpecError, match="a new file"):
+        pack(copy)
+    with tarfile.open(archive) as tar:
+        large = [each.name for each in tar if each.size > 1 << 20]
+        linked = [each.linkname for each in tar if each.islnk()]
+        assert large and len(linked) >= len(large) and "copy/notes.txt" not in tar.getnames()
+    (there := tmp_path / "reviewer").mkdir()
+    subprocess.run(["tar", "-xf", archive, "-C", there], check=True)
+    code, said = turncoat("verify", there / "copy")
+    assert code == 0 and said.count(": sound") == 4, said
+    assert "export: its tables follow" in said and "report.html: its tables follow" in said
+    [libraries] = there.glob("copy/libraries-*.txt")
+    assert f"numpy=={np.__version__}" in libraries.read_text().split()
+
+
+def test_the_folders_spec_gives_the_same_cells(made):
+    shutil.copy(made / "planned.toml", again := made.parent / "again.toml")
+    assert {cell.key for cell in load_sweep(again)} == {each.name for each in (made / "runs").iterdir()}
+
+
+@pytest.mark.parametrize("name", ["study", "audit-rates"])
+def test_a_written_spec_keeps_the_order_that_names_its_cells(name):
+    tables = tomllib.loads((EXAMPLES / f"{name}.toml").read_text())
+    tables["name"] = 'a "name"\nof two lines\x7f'
+    assert expand(tomllib.loads(toml_text(tables)), EXAMPLES) == expand(tables, EXAMPLES)
+
+
+def replace_in(file, old, new):
+    text = file.read_bytes().decode()
+    assert old in text
+    file.write_bytes(text.replace(old, new, 1).encode())
+
+
+def drop_a_seed(folder):
+    runs = json.loads((folder / "planned.json").read_text())["runs"]
+    (folder / "planned.json").write_text(json.dumps({"runs": runs[:2]}))
+
+
+def repeat_the_lucky_seed(folder):
+    lucky, _, other, _ = (
+        folder / each["folder"] for each in json.loads((folder / "planned.json").read_text())["runs"]
+    )
+    shutil.rmtree(other)
+    shutil.copytree(lucky, other)
+
+
+def drop_a_row(folder):
+    head, _, *rest = (file := folder / "export/table.csv").read_bytes().splitlines(keepends=True)
+    file.write_bytes(b"".join([head, *rest]))
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        (lambda it: replace_in(it / "export/grid-accuracy.tex", r" $\pm$", r"1 $\pm$"), "grid-accuracy.tex"),
+        (lambda it: replace_in(it / "export/grid-loss.tex", r"} & ", r"} & \textbf "), "grid-loss.tex"),
+        (lambda it: replace_in(it / "export/runs.csv", "finished", "diverged"), "runs.csv"),
+        (lambda it: replace_in(it / "report.html", '"><b>', '"><b>1'), "report.html"),
+        (lambda it: replace_in(it / "planned.toml", "factor = 50", "factor = 500"), "planned.toml"),
+        (lambda it: shutil.rmtree(next((it / "runs").iterdir())), "does not follow"),
+        (drop_a_row, "table.csv"),
+        (drop_a_seed, "planned.json lacks"),
+        (repeat_the_lucky_seed, "they differ in"),
+    ],
+)
+def test_verify_names_what_does_not_follow(copy, monkeypatch, change, named):
+    monkeypatch.setattr(sweep_check, "verify", lambda *_: True)  # the next test has the runs themselves
+    change(copy)
+    said = []
+    assert not sweep_check.verify_sweep(copy, report=said.append)
+    assert any(line.startswith("FAILED") and named in line for line in said), said
+
+
+def test_verify_names_the_cell_whose_result_was_changed(copy):
+    summary = min(copy.glob("runs/*/summary.json"))
+    summary.write_text(json.dumps(json.loads(summary.read_text()) | {"accuracy": 0.99}))
+    code, said = turncoat("verify", copy)
+    assert code == 1 and f"FAILED: runs/{summary.parent.name}" in said and said.count(": sound") == 3
+
+
+def test_a_shard_keeps_out_its_twin_and_a_whole_sweep_but_no_other_shard(tmp_path):
+    with SweepFolder(tmp_path, Shard(0, 2)).held(), SweepFolder(tmp_path, Shard(1, 2)).held():
+        for shard in (Shard(0, 2), None):
+            with pytest.raises(FolderBusy), SweepFolder(tmp_path, shard).held():
+                pass
+    with SweepFolder(tmp_path, None).held():
+        pass
+
+
+@pytest.mark.parametrize("shard", ["2/2", "1", "-1/2", "0/0"])
+def test_a_shard_that_is_none_is_refused(made, shard):
+    code, said = turncoat("sweep", made.parent / "spec.toml", "--out", made, f"--shard={shard}")
+    assert code == 2 and "--shard" in said
