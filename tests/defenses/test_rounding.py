@@ -8,11 +8,11 @@ from blake3 import blake3
 
 from tests.defenses import plain
 from tests.defenses.made import defense_of, padded, pieces_of
+from tests.kernels.test_packing import pack
 from turncoat.defenses import Context, LocalPieces, combine
 from turncoat.defenses.rounding import ERROR, Rounding, twins_of
 from turncoat.kernels import isa
 from turncoat.kernels.combine import finish_sum
-from turncoat.kernels.packing import pack_rows
 from turncoat.spec.layout import Layout
 
 MOMENTS = Rounding("grid", of_moments=True)
@@ -96,7 +96,7 @@ def test_a_machines_sums_take_fourteen_bits_even_of_noise():
     variances = ERROR**2 * (pieces.mean() ** 2).mean(axis=1, dtype=float) / 16
     rounding, weights = Rounding("grid", variances=variances), np.full((1, 32), 1 / 512)
     partial_sums, *_ = pieces.select(np.arange(32)).integer_sums(weights, "whole", 1, rounding)
-    packed, _ = pack_rows(partial_sums.reshape(-1, partial_sums.shape[-1]))
+    packed = pack(partial_sums.reshape(-1, partial_sums.shape[-1]))
     assert 8 * packed.nbytes < 14.2 * partial_sums.size
 
 
@@ -121,7 +121,7 @@ def test_short_precision_keeps_the_mean_of_values_below_its_unit_on_every_instru
             results.append(finish_sum(sums, units, None, None, Rounding("short").least_units(3)))
     assert len({result.tobytes() for result in results}) == 1
     np.testing.assert_allclose(results[0][:, 2:].mean(axis=1), units, rtol=0.02)
-    assert not results[0][:, 1].any() and len(pack_rows(results[0])[0]) < results[0].nbytes * 0.6
+    assert not results[0][:, 1].any() and len(pack(results[0])) < results[0].nbytes * 0.6
 
 
 @pytest.mark.parametrize(("count", "group"), [(12, 1), (384, 8)])

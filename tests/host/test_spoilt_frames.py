@@ -1,6 +1,7 @@
 """No host goes on with values that are not as another sent them."""
 
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from unittest.mock import Mock
 
@@ -8,6 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.host.mispacking import pack_wrongly
 from tests.host.test_rounds import Moment
 from turncoat.exchange.mailbox import Mailbox, Refused
 from turncoat.host.copies import parent_copies
@@ -16,11 +18,12 @@ from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Get,
 from turncoat.host.health.spoilt_frames import MOST_ATTEMPTS, SpoiltFrames
 from turncoat.ledger.network import parcels
 from turncoat.ledger.network.packed_aggregate import pack_aggregate, unpack_aggregate
-from turncoat.ledger.network.parcels import FEW_BYTES, Spoilt, checksum_of
+from turncoat.ledger.network.parcels import Spoilt, checksum_of
 from turncoat.protocol.messages import Attempt
 from turncoat.protocol.statements import hash_of
 
 SMALL = "workers=128", "model.hidden=[8]", "defense.iterations=2"
+FEW_BYTES = 1 << 20  # whose checksum one thread makes
 COPY = Copy(1, 0, 1, hash_of(b"a parent"))
 
 
@@ -54,12 +57,7 @@ def test_a_flipped_bit_in_any_frame_of_a_step_is_refused(moment, monkeypatch):
 
 def test_so_is_any_vector_that_is_packed_wrongly(moment, monkeypatch):
     def plant(is_victim, sound=parcels.pack_rows):
-        def pack_rows(values, like):
-            values = values.copy()
-            values[0, 5] += is_victim()
-            return sound(values, like)
-
-        monkeypatch.setattr(parcels, "pack_rows", pack_rows)
+        monkeypatch.setattr(parcels, "pack_rows", partial(pack_wrongly, sound, lambda *_: is_victim()))
 
     assert refusals(moment, plant) >= 4
 
@@ -69,6 +67,11 @@ def test_a_checksum_covers_every_byte_wherever_they_lie(size):
     random = np.random.default_rng(size)
     data = random.integers(256, size=size + 1, dtype=np.uint8)[1:]
     assert (sound := checksum_of([data])) == checksum_of([data.copy()])
+    assert (
+        sound
+        == checksum_of(np.split(data, np.sort(random.integers(size, size=9))))
+        != checksum_of([data, bytes(1)])
+    )
     for at in (0, -1, *random.integers(size, size=50)):
         spoilt = data.copy()
         spoilt[at] ^= 128

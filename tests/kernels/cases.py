@@ -93,10 +93,10 @@ def packing(random):
         np.where(like > 0, 2**31 - 1, -(2**31)).astype(np.int32),
     ):
         for alike in None, Like(like, np.arange(len(like))):
-            packed, out = pack_rows(values, alike)[0], np.ones_like(values)
+            [packed], out = pack_rows([(values, alike)], [0, len(values)]), np.ones_like(values)
             unpack_rows([packed], [range(len(out))], [(out, alike)])
             assert out.tobytes() == values.tobytes()
-            assert len(packed) <= values.nbytes + values.size // 64 + 12 * len(values)
+            assert len(packed) <= 8 + values.nbytes + values.size // 64 + 12 * len(values)
             yield out
 
 
@@ -325,6 +325,15 @@ def adding_bytes(random):
     rows.copy_slice(-1, copied := np.empty((count, rows.width + sums.SCALE_ROOM), np.int8))
     expect(copied[:, : rows.width], layout.pieces(inputs)[slots, -1])
     yield from (distances, out, units, rows.summarise_scales())
+
+    (given_again, _), made, out[:] = adding.check_with(notebook.struct), out.copy(), 0
+    borders, sets_of = [0, 0, rows.slices // 3, rows.slices - 1], [(out[:, k], None) for k in range(sets)]
+    parcels = pack_rows(sets_of, borders, sums.adding_up([adding]), more=1)
+    expect(out, made)
+    expect(given_again, given)
+    out[:-1] = 0
+    unpack_rows(parcels, list(map(range, borders, borders[1:])), [(each[:-1], None) for each, _ in sets_of])
+    expect(out, made)
 
 
 @case

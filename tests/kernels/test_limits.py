@@ -84,9 +84,12 @@ def test_an_index_from_an_array_is_checked_as_it_is_used(index):
         lambda: table.draw(index, 1, bytes(8), table.room(1)),
         lambda: table.draw(0, index, bytes(8), table.room(1)),
         lambda: measures.pick_columns(ones(2), bad),
-        lambda: packing.pack_rows(floats, packing.Like(floats, bad)),
-        lambda: packing.pack_rows(floats, packing.Like(floats[::-1], bad)),
-        lambda: packing.unpack_rows(packing.pack_rows(floats)[:1], [range(index)], [(floats, None)]),
+        lambda: packing.pack_rows([(floats, packing.Like(floats, bad))], [0, 2]),
+        lambda: packing.pack_rows([(floats, packing.Like(floats[::-1], bad))], [0, 2]),
+        lambda: packing.pack_rows([(floats, None)], [0, index, 2]),
+        lambda: packing.unpack_rows(
+            packing.pack_rows([(floats, None)], [0, 2]), [range(index)], [(floats, None)]
+        ),
         lambda: combine.add_runs(np.ones((2, 2)), [range(index), range(index, 2)]),
         lambda: sums.Rows(block.values, good, block.scales, good).distances(
             None, [range(index), range(index, 2)]
@@ -135,9 +138,9 @@ def test_an_input_and_its_copy_must_be_whole_and_the_copy_among_those_of_the_not
 def test_empty_arrays_come_back_from_packing(shape):
     values = np.empty(shape, np.float32)
     for like in None, packing.Like(values, np.arange(len(values))):
-        packed, offsets = packing.pack_rows(values, like)
+        [packed] = packing.pack_rows([(values, like)], [0, len(values)])
         packing.unpack_rows([packed], [range(len(values))], [(values, like)])
-        assert offsets.tolist() == [12 * row for row in range(len(values) + 1)]
+        assert len(packed) == 8 + 12 * len(values)
 
 
 def test_sums_of_nothing_are_zero():

@@ -9,11 +9,11 @@ from turncoat.kernels import isa
 from turncoat.kernels.combine import finish_sum
 from turncoat.kernels.packing import Like, pack_rows, unpack_rows
 
-HEAD = 12  # bytes of each row
+CHECKSUM, HEAD = 8, 12  # bytes of a parcel, and of each row
 
 
-def pack(rows):
-    return pack_rows(rows)[0]
+def pack(rows, like=None):
+    return pack_rows([(rows, like)], [0, len(rows)])[0]
 
 
 def unpack(packed, out):
@@ -26,12 +26,12 @@ def through_the_link(array, like=None):
     like = None if like is None else Like(like[::-1], np.arange(len(like))[::-1].copy())
     for name in isa.available():
         with isa.forced(name):
-            packed, out = pack_rows(rows, like)[0], np.ones_like(rows)
+            packed, out = pack(rows, like), np.ones_like(rows)
             unpack_rows([packed], [range(len(rows))], [(out, like)])
         assert out.tobytes() == array.tobytes()
         sent.add(packed.tobytes())
     (packed,) = sent
-    return len(packed) - HEAD * len(rows)
+    return len(packed) - CHECKSUM - HEAD * len(rows)
 
 
 @pytest.mark.parametrize("bits", range(33))
@@ -144,3 +144,14 @@ def test_bytes_come_back_though_their_differences_from_the_like_row_are_wider(ru
     like = like.reshape(5, -1)
     signs = (127 * np.sign(like)).astype(np.int8)
     assert through_the_link(signs, like) <= signs.nbytes + signs.size // 64
+
+
+def test_sound_rows_are_refused_in_another_order_or_set():
+    values = np.random.default_rng(0).integers(-128, 128, (2, 2, 64), np.int8)
+    values[..., 0], sets = -128, [(values[:, k], None) for k in range(2)]
+    [parcel] = pack_rows(sets, [0, 2])
+    rows = parcel[CHECKSUM:].reshape(4, -1)
+    unpack_rows([parcel], [range(2)], sets)
+    for order in [1, 0, 2, 3], [2, 1, 0, 3], [0, 2, 1, 3]:
+        with pytest.raises(ValueError, match="checksum"):
+            unpack_rows([np.append(parcel[:CHECKSUM], rows[order])], [range(2)], sets)

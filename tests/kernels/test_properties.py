@@ -76,4 +76,10 @@ def test_the_cases_call_every_kernel(monkeypatch):
             missed |= {
                 name for name in dir(lib) if callable(each := getattr(lib, name)) and each not in called
             }
-    assert missed == {"best_isa", "set_threads", "set_own_runs", "spread", "row_room"}  # they take no buffer
+    assert missed == {
+        "best_isa",
+        "set_threads",
+        "set_own_runs",
+        "spread",
+        "free_bytes",
+    }  # they take no buffer

@@ -1,9 +1,11 @@
 """A job on machines of different addresses outlasts a flipped bit in each kind of frame."""
 
+import inspect
 import re
 
 import pytest
 
+from tests.host import mispacking
 from tests.service.apart import nodes_apart
 
 pytestmark = pytest.mark.cluster
@@ -11,7 +13,6 @@ pytestmark = pytest.mark.cluster
 # Machine 1's host spoils each kind once, and at most one between two commits.
 FLIPS = """
 import sys, threading
-import numpy as np
 from turncoat.exchange.mesh import Mesh
 from turncoat.host import real_ports
 from turncoat.ledger.client import Ledger
@@ -47,11 +48,11 @@ def sending(sound):
         sound(self, machine, header, flipped(kind, parts))
     return send
 
-def pack_rows(values, like, sound=parcels.pack_rows):
-    if is_due(f"packed {values.dtype}" + " like another" * bool(like)):
-        values = values.copy()
-        values[0, 5] += 1
-    return sound(values, like)
+def pack_rows(*given, sound=parcels.pack_rows):
+    def is_victim(values, like):
+        return is_due(f"packed {values.dtype}" + " like another" * bool(like))
+
+    return pack_wrongly(sound, is_victim, *given)
 
 def put(self, keeper, request, parts, *more, sound=Ledger._put):
     return sound(self, keeper, request, flipped(type(request).__name__, parts), *more)
@@ -73,7 +74,7 @@ KINDS = {"sums": {"table", "1 sums", "2 sums", "packed int32 like another"}, "st
 
 def test_no_spoilt_frame_commits_convicts_or_ends_the_job(tmp_path):
     sets = "steps=60", "workers=8", "audit.peers=8", "audit.expel=false", "exchange.encoding=int8"
-    with nodes_apart(tmp_path, FLIPS) as cluster:
+    with nodes_apart(tmp_path, inspect.getsource(mispacking) + FLIPS) as cluster:
         for path, kinds in KINDS.items():
             logs = cluster.assert_as_simulated(
                 *sets, "attack=[{name='alie', ids=[0, 7]}]", f"exchange.path={path}"

@@ -246,8 +246,8 @@ class Group:
         return plan
 
     def _header(self, call: int, parts: Sequence[Array], shape: tuple[int, ...], purpose: str) -> bytes:
-        check = list(accumulate(part.nbytes for part in parts[:-1])), checksum_of(parts)
-        return msgspec.msgpack.encode(Part(self._ticket, call, parts[0].dtype.str, shape, purpose, *check))
+        part = Part(self._ticket, call, parts[0].dtype.str, shape, purpose, checksum_of(parts))
+        return msgspec.msgpack.encode(part)
 
     def _send_array(self, rank: int, call: int, array: Array) -> None:
         self.send(rank, call, [np.ascontiguousarray(array)], array.shape)

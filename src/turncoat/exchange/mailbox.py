@@ -5,7 +5,6 @@ import time
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
-from itertools import pairwise
 from typing import Any, NoReturn
 
 import numpy as np
@@ -38,8 +37,7 @@ class Part(Struct, frozen=True, tag=True, array_like=True):
     dtype: str
     shape: tuple[int, ...]
     purpose: str  # of the call. Members who differ in it would otherwise wait for each other
-    borders: list[int]  # in bytes, between the arrays that were joined
-    checksum: bytes  # of those
+    checksum: int  # of the arrays that were joined
 
 
 @dataclass
@@ -133,8 +131,7 @@ class Mailbox:
                 del box.targets[key]
             arrived = {key[1]: box.arrays.pop(key) for key in keys if key in box.arrays}
         for machine, (part, array) in arrived.items():
-            data, cuts = array.reshape(-1).view(np.uint8), pairwise([0, *part.borders, None])
-            if checksum_of(data[first:end] for first, end in cuts) != part.checksum:
+            if checksum_of([array]) != part.checksum:
                 self.refuse(ticket, [machine])
         return {machine: array for machine, (_, array) in arrived.items()}
 

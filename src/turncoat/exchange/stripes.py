@@ -182,7 +182,7 @@ class Stripes(PiecesExchange):
         for ranks in filter(None, (range(group.rank), range(group.rank + 1, group.size))):
             borders = [group.held[ranks.start].start, *(group.held[rank].stop for rank in ranks)]
             packed = pack_parcels([(layout.pieces(data), like)], borders)
-            parcels |= zip(ranks, map(np.concatenate, packed), strict=True)
+            parcels |= zip(ranks, packed, strict=True)
         return parcels
 
     def _copy_own(self, group: Group, travelling: Sequence[Bytes], rows: Ids) -> None:

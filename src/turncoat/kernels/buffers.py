@@ -4,7 +4,7 @@ The wrappers check types and shapes. The kernels check every size, offset and in
 """
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -33,6 +33,13 @@ _TYPES = {
         (np.bool_, "uint8_t"),
     ]
 }
+
+
+class Making(NamedTuple):
+    """Work that one kernel has checked, and another does (c/status.h)."""
+
+    struct: Any
+    holds: Any  # all that it points to
 
 
 class Misfit(ValueError):

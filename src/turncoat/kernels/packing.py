@@ -4,13 +4,13 @@ Partial sums seldom need their 32 bits, nor inputs their 8. Of floats, only roun
 """
 
 from collections.abc import Sequence
-from contextlib import suppress
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from turncoat.kernels.buffers import Malformed, byte_span, call, span, strided_span, with_end
+from turncoat.kernels.buffers import Making, Malformed, byte_span, call, span, strided_span, with_end
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads
 from turncoat.spec.layout import Bytes
@@ -29,29 +29,46 @@ class Like(NamedTuple):
     rows: NDArray[np.int64]  # of those, for each row that travels
 
 
-def pack_rows(values: Array, like: Like | None = None) -> tuple[Bytes, NDArray[np.int64]]:
-    """The bytes of (rows, width) values, and the offsets at which each row begins and the last ends."""
-    job, rows = _job(values, like), len(values)
-    room = lib.row_room(job)
-    offsets = np.empty(rows + 1, np.int64)
-    given = rows, *byte_span(np.empty(rows * room, np.uint8)), room, *span(offsets)
-    call(lib.pack_rows, job, *given)
-    call(lib.join_rows, *given, *byte_span(out := np.empty(offsets[-1], np.uint8)))
-    return out, offsets
+Set = tuple[Array, Like | None]  # (rows, width) values. They may be like the same row of an earlier set
 
 
-def unpack_rows(
-    buffers: Sequence[Bytes], places: Sequence[range], targets: Sequence[tuple[Array, Like | None]]
-) -> None:
-    """Each buffer has the rows at its place for each of the targets in turn, and nothing else."""
-    given = [(*byte_span(each), place.start, place.stop) for each, place in zip(buffers, places, strict=True)]
-    cursors = ffi.new("struct packed[]", given)
-    with suppress(Malformed):
-        for out, like in targets:
-            call(lib.unpack_rows, _job(out, like), *with_end(cursors), len(cursors))
-        if all(each.bytes == each.bytes_end for each in cursors):
-            return
-    raise ValueError(f"{sum(map(len, buffers))} bytes are not a packed array of the expected shape")
+def pack_rows(
+    sets: Sequence[Set], borders: Sequence[int], making: Making | None = None, more: int = 0
+) -> list[Bytes]:
+    """A parcel of all sets' rows between each two borders. The `making` fills those and some `more` first."""
+    jobs = ffi.new("struct packing[]", [_job(*each) for each in sets])
+    parcels = ffi.new("struct parcel[]", list(pairwise(borders)))
+    maker = ffi.cast("struct making *", making.struct) if making else ffi.NULL
+    try:
+        call(
+            lib.pack_rows,
+            *with_end(jobs),
+            len(jobs),
+            *with_end(parcels),
+            len(parcels),
+            maker,
+            borders[-1] + more,
+        )
+    finally:
+        owned = [(ffi.gc(each.bytes, lib.free_bytes), each.size) for each in parcels]
+    return [np.frombuffer(ffi.buffer(*each), np.uint8) for each in owned]
+
+
+def unpack_rows(parcels: Sequence[Bytes], places: Sequence[range], sets: Sequence[Set]) -> None:
+    """Each parcel has the sets' rows at its place, and nothing else."""
+    jobs = ffi.new("struct packing[]", [_job(*each) for each in sets])
+    given = [(*byte_span(each), place.start, place.stop) for each, place in zip(parcels, places, strict=True)]
+    try:
+        call(
+            lib.unpack_rows,
+            *with_end(jobs),
+            len(jobs),
+            *with_end(ffi.new("struct packed[]", given)),
+            len(given),
+        )
+    except Malformed:
+        size = sum(map(len, parcels))
+        raise ValueError(f"{size} bytes are not a packed array of the expected shape and checksum") from None
 
 
 def _rows(array: Array) -> tuple[Any, ...]:
@@ -60,10 +77,10 @@ def _rows(array: Array) -> tuple[Any, ...]:
     return *strided_span(array), _KINDS[array.dtype], array.strides[0]
 
 
-def _job(values: Array, like: Like | None) -> Any:
+def _job(values: Array, like: Like | None) -> tuple[Any, ...]:
     fields: tuple[Any, ...] = *_rows(values), values.shape[1]
     if like is not None:
         if (len(like.rows), like.values.shape[1]) != values.shape:
             raise ValueError(f"expected a like row for each of {values.shape}")
         fields += *_rows(like.values), *span(like.rows)
-    return ffi.new("struct packing *", fields)
+    return fields

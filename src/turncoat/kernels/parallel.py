@@ -19,6 +19,7 @@ from turncoat.kernels.isa import native
 T = TypeVar("T")
 _ffi, _lib = native("threads")
 
+SPREAD_ADDRESS = int(_ffi.cast("uintptr_t", _ffi.addressof(_lib, "spread")))  # of c/threads.h
 VALUES_PER_THREAD = 1 << 20
 RUNS_OF_LONG_WORK = 8  # for each thread
 RUNS_OF_SHORT_PASS = 64  # of a native kernel, which together take a few ms
@@ -55,7 +56,7 @@ def on_busy_cores(are_busy: bool = True) -> Iterator[None]:
 
 def lend_threads(ffi: Any, lib: Any) -> None:
     """Fill another native module's pointer to `spread` of c/threads.h."""
-    lib.spread = ffi.cast(ffi.typeof(lib.spread), _ffi.addressof(_lib, "spread"))
+    lib.spread = ffi.cast(ffi.typeof(lib.spread), SPREAD_ADDRESS)
 
 
 def runs_for(count: int, values: int | None = None, long: bool = False) -> int:

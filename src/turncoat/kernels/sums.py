@@ -13,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from turncoat.kernels.buffers import call, input_span, output_span, span, strided_span, with_end
+from turncoat.kernels.buffers import Making, call, input_span, output_span, span, strided_span, with_end
 from turncoat.kernels.combine import Array, Doubles, Marks
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads
@@ -138,7 +138,14 @@ def add_up(addings: Sequence[Adding], places: range) -> None:
     """Make the sums at these places of each one's `out`, in one reading of the rows that they share."""
     jobs = ffi.new("struct adding *[]", [each._job for each in addings])
     with lending():
-        call(lib.add_up, *with_end(jobs), len(jobs), places.start, places.stop)
+        call(lib.add_up, ffi.new("struct addings *", (*with_end(jobs), len(jobs))), places.start, places.stop)
+
+
+def adding_up(addings: Sequence[Adding]) -> Making:
+    """`add_up`, for another kernel to do place by place."""
+    jobs = ffi.new("struct adding *[]", [each._job for each in addings])
+    call(lib.plan_adding, all_ := ffi.new("struct addings *", (*with_end(jobs), len(jobs))))
+    return Making(ffi.addressof(all_, "making"), (addings, jobs, all_))
 
 
 @lru_cache(maxsize=16)

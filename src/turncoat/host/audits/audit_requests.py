@@ -221,6 +221,5 @@ class AuditRequests:
 
 
 def _packed(data: Bytes) -> list[Bytes]:
-    """The parts of a parcel, or the input itself if that is no longer."""
-    [parts] = pack_parcels([(data.view(np.int8)[None], None)], [0, 1])
-    return parts if sum(map(len, parts)) < len(data) else [data]
+    """A parcel, or the input itself if that is no longer."""
+    return [min(data, *pack_parcels([(data.view(np.int8)[None], None)], [0, 1]), key=len)]

@@ -6,7 +6,9 @@
 #ifndef NH_BYTES
 #define NH_BYTES 4096 /* of a run, at most */
 #define NH_LINE 64
+#ifndef NH_PASSES
 #define NH_PASSES 4
+#endif
 #define NH_KEY_BYTES (NH_BYTES + (NH_PASSES - 1) * NH_LINE)
 #endif
 #undef NH_WIDTH

@@ -9,7 +9,7 @@ extern void (*spread)(void (*)(void *, int64_t, int64_t), void *, int64_t, int64
 #define INTEGERS 1
 #define FLOATS 2
 
-/* Strides count bytes. */
+/* One set of the rows. Strides count bytes. */
 struct packing {
     char *values, *values_end, *values_start;
     int64_t kind, stride, width;
@@ -18,19 +18,23 @@ struct packing {
     const int64_t *like_rows, *like_rows_end; /* for each row of the values */
 };
 
-/* The least `room` for `pack_rows`. */
-int64_t row_room(const struct packing *job);
-/* Packs each row into `room` bytes of its own. `offsets` gets where they would begin and end if they were joined. */
-Status pack_rows(const struct packing *job, int64_t rows, uint8_t *apart, End apart_end, int64_t room,
-                 int64_t *offsets, End offsets_end);
-Status join_rows(int64_t rows, uint8_t *apart, End apart_end, int64_t room,
-                 int64_t *offsets, End offsets_end, uint8_t *out, End out_end);
+/* The rows from `first` up to `end`, once they are packed. Its `bytes` go to `free_bytes`, whatever the status. */
+struct parcel {
+    int64_t first, end, size;
+    uint8_t *bytes;
+};
 
-/* Bytes that begin with the rows from `first` up to `end`. */
+/* Parcels of consecutive rows. A `making` first fills each row, and also those after them up to `end`. */
+Status pack_rows(const struct packing *sets, End sets_end, int64_t set_count, struct parcel *parcels, End parcels_end,
+                 int64_t count, const struct making *making, int64_t end);
+void free_bytes(uint8_t *bytes);
+
+/* A parcel that has arrived. */
 struct packed {
     const uint8_t *bytes, *bytes_end;
     int64_t first, end;
 };
 
-/* Fills the rows of each buffer, and moves its `bytes` past them. Bytes that are no such rows are MALFORMED. */
-Status unpack_rows(const struct packing *job, struct packed *buffers, End buffers_end, int64_t count);
+/* Fills the rows of each. Bytes that are no such rows, or whose rows fail the checksum, are MALFORMED. */
+Status unpack_rows(const struct packing *sets, End sets_end, int64_t set_count, const struct packed *parcels,
+                   End parcels_end, int64_t count);

@@ -83,31 +83,30 @@ INLINE uint8_t *PER_ISA(pack_runs)(const struct packing *job, int64_t row, Head 
     return out;
 }
 
-static void PER_ISA(pack_rows)(void *given, int64_t first, int64_t end) {
-    const Work *work = given;
-    const struct packing copy = *work->job, *job = &copy; /* which no store can change */
-    for (int64_t row = first; row < end; row++) {
-        const float *floats = (const float *)(job->values + row * job->stride);
-        uint8_t *start = work->apart + row * work->room, *runs = start + sizeof(Head), *out;
-        Head head = {.exponent = job->kind == FLOATS ? PER_ISA(exponent_of)(floats, job->width) : 0};
-        if (head.exponent == AS_THEY_ARE) {
-            memcpy(runs, floats, job->width * sizeof *floats), out = runs + job->width * sizeof *floats;
-        } else {
-            /* Differences may need more bits than the values, which by themselves always fit. */
-            head.factor = job->like ? PER_ISA(fit)(job, row, ldexp(1, -head.exponent)) : 0;
-            while (!(out = PER_ISA(pack_runs)(job, row, head, runs, start + longest_row(job)))) head.factor = 0;
-        }
-        head.size = work->offsets[row + 1] = out - start;
-        memcpy(start, &head, sizeof head);
+/* Returns its size. */
+static int64_t PER_ISA(pack_row)(const struct packing *given, int64_t row, uint8_t *start) {
+    const struct packing copy = *given, *job = &copy; /* which no store can change */
+    const float *floats = (const float *)(job->values + row * job->stride);
+    uint8_t *runs = start + sizeof(Head), *out;
+    Head head = {.exponent = job->kind == FLOATS ? PER_ISA(exponent_of)(floats, job->width) : 0};
+    if (head.exponent == AS_THEY_ARE) {
+        memcpy(runs, floats, job->width * sizeof *floats), out = runs + job->width * sizeof *floats;
+    } else {
+        /* Differences may need more bits than the values, which by themselves always fit. */
+        head.factor = job->like ? PER_ISA(fit)(job, row, ldexp(1, -head.exponent)) : 0;
+        while (!(out = PER_ISA(pack_runs)(job, row, head, runs, start + longest_row(job)))) head.factor = 0;
     }
+    head.size = out - start;
+    memcpy(start, &head, sizeof head);
+    return head.size;
 }
 
-INLINE int PER_ISA(unpack_row)(const struct packing *job, Place place) {
-    Head head = place.head;
-    const uint8_t *from = place.from + sizeof head, *end = place.from + head.size;
+static int PER_ISA(unpack_row)(const struct packing *given, int64_t row, Head head, const uint8_t *start) {
+    const struct packing copy = *given, *job = &copy;
+    const uint8_t *from = start + sizeof head, *end = start + head.size;
     if (head.exponent == AS_THEY_ARE) {
         if (job->kind != FLOATS || end - from != job->width * (int64_t)sizeof(float)) return -1;
-        return memcpy(job->values + place.row * job->stride, from, end - from), 0;
+        return memcpy(job->values + row * job->stride, from, end - from), 0;
     }
     if (head.factor && !job->like) return -1;
     uint8_t last[2 * LONGEST_READ]; /* so that no run reads past the row */
@@ -119,15 +118,8 @@ INLINE int PER_ISA(unpack_row)(const struct packing *job, Place place) {
         int32_t run[PACKED_RUN];
         if (*from == ZEROS) memset(run, 0, sizeof run), from++;
         else if (!(from = PER_ISA(unpack_run)(from, run))) return -1;
-        else if (head.factor) PER_ISA(shift_by_like)(job, place.row, at, head.factor, 1, run);
-        PER_ISA(store_run)(job, place.row, at, unit, run);
+        else if (head.factor) PER_ISA(shift_by_like)(job, row, at, head.factor, 1, run);
+        PER_ISA(store_run)(job, row, at, unit, run);
     }
     return from == end ? 0 : -1;
-}
-
-static void PER_ISA(unpack_rows)(void *given, int64_t first, int64_t end) {
-    Work *work = given;
-    const struct packing job = *work->job;
-    for (int64_t at = first; at < end; at++)
-        if (PER_ISA(unpack_row)(&job, work->places[at])) work->status = MALFORMED;
 }

@@ -8,3 +8,11 @@ typedef enum {
 } Status;
 
 typedef const void *End; /* of a buffer: just past its last byte */
+
+/* Fills rows below `rows`, on any threads. One kernel has checked it, and another may do it within its own pass. */
+struct making {
+    void (*make)(void *job, int64_t first, int64_t end);
+    void *job;
+    int64_t rows;
+    Status status;
+};

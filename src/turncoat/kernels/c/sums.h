@@ -63,11 +63,20 @@ struct adding {
     uint8_t *is_wrong, *is_wrong_end;
 };
 
+/* Jobs on the same rows, which are made in one reading of those. */
+struct addings {
+    struct adding **jobs, **jobs_end;
+    int64_t count, first, most_rows;
+    struct making making;
+};
+
 /* (2, slices): the bits of the largest scale as a float32, and the total of all scales' upper 16. */
 Status summarise_scales(const struct rows *rows, int32_t *out, End out_end);
 Status find_largest(struct adding *job);
-/* Jobs on the same rows, in one reading of those. Only `count` of their sums are made, from the `first` on. */
-Status add_up(struct adding **jobs, End jobs_end, int64_t job_count, int64_t first, int64_t end);
+/* Only these places of their sums are made. */
+Status add_up(struct addings *all, int64_t first, int64_t end);
+/* Checks the jobs and fills the rest, so that another kernel may do the `making`. */
+Status plan_adding(struct addings *all);
 /* (2, runs, count): the squared distances over each run of slices, by two kernels. */
 Status measure_twice(const struct rows *rows, const float *point, End point_end, const int64_t *borders, End borders_end,
                      int64_t runs, double *out, End out_end);

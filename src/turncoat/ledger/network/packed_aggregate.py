@@ -18,10 +18,10 @@ class Packing(Struct, frozen=True, array_like=True):
 def pack_aggregate(data: memoryview, shape: tuple[int, int]) -> tuple[Packing | None, list[Any]]:
     """The payload's parts, for bytes that begin with such floats."""
     floats = np.frombuffer(data, np.float32, shape[0] * shape[1]).reshape(shape)
-    [parts] = pack_parcels([(floats, None)], [0, len(floats)])
-    if (size := sum(map(len, parts))) >= floats.nbytes:
+    [parcel] = pack_parcels([(floats, None)], [0, len(floats)])
+    if len(parcel) >= floats.nbytes:
         return None, [data]
-    return Packing(shape, size), [*(part.data for part in parts), data[floats.nbytes :]]
+    return Packing(shape, len(parcel)), [parcel.data, data[floats.nbytes :]]
 
 
 def unpack_aggregate(packing: Packing | None, payload: memoryview) -> memoryview:
