@@ -21,7 +21,7 @@ def test_rounded_rows_are_packed_between_computers_and_others_travel_as_they_are
     like = 3 * whole + random.uniform(-0.1, 0.1, whole.shape).astype("f4") if has_like else None
 
     def work(group):
-        join = Join(group, [whole[group.cuts[group.rank]]], like, [np.arange(group.rank)])
+        join = Join(group, [whole[group.cuts[group.rank]]], like, [np.arange(group.rank)]).send()
         join.fill([joined := np.empty_like(whole)])
         assert joined.tobytes() == whole.tobytes()
         assert [len(each[0]) for each in join.sections] == [8 * rank for rank in range(size)]

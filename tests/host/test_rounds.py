@@ -46,7 +46,7 @@ class Moment:
             self.after = engine.state.tobytes()
         self.standing = replace(Standing.initial(self.manifest, genesis), step=step - 1)
 
-    def among(self, size, team=None):
+    def among(self, size, team=None, checks_bits=True):
         """The most rounds and frames before a host has the next state, and all bits sent for a value."""
         layout = self.manifest.layout
         team = team or Team(layout, size)
@@ -64,7 +64,7 @@ class Moment:
                 data[:] = self.inputs[worker]
 
             def on_built(built):
-                assert built.state.tobytes() == self.after
+                assert not checks_bits or built.state.tobytes() == self.after, "other bits"
                 counts.extend((team.mailboxes[group.rank].rounds, team.frames_sent[group.rank]))
 
             seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
@@ -85,21 +85,21 @@ def moment(tmp_path_factory):
     return Moment(tmp_path_factory.mktemp("rounds"), 4, "model.hidden=[768, 256]")
 
 
-def test_sixteen_hosts_take_four_rounds_and_their_share_of_13_megabytes(moment):
+def test_sixteen_hosts_take_three_rounds_and_their_share_of_13_megabytes(moment):
     """At 2M parameters 46 bits are 10.8 MB, and lent parents take 2.1."""
     rounds, frames, bits = moment.among(16)
-    assert (rounds, frames) == (4, 4 * 15)
+    assert (rounds, frames) == (3, 3 * 15)
     assert bits < 46
 
 
-def test_three_rounds_of_sixty_four_hosts_go_in_two_levels(moment):
-    assert moment.among(64)[:2] == (3 * 2 + 1, 3 * 14 + 63)
+def test_two_rounds_of_sixty_four_hosts_go_in_two_levels(moment):
+    assert moment.among(64)[:2] == (2 * 2 + 1, 2 * 14 + 63)
 
 
 @pytest.mark.parametrize("size", [1, 5, 29])
 def test_any_number_of_hosts_get_the_bits_of_one_process(moment, size):
-    assert moment.among(size)[0] == {1: 0, 5: 4, 29: 7}[size]
+    assert moment.among(size)[0] == {1: 0, 5: 3, 29: 5}[size]
 
 
 def test_each_further_iteration_takes_three_rounds(tmp_path):
-    assert Moment(tmp_path, 3, "model.hidden=[16]", "workers=256", "defense.iterations=3").among(4)[0] == 10
+    assert Moment(tmp_path, 3, "model.hidden=[16]", "workers=256", "defense.iterations=3").among(4)[0] == 9

@@ -13,6 +13,7 @@ class Traits(NamedTuple):
     learns: bool = False
     has_drafts: bool = False
     awaits_lull: bool = False
+    rehearses: bool = False  # the result travels with the crafted vectors
     starved: float = 0  # gradients' times for which a seal's thread gets no core once it has its candidate
 
 

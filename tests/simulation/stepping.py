@@ -103,22 +103,30 @@ class Stepping:
         self._threads.run(self._take_step(work))
 
     def _take_step(self, work):
-        group, version, inputs = work.group, work.version, work.inputs
+        group, version, inputs, known = work.group, work.version, work.inputs, None
         if work.on_crafted:
             yield 0.3
             shown = dict((yield from _gather(group, "preview", [*(inputs | work.drafts).items()])))
             others = [(worker, digest) for worker, digest in shown.items() if digest]
             crafted = crafted_vectors(self._world.spec, sight(self._scenario.setting, version, others))
+            if self._scenario.traits.rehearses and work.seal and work.copies:
+                yield from _gather(group, "joins", [])
+                if hash_of(crafted[0])[0] % 4:  # the vectors lie within the radius
+                    known = [
+                        *(shown | {w: hash_of(crafted[at]) for w, (_, at) in work.copies.items()}).items()
+                    ]
             work.on_crafted(crafted, Seen(tuple(sorted(shown)), ()))
             here = {w: index for w, (rank, index) in work.copies.items() if rank == group.rank}
             inputs = inputs | {worker: hash_of(crafted[index]) for worker, index in here.items()}
         if work.seal:
-            yield from self._combine(work, inputs)
+            yield from self._combine(work, inputs, known)
 
-    def _combine(self, work, inputs):
+    def _combine(self, work, inputs, known):
+        """After a rehearsal that was right all inputs are `known`, and the state takes no further round."""
         group, exchange, version, twins, seal = work.group, work.exchange, work.version, work.twins, work.seal
         world, slices, began_at = self._world, group.held[group.rank], self._world.clock.now
-        everyone = yield from _gather(group, "pieces", [*inputs.items()])
+        yield from [0.1] if known else ()
+        everyone = known or (yield from _gather(group, "pieces", [*inputs.items()]))
         is_enough = seal.done() or len(everyone) >= quorum(world.spec.drawn)
         world.live.require(is_enough, f"a defense may fail on a guess of {len(everyone)} inputs")
         pooled = pool(self._scenario, version, everyone, twins)
@@ -127,7 +135,8 @@ class Stepping:
             yield from self._threads.result_of(seal)
         if owners_go_first := seal.done() and not (group.others and exchange == "sums"):
             seal.result().on_combined(slices, own)
-        state = advance(version.state, (yield from _gather(group, "slices", [*own.values()])))
+        joined = known and [slice_of(pooled, index) for held in group.held for index in held]
+        state = advance(version.state, joined or (yield from _gather(group, "slices", [*own.values()])))
         built = Built(state, state, own.get, 0, took_s)
         if not seal.done():
             work.on_guessed(built)

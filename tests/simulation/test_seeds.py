@@ -14,6 +14,7 @@ from tests.simulation.scenario import (
     GUESSING_SEEDS,
     ONE_COMPUTER_SEEDS,
     PATIENT_SEEDS,
+    REHEARSING_SEEDS,
     TRAILING_SEEDS,
     make_scenario,
 )
@@ -21,7 +22,7 @@ from tests.simulation.world import simulate
 
 SEEDS = 2000
 ALL_SEEDS = [*range(SEEDS), *PATIENT_SEEDS[100:300], *TRAILING_SEEDS[:300], *GUESSING_SEEDS[:300]]
-ALL_SEEDS += ONE_COMPUTER_SEEDS[:150]
+ALL_SEEDS += [*ONE_COMPUTER_SEEDS[:150], *REHEARSING_SEEDS[0][:150], *REHEARSING_SEEDS[1][:50]]
 CHUNK = 25
 
 

@@ -33,8 +33,15 @@ class Foresight:
 
     def serves(self, weights: Doubles, rounding: Rounding) -> Summing | None:
         """Also learns which guess would have been right."""
-        if self.made and np.array_equal(self.made[0], weights):
-            variances = (np.asarray(each.variances).tobytes() for each in (rounding, self.rounding))
-            return self.made[1] if len(set(variances)) == 1 else None
-        self.side = next((side for side in (NEAR, FAR) if np.array_equal(self.weigh(side), weights)), UNKNOWN)
-        return None
+        if not (self.made and np.array_equal(self.made[0], weights)):
+            sides = (side for side in (NEAR, FAR) if np.array_equal(self.weigh(side), weights))
+            self.side = next(sides, UNKNOWN)
+        return self.made_for(weights, rounding)
+
+    def made_for(self, weights: Doubles, rounding: Rounding) -> Summing | None:
+        variances = {np.asarray(each.variances).tobytes() for each in (rounding, self.rounding)}
+        return (
+            self.made[1]
+            if self.made and np.array_equal(self.made[0], weights) and len(variances) == 1
+            else None
+        )

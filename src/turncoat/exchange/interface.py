@@ -8,6 +8,7 @@ import numpy as np
 
 from turncoat.defenses import Defense, LocalPieces, Pieces
 from turncoat.defenses.pieces import Array
+from turncoat.defenses.rounding import Twins
 from turncoat.exchange.cargo import Join
 from turncoat.exchange.group import Group
 from turncoat.exchange.handout import Handout, hand_out_pieces
@@ -42,20 +43,23 @@ class Exchange(ABC, Generic[P]):
     def get_ready(self) -> None:
         """Work that needs no input, for a thread that has nothing to do while those are computed."""
 
-    def foresee(self, pieces: P, defense: Defense, copies: int) -> None:
-        """The defense will run on these inputs and so many copies of crafted vectors."""
+    def foresee(self, pieces: P, defense: Defense, vectors: Mapping[int, int], twins: Twins) -> None:
+        """The defense will run on these inputs, and on these workers' copies of crafted vectors."""
 
     def with_copies(self, group: Group, pieces: P, inputs: Mapping[int, Bytes], copies: Copies) -> P:
         """Those pieces and the copies. `inputs` are all that this host now has."""
         return self.gather(group, inputs)
 
-    def complete_crafted(self, group: Group, step: int, crafted: Sequence[Bytes], start: Floats) -> None:
+    def complete_crafted(
+        self, group: Group, pieces: P, step: int, crafted: Sequence[Bytes], start: Floats
+    ) -> None:
         """Each member has filled its slices of these. One round joins them and settles the balance."""
         layout, cut = self.layout, group.cuts[group.rank]
         riders: list[Array] = [group.close_balance(), *(layout.scales(data)[cut].copy() for data in crafted)]
         last = group.last_sent.crafted if len(crafted) == 1 else None
         like = start if last is None else last
         join = Join(group, [layout.pieces(data)[cut] for data in crafted], like, riders)
+        join.send(*self._joined_with(pieces, crafted))
         group.settle(step, [each[0].view(np.uint64) for each in join.sections])
         join.fill([layout.pieces(data) for data in crafted])
         for index, data in enumerate(crafted, 1):
@@ -65,7 +69,11 @@ class Exchange(ABC, Generic[P]):
 
     def join(self, group: Group, pieces: P, aggregate: Floats, start: Floats) -> Join:
         """Sends the slices here of an aggregate, unless they are under way. `start` is the whole last one."""
-        return Join(group, [aggregate], start)
+        return Join(group, [aggregate], start).send()
+
+    def _joined_with(self, pieces: P, crafted: Sequence[Bytes]) -> list[Join]:
+        """What may travel with the crafted vectors, given the slices here of those."""
+        return []
 
 
 class PiecesExchange(Exchange[LocalPieces]):

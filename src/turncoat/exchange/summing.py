@@ -46,7 +46,12 @@ class Summing:
             group.balance.enter_copies(checksums(units.T), checksums(units.T[cut]))
 
         group.balance.check(enter)
-        return Summed(parts, units[:, cut], self._largest[:, cut])
+        return self.summed()
+
+    def summed(self) -> Summed:
+        """Nothing that comes of this counts without `use`."""
+        cut = self._group.cuts[self._group.rank]
+        return Summed(self.parts, self._units[:, cut], self._largest[:, cut])
 
 
 def trade(group: Group, summings: Sequence[Summing], start: Floats, earlier: Summing | None) -> None:
