@@ -22,7 +22,7 @@ PLUGINS = {"audit": {"model": ModelSpec(file="own.py")}, "slice": {"defense": De
 class Bench:
     """Real `Referees` over three processes that answer at once, on a clock that stands still."""
 
-    def __init__(self, monkeypatch, matched=0, **tables):
+    def __init__(self, monkeypatch, matched=0, spread=1.0, **tables):
         self.asked, self.heard, self.failures = [], [], []
         self.now = 0.0
         pids, asked = itertools.count(1), self.asked
@@ -51,7 +51,7 @@ class Bench:
         monkeypatch.setattr(module, "Switchboard", Switchboard)
         monkeypatch.setattr(asyncio, "get_running_loop", lambda: self)
         spec = Spec(workers=8, steps=9, **tables)
-        self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append, lambda: matched)
+        self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append, lambda: matched, spread)
 
     def call_soon(self, call):
         call()
@@ -75,6 +75,18 @@ class Bench:
             self.asked.pop(0).on_answer(Answer(1, result, b""))
             count += 1
         return count
+
+
+@pytest.mark.parametrize("spread", [1, 50])
+def test_a_referee_who_audits_a_large_shard_is_not_taken_for_silent(monkeypatch, spread):
+    bench = Bench(monkeypatch, spread=spread)
+    monkeypatch.setattr(module.HangClock, "look", lambda *_: "")
+    bench.dispute("audit")
+    bench.answer([TRUE], each_s=0.1)
+    bench.dispute("audit", 1)
+    [first], bench.now = bench.asked, bench.now + 5
+    bench.referees.on_tick(0.01)
+    assert (bench.asked[0] is first) == (spread == 50)
 
 
 @pytest.mark.parametrize("kind", PLUGINS)

@@ -14,8 +14,8 @@ TIMING = Timing()
 class OneHost:
     """A host with every worker, which reports to a gathering that opens at time 0."""
 
-    def __init__(self, late="drop", held=0, backed_off=0, lastingly=False):
-        self.input_deadline = InputDeadline(make_spec(WORKERS, late=late), TIMING, 1, 0.0)
+    def __init__(self, late="drop", held=0, backed_off=0, lastingly=False, timing=TIMING):
+        self.input_deadline = InputDeadline(make_spec(WORKERS, late=late), timing, 1, 0.0)
         self._held, self._backed_off, self._answered = held, backed_off, 0
         self._absent = backed_off if lastingly else 0
         self.report(0.0)
@@ -51,6 +51,13 @@ def test_the_deadline_follows_the_time_of_two_thirds_between_floor_and_cap(took_
     host = OneHost()
     host.report(took_s, sound=7)
     assert host.closes_at(took_s) == deadline
+
+
+@pytest.mark.parametrize("took_s", [0.05, 1.0])
+def test_a_worker_with_seven_times_the_work_has_seven_times_as_long(took_s):
+    host = OneHost(timing=Timing(spread=7))
+    host.report(took_s, sound=7)
+    assert host.closes_at(took_s) == 7 * TIMING.deadline_factor * took_s
 
 
 def test_a_minority_can_neither_start_the_deadline_early_nor_put_it_off():

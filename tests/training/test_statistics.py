@@ -2,7 +2,7 @@
 
 import copy
 import runpy
-from itertools import count
+from itertools import count, product
 from operator import methodcaller
 
 import numpy as np
@@ -148,10 +148,10 @@ def test_a_minority_keeps_each_statistic_within_the_honest_range_and_an_empty_re
     honest = random.normal(size=(5, 50)).astype(np.float32)
     for data, change in zip(inputs, [*honest, *random.choice([-3e38, 3e38, -9], (4, 50))], strict=False):
         layout.report(data)[:] = [1, *change]
-    [section] = next_statistics(layout, state, inputs, None).values()
+    [section] = next_statistics(layout, state, product(inputs, [1]), None).values()
     values = np.frombuffer(section, np.float32)
     assert ((1 + honest.min(0) <= values) & (values <= 1 + honest.max(0))).all()
-    assert [section] == list(next_statistics(layout, state, inputs[8::-1], None).values())
+    assert [section] == list(next_statistics(layout, state, product(inputs[8::-1], [1]), None).values())
 
 
 def combined(module, passes, forged=(), poisoned=0):
@@ -168,8 +168,8 @@ def combined(module, passes, forged=(), poisoned=0):
     statistics.within(state[1])[:] = statistics.values()
     for data, change in zip(inputs, changes, strict=False):
         layout.report(data)[:] = [1, *change]
-    [section] = next_statistics(layout, state, inputs, None).values()
-    assert [section] == list(next_statistics(layout, state, inputs[::-1], None).values())
+    [section] = next_statistics(layout, state, product(inputs, [1]), None).values()
+    assert [section] == list(next_statistics(layout, state, product(inputs[::-1], [1]), None).values())
     return np.frombuffer(section, np.float32), np.array(ends)
 
 

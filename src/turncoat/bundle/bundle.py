@@ -28,6 +28,7 @@ from turncoat.bundle.identity import (
 from turncoat.bundle.loaded import is_shadow_used, shadow_of_checks
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.bundle.survey import carried_paths
+from turncoat.bundle.unequal import remarks_on_weights, spread_of
 from turncoat.bundle.watching import Watcher, watching
 from turncoat.defenses import make_defense, plugin_files_of
 from turncoat.defenses.defense import DEFAULT_SCOPE, with_scope_to_store
@@ -74,6 +75,7 @@ from turncoat.training.arithmetic import VERSION, made_with
 from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.one_copy import note_copy
 from turncoat.training.forked import in_fork
+from turncoat.training.local_steps import vet_local_training
 from turncoat.training.probes import parts_to_probe, probe_parts
 from turncoat.training.state import initial_state, make_optimizer
 from turncoat.training.stored import TRAINING_SET, BranchStart, Form, read_description
@@ -102,6 +104,7 @@ def check_settings(spec: Spec, base: Path) -> None:
     """The quick checks: all but the model's and the data's."""
     vet_faults(spec)
     with watching_files([spec], base):
+        vet_local_training(spec)
         make_optimizer(spec).vet()
         Roster(spec, base).vet()
         may_use_sums(spec, make_defense(spec, base), lab := make_lab(spec, base))
@@ -396,7 +399,11 @@ def _write_manifest(
     names_encoding: bool,
 ) -> Manifest:
     root_size = (defense := make_defense(spec, folder)).root_size
-    remarks = task.remarks | defense.remarks(spec.drawn, layout_of(spec, task.size))
+    remarks = (
+        task.remarks
+        | remarks_on_weights(spec, folder)
+        | defense.remarks(spec.drawn, layout_of(spec, task.size))
+    )
     manifest = Manifest(
         run=run_id,
         spec=spec,
@@ -419,6 +426,7 @@ def _write_manifest(
         trunk_seeds=list(read_manifest(start.bundle)[0].seeds) if start else [],
         examples=shown(task.examples),
         names_encoding=names_encoding,
+        spread=spread_of(spec, folder),
         columns=task.columns,
         probes=probe_parts(parts_to_probe(plugins_of_steps(spec, folder), root_size), folder, root_size),
     )

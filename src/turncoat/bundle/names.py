@@ -33,12 +33,12 @@ def check_names(spec: Spec, base: Path) -> None:
         ("data", spec.data, SOURCES, "load", 0, ("normalize", "tokens")),
         ("loss", spec.loss, LOSSES, "loss", 2, ()),
         ("optimizer", spec.optimizer, OPTIMIZERS, "update", 4, keys_of_schedule(spec.optimizer.settings)),
-        ("worker", spec.worker, (), "send", 2, ()),
+        ("worker", spec.worker, (), spec.worker.function, 2, ()),
         ("defense", spec.defense, RULES, "defend", 1, ("before", "root_size")),
     ):
         if table.file:
             _check_name(where, table, built_in)
-            passed_on = {"optimizer": "momentum", "defense": "f"}.get(where)
+            passed_on = {"optimizer": "momentum", "worker": "slots", "defense": "f"}.get(where)
             listed = _names_in_fork if where in ("model", "data", "loss", "worker") else _names
             names = {*listed(base / table.file, function, arguments)} - {passed_on}
             _check_settings(where, table, names, ours)

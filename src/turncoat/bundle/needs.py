@@ -76,7 +76,8 @@ def open_files(spec: Spec, hosts: int) -> int:
 def _dense_vectors(spec: Spec) -> int:
     """That a worker holds: a gradient, with a model and a sum for local steps, or a plug-in's two results."""
     table = spec.worker
-    return max(3 * (table.local_steps > 1), 3 + 2 * table.slots if table.file else int(table.has_own_step))
+    local = 3 + (4 if table.local_optimizer != "sgd" else bool(table.local_momentum) + bool(table.proximal))
+    return max(local * table.trains_locally, 3 + 2 * table.slots if table.file else int(table.has_own_step))
 
 
 def _tried_bytes(spec: Spec, size: int) -> int:

@@ -111,7 +111,7 @@ def _aggregate(defense: Defense, rows: Array, start: Array | None, context: Cont
     size = pieces.layout.size
     if defense.weighted_mean and rows.dtype == np.float32:
         # A finite sum with a share of every row shows that all are finite, which saves a pass.
-        combined = combine(defense, pieces, _by_slice(pieces.layout, start))
+        combined = combine(defense, pieces, _by_slice(pieces.layout, start), context)
         if combined.weights is not None and combined.weights.all() and np.isfinite(combined.aggregate).all():
             return combined.aggregate.ravel()[:size], {}
     finite = np.flatnonzero(np.isfinite(pieces.distances(None)).all(axis=0))
@@ -122,7 +122,7 @@ def _aggregate(defense: Defense, rows: Array, start: Array | None, context: Cont
     origin = np.zeros(size, np.float32)
     start = origin if start is None else start
     follows_shift = defense.rule.follows_shift and all(stage.follows_shift for stage in defense.stages)
-    if rows.dtype != np.float32 and follows_shift:
+    if rows.dtype != np.float32 and follows_shift and not defense.rule.by_examples:
         # float32 could not tell close points far from zero apart, so they are moved near zero first.
         origin = start if defense.rule.uses_start else pieces.median().ravel()[:size]
         moved = np.subtract(rows[finite], origin, dtype=np.float64)

@@ -120,7 +120,8 @@ class Defense:
     def wanted(self) -> frozenset[str]:
         """The names of what its parts ask for. Any function of `Inputs` may measure by layers."""
         by_layers = {"sizes"} if self.rule.on_inputs else set()
-        return self.rule.wanted.union(by_layers, *(hook.wanted for hook in self.hooks))
+        weights = {"examples"} if self.rule.by_examples else set()
+        return self.rule.wanted.union(by_layers, weights, *(hook.wanted for hook in self.hooks))
 
     @property
     def knows_task(self) -> bool:
@@ -292,7 +293,7 @@ def _traits(rule: Rule, stages: tuple[Stage, ...]) -> list[Rule | Stage | Hook]:
 def _check_workers_known(rule: Rule, stages: tuple[Stage, ...]) -> None:
     traits = _traits(rule, stages)
     for index, each in enumerate(traits):
-        if isinstance(each, Bucketing) and any(later.by_worker for later in traits[index:]):
+        if isinstance(each, Bucketing) and (rule.by_examples or any(it.by_worker for it in traits[index:])):
             raise SpecError(
                 f"defense.before.{index}",
                 "accepts no bucketing here: what follows needs each input's worker.",

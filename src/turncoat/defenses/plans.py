@@ -5,9 +5,12 @@ What the defense needs from other slices is answered from the plans that the hol
 
 from collections.abc import Callable, Iterable, Sequence
 
+import numpy as np
+
 from turncoat.defenses import Context, Defense, LocalPieces, combine
 from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
 from turncoat.spec.layout import Floats
+from turncoat.spec.schema import MAX_WORKERS
 
 
 class Planning:
@@ -56,5 +59,8 @@ def redo_slice(
 ) -> Floats:
     """The flat aggregate of pieces of one slice or a few, which take the plans as their link."""
     pieces.link = _Agreed(plans)
-    aggregate: Floats = combine(defense, pieces, start, Context(step)).aggregate.reshape(-1)
+    context = Context(
+        step, examples=lambda: np.ones(MAX_WORKERS, np.int64)
+    )  # the plans have the true weights
+    aggregate: Floats = combine(defense, pieces, start, context).aggregate.reshape(-1)
     return aggregate

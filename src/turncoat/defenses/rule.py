@@ -21,6 +21,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory
 
 LARGEST_LENGTH = 1e38
+Weights = Literal["equal", "examples"]
 Length = Annotated[float, Meta(gt=0, le=LARGEST_LENGTH)] | Literal["auto"]
 
 
@@ -80,6 +81,11 @@ class Rule(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def uses_start(self) -> bool:
+        return False
+
+    @property
+    def by_examples(self) -> bool:
+        """Whether it weighs each input by its worker's number of examples."""
         return False
 
     @property

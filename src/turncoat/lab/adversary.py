@@ -133,6 +133,9 @@ class Adversary(Lab):
             return True
         return not (worker in self.roster.plan(step).writers or self.poisons(worker))
 
+    def first(self, step: int) -> Collection[int]:
+        return self.roster.first(step)
+
     def held(self, step: int) -> Collection[int]:
         return self.roster.plan(step).held
 
@@ -328,11 +331,13 @@ class Adversary(Lab):
     def _absent(self, step: int, before: Before) -> frozenset[int]:
         """An attack plans for the first draw, so that a replay need not know when that was topped up."""
         expelled = self._expelled(before)
-        return expelled | undrawn(self.roster.spec, step, expelled)
+        return expelled | undrawn(self.roster.spec, self.first, step, expelled)
 
     def _next_in_line(self, step: int, workers: frozenset[int]) -> frozenset[int]:
         """Who stands for a table of which only a top-up can bring anybody in."""
-        return workers and frozenset([next(w for w in line(self.roster.spec, step) if w in workers)])
+        return workers and frozenset(
+            [next(w for w in line(self.roster.spec, step, self.first) if w in workers)]
+        )
 
     def _expelled(self, before: Before) -> frozenset[int]:
         """A run from before 0.4.0, which has no key, keeps its bits by counting them as senders."""

@@ -54,7 +54,7 @@ class Attacker(Conduct):
         memory = memory_of(job.state) if job.state is not None and coalition.attack.learns() else {}
         turn = coalition.turn(job.step, self._worker, memory.get(coalition.name, b""))
         if coalition.guard is None:
-            loss = coalition.attack.write_input(job, turn)
+            loss = coalition.attack_of(self._worker).write_input(job, turn)
         else:
             loss = self._write_by_plug_in(coalition.guard, job, turn)
         if crafting and crafting.computes_truth and loss is not None:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, get_args
 
 from turncoat.lab.attacks import make_attack
+from turncoat.lab.attacks.backdoors import Dba, Neurotoxin
 from turncoat.lab.attacks.base import Attack, Batch, CraftedAttack, Tamper, Turn
 from turncoat.lab.attacks.copies import Mimic
 from turncoat.lab.attacks.noise import fractions, stratified
@@ -86,6 +87,11 @@ class Coalition:
         if attack.in_unison:
             return frozenset(chosen if for_all < table.chance else ())
         return frozenset(worker for worker, toss in zip(chosen, tosses, strict=False) if toss < table.chance)
+
+    def attack_of(self, worker: int) -> Attack:
+        if isinstance(self.attack, Dba):
+            return self.attack.dealt(sorted(self.members).index(worker), len(self.members))
+        return self.attack
 
     def turn(self, step: int, worker: int, section: Buffer | None = None) -> Turn:
         return Turn(step, worker, derive(self.seed, "turn", step, worker), section, self.flaws)
@@ -249,6 +255,11 @@ class Roster:
         """The workers whose schedule says to strike, whether or not they get the occasion."""
         return sorted(frozenset().union(*self.plan(step).strikers.values()))
 
+    def first(self, step: int) -> frozenset[int]:
+        """Who goes first in the step's line."""
+        tables = (each for each in self.coalitions if each.attack.always_drawn)
+        return frozenset().union(*(self.plan(step).strikers[each] for each in tables))
+
     def visible(self, step: int, arrived: Iterable[int]) -> list[int]:
         """Those of the arrived inputs and drafts that crafting reads."""
         plan = self.plan(step)
@@ -317,10 +328,13 @@ class Roster:
         """Refuse for a new run the keys that would not do what they say."""
         for one, other in permutations(filter(_searches, self.coalitions), 2):
             _check_searches(one, other)
+        _check_draws([each for each in self.coalitions if each.attack.always_drawn], self.spec.drawn)
         for coalition in self.coalitions:
             table, attack = coalition.table, coalition.attack
             if table.settings.get("placement") and table.share is None and table.count is None:
                 raise SpecError(f"{coalition.name}.placement", "applies only with share or count.")
+            if coalition.guard and isinstance(attack, Dba | Neurotoxin):
+                raise SpecError(f"{coalition.name}.file", "may extend Backdoor, but not Dba or Neurotoxin.")
             if coalition.guard and not attack.is_replayed():
                 raise SpecError(
                     f"{coalition.name}.file",
@@ -349,8 +363,10 @@ class Roster:
         clean = x, y
         for coalition in poisoners:
             guard = coalition.guard
-            if isinstance(coalition.attack, Backdoor):  # whose `poison` may need to know the place
-                poison_from = partial(guard.method, "poison_from") if guard else coalition.attack.poison_from
+            if isinstance(
+                attack := coalition.attack_of(worker), Backdoor
+            ):  # whose `poison` may need to know the place
+                poison_from = partial(guard.method, "poison_from") if guard else attack.poison_from
                 x, y = poison_from(passed[coalition.name], self.spec.flaws, x, y, classes)
                 passed[coalition.name] += len(y)
             else:
@@ -400,6 +416,24 @@ class Roster:
             raise SpecError(
                 where, 'there is no honest worker to see. Use fewer attackers or sees = "coalition".'
             )
+
+
+def _check_draws(tables: list[Coalition], drawn: int) -> None:
+    """The most are at work in a step in which one of them begins."""
+    for one in tables:
+        step = one.table.from_step
+        together = [it for it in tables if it.table.from_step <= step <= (it.table.to_step or step)]
+        most = sum(min(len(it.members), _most(it.attack.strikers or len(it.members))) for it in together)
+        if (most := min(most, len(frozenset().union(*(it.members for it in together))))) > drawn:
+            raise SpecError(
+                f"{one.name}.always_drawn",
+                f"asks for up to {most} of the {drawn} places in a draw. "
+                "Say how many strike in a step, such as:\n  strikers = 1",
+            )
+
+
+def _most(strikers: int | list[int]) -> int:
+    return strikers[-1] if isinstance(strikers, list) else strikers
 
 
 def _searches(coalition: Coalition) -> bool:

@@ -13,7 +13,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from turncoat.protocol.draw import make_draw, shuffled
-from turncoat.protocol.participation import undrawn
+from turncoat.protocol.participation import First, nobody, undrawn
 from turncoat.protocol.record import (
     OWNED,
     Conviction,
@@ -68,8 +68,8 @@ class Recheck(NamedTuple):
 
 
 class Case:
-    def __init__(self, spec: Spec, standing: Standing) -> None:
-        self.spec = spec
+    def __init__(self, spec: Spec, standing: Standing, first: First = nobody) -> None:
+        self.spec, self._first = spec, first
         self.standing = standing  # before the step
         self.step = standing.step + 1
         self.entries: list[Entry] = []  # the latest seal
@@ -88,7 +88,7 @@ class Case:
     def top_up(self, count: int) -> None:
         """Begin again with so many workers beyond the first draw. Convictions stay."""
         self.topped_up, self.entries = count, []
-        self.undrawn = undrawn(self.spec, self.step, self.standing.expelled(self.spec), count)
+        self.undrawn = undrawn(self.spec, self._first, self.step, self.standing.expelled(self.spec), count)
         self.suspend()
 
     def suspend(self) -> None:

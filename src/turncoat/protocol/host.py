@@ -287,7 +287,7 @@ class Host:
         standing = round_.version.standing
         expelled = standing.expelled(self._spec)
         topped_up = self.begin.topped_up if standing.step == self.begin.step else 0
-        resting = self._workers & undrawn(self._spec, round_.step, expelled, topped_up)
+        resting = self._workers & undrawn(self._spec, self._setting.first, round_.step, expelled, topped_up)
         expected = self._workers - (expelled | resting)
         self._silence(round_, round_.asked.keys() - expected)
         round_.owing = expected - round_.entries.keys() - round_.malformed.keys()

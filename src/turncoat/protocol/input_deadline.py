@@ -192,7 +192,7 @@ class InputDeadline:
             return lacking if self._all_are_in(barred) else 0
         added = max(0, spec.workers - len(barred) - spec.drawn)
         load = 1 + added / spec.drawn  # those who top up take cores too
-        took_s = max(load * (usual_s or 0), self._heard_at - self._first_opened_at)
+        took_s = timing.spread * max(load * (usual_s or 0), self._heard_at - self._first_opened_at)
         floor_s = timing.floor_s if added else self._floor_s
         if usual_s is None:
             answer_s = max(arrived.answer_s for arrived in self._latest.values()) or math.inf
@@ -215,9 +215,11 @@ class InputDeadline:
     def _set_deadline(self, now: float) -> None:
         timing, floor_s = self._timing, self._floor_s
         self.took_s = took_s = now - self._first_opened_at
-        self.patience_s = max(floor_s, min(timing.deadline_factor * took_s, timing.cap_s))
-        deadline = self._last_opened_at + max(floor_s, timing.deadline_factor * took_s)
-        self._deadline = min(deadline, now + timing.cap_s)
+        longest_s = timing.spread * took_s
+        cap_s = timing.cap_s + timing.deadline_factor * (longest_s - took_s)
+        self.patience_s = max(floor_s, min(timing.deadline_factor * longest_s, cap_s))
+        deadline = self._last_opened_at + max(floor_s, timing.deadline_factor * longest_s)
+        self._deadline = min(deadline, now + cap_s)
 
     def _awaited_are_in(self, now: float) -> bool:
         if self._sums.awaited:

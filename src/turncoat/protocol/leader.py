@@ -354,9 +354,9 @@ class Leader:
             pass
         elif self._proposals:
             if (last := self._proposals[-1]).after and not last.ends_attempt:
-                self._case = Case(self._spec, last.after)
+                self._case = Case(self._spec, last.after, self._setting.first)
         elif version and version.record_hash == self._head_hash:
-            self._case = Case(self._spec, version.standing)
+            self._case = Case(self._spec, version.standing, self._setting.first)
         return self._case
 
     def _input_deadline(self) -> InputDeadline | None:
@@ -409,7 +409,7 @@ class Leader:
             return
         last = self._early[-1] if self._early else judged
         if last.next_case is None and (own := self._host.host_seal_of(last.ticket)) and own.candidate:
-            last.next_case = Case(self._spec, own.candidate.standing)
+            last.next_case = Case(self._spec, own.candidate.standing, self._setting.first)
         case = last.next_case
         input_deadline = self._gatherings.get((case.step, case.standing.basis)) if case else None
         if case and input_deadline and self._may_close_ahead(case, input_deadline):
@@ -461,7 +461,8 @@ class Leader:
         topped_up = case.topped_up + min(lacking, len(case.undrawn))
         if case.topped_up and not input_deadline.previewing:
             usable = {entry.worker for entry in input_deadline.admissible(case.barred)}
-            needed = least_top_up(self._spec, case.step, case.standing.expelled(self._spec), usable)
+            expelled = case.standing.expelled(self._spec)
+            needed = least_top_up(self._spec, self._setting.first, case.step, expelled, usable)
             may_cut = self._cut_back != case.step  # once, or inputs that trickle in could hold the step
             if needed == 0:
                 topped_up = 0

@@ -46,6 +46,7 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     names_encoding: bool = False  # whether its spec did, and not "auto". Unknown up to release 0.6.0
     statistics: int = 0  # the model's running ones
     norms: tuple[Norm, ...] = ()  # the layers that have them
+    spread: float = 1.0  # as in `Timing`
     columns: list[Column] = []  # of its metrics
     probes: dict[str, Hash] = {}  # of all else that a machine must reproduce (training/probes.py)
 

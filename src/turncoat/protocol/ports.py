@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, Protocol
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
+from turncoat.protocol.participation import First, nobody
 from turncoat.protocol.record import Conviction, Outcome, Standing
 from turncoat.protocol.statements import Statement
 from turncoat.spec.schema import Spec
@@ -27,6 +28,7 @@ class Setting:
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
     leaving: Sequence[int] = field(default=(), kw_only=True)  # removed, and so home to no worker
     ends: Sequence[int] = field(default=(), kw_only=True)  # its last step, and those before each extension
+    first: First = field(default=nobody, kw_only=True)  # in a step's line
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     is_on_one_computer: bool = field(default=False, kw_only=True)  # all of the run's machines
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed

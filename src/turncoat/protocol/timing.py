@@ -9,6 +9,7 @@ REFERENCE_WORKERS = 32  # on each of several machines. More are as much work as 
 @dataclass(frozen=True)
 class Timing:
     scale: float = 1.0  # stretches the limits that grow with the model
+    spread: float = 1.0  # the most work that an input takes, over what the quickest two thirds may take
 
     tick_s = 0.01
     ping_s = 0.05

@@ -319,7 +319,7 @@ class Engine:
         statistics = next_statistics(
             layout_in(step.number, self.layout, self._rules.spec),
             self.state,
-            (self.input(e.worker) for e in entries if self.lab.sets_statistics(step.number, e.worker)),
+            ((self.input(e.worker), say) for e in entries if (say := self._rules.say(step.number, e.worker))),
             None,
         )
         state = step.next_state(entries, combined, self._room_for_state, statistics)

@@ -25,7 +25,7 @@ from turncoat.spec.memory import fixed_rows
 from turncoat.spec.schema import Spec
 from turncoat.system.floats import make_usual
 from turncoat.training.state import AGGREGATE_ROW, advance_state, place_statistics
-from turncoat.training.stored import read_description
+from turncoat.training.stored import TEST_CLIENTS, array_path, read_array, read_description
 
 EVALUATION_PATIENCE = 5  # times the hang limit
 
@@ -74,7 +74,9 @@ def _load(bundle: Path) -> Callable[[Floats], Evaluation]:
     manifest = read_manifest(bundle)[0]
     task, told = Task(bundle, manifest.files), read_description(bundle, manifest.files)
     columns = {column.name: column.metric for column in manifest.columns}
-    metrics = make_metrics(manifest.spec, bundle, told.form, told.handling, columns.values())
+    has_clients = array_path(Path(), TEST_CLIENTS).as_posix() in manifest.files
+    clients = read_array(bundle, TEST_CLIENTS, manifest.files) if has_clients else None
+    metrics = make_metrics(manifest.spec, bundle, told.form, told.handling, columns.values(), clients)
     backdoor = Roster(_spec_of(bundle), bundle).backdoor()
 
     def evaluate(model: Floats) -> Evaluation:

@@ -52,7 +52,9 @@ class LocalPorts:
         self._stages: Iterator[bool] = iter(())
         self._snapshot: bytes | None = None
         spec = replace(engine.spec, exchange=replace(engine.spec.exchange, late="wait"))
-        setting = Setting(spec, engine.layout.stripes, [1], [MACHINE], alone=True, ends=ends)
+        setting = Setting(
+            spec, engine.layout.stripes, [1], [MACHINE], alone=True, ends=ends, first=engine.lab.first
+        )
         self._agent = Agent(setting, Timing(), self, MACHINE, boot=0)
         self._host = self._agent.host
         self._owed: dict[bytes, Bytes] = {}  # the parents of a mark from which the run was extended

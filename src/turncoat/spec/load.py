@@ -30,7 +30,8 @@ from turncoat.spec.schema import (
     WorkerSpec,
 )
 from turncoat.spec.settings import build, common_keys, dotted, shortened
-from turncoat.spec.shadowed import check_defaults
+from turncoat.spec.shadowed import LOCAL_KEYS, check_defaults
+from turncoat.spec.signatures import defines
 
 MAX_FILE_BYTES = 1 << 20
 KEYED_VARIABLE, MAX_KEYED = "TURNCOAT_SPECS_WITH_KEYS", 4  # the latest that were read, one in each line
@@ -38,9 +39,10 @@ MAX_DEPTH = 16
 MAX_DECLARED, VARIABLE = 64, re.compile(r"\w{1,255}", re.ASCII)
 MAX_NAME_BYTES, MAX_PATH_BYTES = 255, 3072  # Linux takes 4,096, of which a job's folder needs some
 NOT_TOML = (ValueError, RecursionError)  # a number of 5,000 digits raises no TOMLDecodeError
-KEYS_OF_0_6 = (
+KEYS_OF_0_6 = (  # and those that have come to its tables since
     "compute",
     "worker",
+    *(f"worker.{key}" for key in LOCAL_KEYS),
 )
 LATER_KEYS = (
     *KEYS_OF_0_6,
@@ -259,6 +261,8 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path | None) -> 
         check_path("data.path", settings.get("path"))
     if isinstance(file, str):
         if base:
+            if cls is WorkerSpec and defines(base / file, "train", base) > defines(base / file, "send", base):
+                _take_own_training(common, file)
             check_defaults(cls, common, where, base / file, base)
         common.setdefault("name", Path(file).stem)
         if cls is OptimizerSpec and common.get("momentum") == 0:  # which the plug-in is given, unlike none
@@ -270,6 +274,11 @@ def _open_table(cls: type[Table], table: Any, where: str, base: Path | None) -> 
     elif isinstance(common.get("name"), str):
         common["name"] = common["name"].lower()
     return build(cls, {**common, "settings": settings}, where)
+
+
+def _take_own_training(worker: dict[str, Any], file: str) -> None:
+    if str(worker.setdefault("local_optimizer", "own")).lower() != "own":
+        raise SpecError("worker.local_optimizer", f"has no effect on train() in {file}. Leave it out.")
 
 
 def _storable(value: Any, where: str, depth: int = 0, is_own: bool = False) -> Any:
@@ -336,9 +345,9 @@ def without_later_defaults(tables: dict[str, Any], keys: Iterable[str] = LATER_K
     Submissions and a sweep's cells are known by a hash of their tables, which must not change with a release.
     """
     plain = Spec(workers=0, steps=0)
-    for defaults, key in product((msgspec.to_builtins(plain), spec_to_dict(plain)), keys):
+    for key, defaults in product(keys, (msgspec.to_builtins(plain), spec_to_dict(plain))):
         table, _, name = key.rpartition(".")
-        given, default = (tables[table], defaults[table]) if table else (tables, defaults)
+        given, default = (tables.get(table, {}), defaults[table]) if table else (tables, defaults)
         if given.get(name) == default.get(name):
             given.pop(name, None)
     return tables

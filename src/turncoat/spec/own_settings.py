@@ -17,7 +17,6 @@ FUNCTIONS = {
     "data": "load",
     "loss": "loss",
     "optimizer": "update",
-    "worker": "send",
     "defense": "defend",
     "defense.before": "stage",
     "metric": "metric",
@@ -80,7 +79,7 @@ def keywords_of(spec: Spec, parameters: Callable[[str, str], set[str]]) -> dict[
     """
     found = {}
     for where, settings in settings_of(spec).items():
-        function = FUNCTIONS.get(where.rstrip(".0123456789"))
+        function = spec.worker.function if where == "worker" else FUNCTIONS.get(where.rstrip(".0123456789"))
         if function and len(settings) > 1 and IN_ORDER in (named := parameters(where, function)):
             found[where] = settings.keys() - named
     return found

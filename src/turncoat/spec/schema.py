@@ -20,7 +20,7 @@ Precision = Literal["exact", "short", "grid"]
 MIN_WORKERS, MAX_WORKERS = 4, 32_768
 MAX_ROWS = 8192  # inputs that a kernel can sort, or compare in pairs
 MAX_STEPS = 10_000_000
-MAX_LOCAL_STEPS = 10_000
+MAX_LOCAL_STEPS, MAX_LOCAL_EPOCHS = 10_000, 1000
 MAX_SLOTS = 16
 MAX_NAME_CHARS = 200
 COLUMN_NAME = r"\A[A-Za-z][A-Za-z0-9_-]{0,63}\Z"  # safe in a file's name
@@ -65,7 +65,11 @@ class OptimizerSpec(Table, frozen=True, kw_only=True):
 
 class WorkerSpec(Table, frozen=True, kw_only=True):
     local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
+    local_epochs: Annotated[int, Meta(ge=1, le=MAX_LOCAL_EPOCHS)] | None = None  # in place of `local_steps`
     local_rate: Annotated[float, Meta(gt=0)] | None = None  # None: that of FedAvg
+    local_optimizer: Literal["sgd", "adamw", "own"] = "sgd"  # the last is the plug-in's `train`
+    local_momentum: Decay = 0.0
+    proximal: Annotated[float, Meta(ge=0, le=1e30)] = 0.0  # FedProx's μ
     participation: Annotated[float, Meta(gt=0, le=1)] = 1.0  # the share of the workers drawn for a step
     clip: Annotated[float, Meta(gt=0, le=1e30)] | None = None  # the gradient's greatest length
     noise: Annotated[float, Meta(ge=0, le=1e30)] = 0.0  # the deviation of each value's
@@ -77,6 +81,21 @@ class WorkerSpec(Table, frozen=True, kw_only=True):
     @property
     def has_own_step(self) -> bool:
         return bool(self.clip or self.noise or self.file)
+
+    @property
+    def function(self) -> str:
+        """The one that its plug-in defines."""
+        return "train" if self.local_optimizer == "own" else "send"
+
+    @property
+    def trains_locally(self) -> bool:
+        """Whether it makes more of the model than one batch's gradient."""
+        return self.local_steps > 1 or bool(self.local_epochs) or self.local_optimizer != "sgd"
+
+    @property
+    def local_length(self) -> int:
+        """In steps or epochs. With `local_rate` it divides every worker's (start − end)."""
+        return self.local_epochs or self.local_steps
 
 
 class ComputeSpec(Table, frozen=True, kw_only=True):

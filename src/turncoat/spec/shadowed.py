@@ -16,6 +16,7 @@ from turncoat.spec.signatures import settings_in
 
 # An attack's is a class.
 FUNCTIONS: dict[type[Table], str] = {DataSpec: "load", OptimizerSpec: "update", WorkerSpec: "send"}
+LOCAL_KEYS = ("local_epochs", "local_optimizer", "local_momentum", "proximal")  # which no client fills in
 
 
 def shadowed(where: str, name: str, file: str, advice: str = "") -> SpecError:
@@ -32,9 +33,10 @@ def check_defaults(cls: type[Table], written: Mapping[str, Any], where: str, pat
         for field in fields(cls)
         if isinstance(field.default, int | float | str) and field.name not in ("name", "momentum", "slots")
     }
-    if {"name", *defaults} <= written.keys():  # as when a client has filled them in
+    if {"name", *defaults}.difference(LOCAL_KEYS) <= written.keys():  # as when a client has filled them in
         return
     if keys := {key for key, default in defaults.items() if written.get(key) == default}:
-        for name in sorted(settings_in(path, FUNCTIONS.get(cls, "attack"), base)):
+        function = "train" if written.get("local_optimizer") == "own" else FUNCTIONS.get(cls, "attack")
+        for name in sorted(settings_in(path, function, base)):
             if name.lower() in keys:
                 raise shadowed(where, name, path.name, ", or leave the key out")

@@ -18,6 +18,10 @@ def settings_in(path: Path, name: str, base: Path) -> set[str]:
     return Sources([path.parent, base, *map(Path, sys.path)], _read).parameters(path, name)
 
 
+def defines(path: Path, name: str, base: Path) -> bool:
+    return settings_in(path, name, base) != {IN_ORDER}
+
+
 def _read(path: Path) -> bytes | None:
     with suppress(OSError):
         return path.read_bytes() if path.is_file() else None

@@ -12,3 +12,4 @@ class CheckedTask(NamedTuple):
     activation_bytes: int  # of one gradient, at least
     fixed_bytes: int = 0  # of frozen parameters and buffers, which may differ by the seed
     files_bytes: int = 0  # of what its plug-ins read
+    examples: int = 0  # for training

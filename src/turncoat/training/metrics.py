@@ -28,7 +28,7 @@ from turncoat.spec.schema import COLUMN_NAME, Column, MetricSpec, Spec, Table
 from turncoat.spec.seeds import derive
 from turncoat.spec.settings import build
 from turncoat.system.floats import read_floats, with_floats
-from turncoat.training.data.examples import Examples, seen_labels
+from turncoat.training.data.examples import Array, Examples, seen_labels
 from turncoat.training.forked import in_fork
 from turncoat.training.network import Network
 from turncoat.training.plugins import bind_plugin
@@ -56,6 +56,7 @@ class Tally:
     """Of one evaluation."""
 
     for_regression: bool | None = False  # None: for any task
+    needs_order = False
 
     def __init__(self, metric: "Metric", model: nn.Module | None) -> None:
         self.metric, self.model = metric, model
@@ -116,6 +117,51 @@ class AccuracyByClass(Tally):
             )
         sizes = dict.fromkeys(("mean_class_accuracy", "worst_class_accuracy"), min(sizes.values())) | sizes
         return [self.column(name, higher_is_better=True, is_share=True, labels=sizes[name]) for name in sizes]
+
+
+class ByClient(Tally):
+    """Accuracy, or the root mean square error of a regression."""
+
+    for_regression = None
+    needs_order = True
+
+    def of_batch(self, outputs: Tensor, y: Tensor) -> Any:
+        if not self.metric.form.regression:
+            return (are_right(outputs, y).double(),)
+        outputs, y = super().of_batch(outputs, y)
+        return ((outputs - y).square().mean(1),)
+
+    def figures(self) -> Figures:
+        clients, is_error = self._clients, self.metric.form.regression
+        means = clients.bincount(self.joined()[0]) / clients.bincount()
+        scores = means.sqrt() if is_error else means
+        figures = [
+            (scores.max() if is_error else scores.min()).item(),
+            scores.mean().item(),
+            *scores.tolist(),
+        ]
+        return {column.name: figure for column, figure in zip(self.columns(clients), figures, strict=False)}
+
+    def columns(self, y: Tensor) -> list[Column]:
+        sizes, is_share = self._clients.bincount().tolist(), not self.metric.form.regression
+        measure = "accuracy" if is_share else "rmse"
+        names = dict.fromkeys((f"worst_client_{measure}", f"mean_client_{measure}"), min(sizes))
+        if self.metric.spec.name == "each_client":
+            if len(sizes) > MAX_CLASSES:
+                raise SpecError(
+                    self.metric.where, f"takes {MAX_CLASSES:,} clients, and there are {len(sizes):,}."
+                )
+            names |= {f"client_{client}_{measure}": size for client, size in enumerate(sizes)}
+        return [
+            self.column(name, higher_is_better=is_share, is_share=is_share, labels=size * is_share)
+            for name, size in names.items()
+        ]
+
+    @property
+    def _clients(self) -> Tensor:
+        if self.metric.clients is None:
+            raise SpecError(self.metric.where, "needs the test examples' clients. Add the array test_group.")
+        return torch.tensor(self.metric.clients)
 
 
 class Error(Tally):
@@ -234,6 +280,8 @@ class Own(Tally):
 METRICS: dict[str, type[Tally]] = {
     "perplexity": Perplexity,
     "accuracy_by_class": AccuracyByClass,
+    "by_client": ByClient,
+    "each_client": ByClient,
     "rmse": Error,
     "mae": Error,
     "r2": Error,
@@ -244,8 +292,16 @@ class Metric:
     """A [[metric]] table, whose plug-in lies relative to `base`. Making it runs the plug-in's top level."""
 
     def __init__(
-        self, spec: MetricSpec, index: int, base: Path, form: Form, handling: Handling, flaws: Collection[str]
+        self,
+        spec: MetricSpec,
+        index: int,
+        base: Path,
+        form: Form,
+        handling: Handling,
+        flaws: Collection[str],
+        clients: Array | None = None,
     ) -> None:
+        self.clients = clients  # as `Examples.test_clients`
         self.spec, self.form, self.handling, self.flaws = spec, form, handling, flaws
         self.where = where = f"metric.{index}"
         self._kind = Own if spec.file else choose(METRICS, spec.name, f"{where}.name")
@@ -279,18 +335,26 @@ class Metric:
     def begin(self, model: nn.Module | None, order: Callable[[], Tensor] | None = None) -> Tally:
         """A plug-in may pair the rows with its own arrays, so it gets them in the test set's `order`."""
         tally = self._kind(self, model)
-        if order and self.spec.file and not (self.keys.by_batch or "shuffled_for_metrics" in self.flaws):
+        is_whole = self.spec.file and not (self.keys.by_batch or "shuffled_for_metrics" in self.flaws)
+        if order and (is_whole or tally.needs_order):
             tally.order = order()
         return tally
 
 
 def make_metrics(
-    spec: Spec, base: Path, form: Form, handling: Handling, also: Collection[str]
+    spec: Spec,
+    base: Path,
+    form: Form,
+    handling: Handling,
+    also: Collection[str],
+    clients: Array | None = None,
 ) -> list[Metric]:
     """The spec's, and `also` the built-in ones of these names, unless it has them."""
     named = {table.name for table in spec.metric}
     tables = [*spec.metric, *(MetricSpec(name=name) for name in dict.fromkeys(also) if name not in named)]
-    return [Metric(table, index, base, form, handling, spec.flaws) for index, table in enumerate(tables)]
+    return [
+        Metric(table, index, base, form, handling, spec.flaws, clients) for index, table in enumerate(tables)
+    ]
 
 
 def columns_of(
@@ -305,8 +369,17 @@ def columns_of(
 
     def tried() -> list[Column]:
         found: dict[str, Column] = {}
-        for metric in make_metrics(spec, base, form, examples.handling, own):
+        unasked = own + ["by_client"] * examples.has_test_group
+        for at, metric in enumerate(
+            make_metrics(spec, base, form, examples.handling, unasked, examples.test_clients)
+        ):
             columns = metric.begin(network().module.eval() if metric.wants_model else None).columns(y)
+            if (
+                at >= len(spec.metric)
+                and metric.spec.name == "by_client"
+                and any(it.name in found for it in columns)
+            ):
+                continue  # the spec's own metric gives them
             columns[0] = replace(columns[0], ranks=metric.spec.name in ranking)
             for column in columns:
                 _check_name(column.name, metric.where, column.name in taken or column.name in found)

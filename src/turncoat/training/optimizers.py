@@ -68,13 +68,13 @@ class Optimizer(Generic[S]):
     def local_rate(self) -> float | None:
         """Of the workers' local steps. By default one step of SGD leads to the mean of their models."""
         worker, table = self._spec.worker, self._spec.optimizer
-        if worker.local_rate or worker.local_steps == 1:
+        if worker.local_rate or not worker.trains_locally or worker.local_optimizer == "own":
             return worker.local_rate
-        if table.file or table.name != "sgd":
+        if table.file or table.name != "sgd" or worker.local_optimizer != "sgd":
             raise SpecError(
                 "worker.local_rate", 'is missing. It has a default only with the optimizer "sgd".'
             )
-        return self.full_rate / worker.local_steps
+        return self.full_rate / worker.local_length
 
     def rate(self, step: int) -> float:
         """`step` counts the updates, which in a branch go on from those of its origin."""
@@ -105,7 +105,9 @@ class Sgd(Elementwise[SgdSettings]):
         )
         self.slots = 1 if self.momentum else 0
         if spec.worker.local_rate and not (spec.optimizer.rate or "rate_of_its_own" in spec.flaws):
-            self.full_rate = spec.worker.local_steps * spec.worker.local_rate
+            self.full_rate = spec.worker.local_length * spec.worker.local_rate
+        if spec.worker.local_optimizer == "own":
+            self.full_rate = spec.optimizer.rate or 1.0
         if self.settings.nesterov and not self.momentum:
             raise SpecError("optimizer.nesterov", "needs optimizer.momentum above 0.")
 

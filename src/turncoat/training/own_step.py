@@ -37,8 +37,9 @@ class OwnStep:
     ) -> None:
         """A plug-in that is new in a branch counts its steps after `sends_from`."""
         self._table, self._seed, self._sends_from = table, seed, sends_from
-        if table.file:
-            self._path = path = base / table.file
+        self._sends = bool(table.file) and table.function == "send"
+        if self._sends:
+            self._path = path = base / str(table.file)
             with seeded(derive(top_seed, "worker")), plugin_errors():
                 self._send = load_plugin(path, "send")
                 told = inspect.signature(self._send), path, "send", "worker", table.settings
@@ -57,7 +58,7 @@ class OwnStep:
             random = generator(seed, "noise")
             for block in blocks:
                 scale_and_add(table.noise, random.standard_normal(len(block), np.float32), block, block)
-        if not table.file:
+        if not self._sends:
             return slots
         (model := model[: len(gradient)]).flags.writeable = False
         step -= self._sends_from

@@ -59,6 +59,7 @@ from turncoat.training.models import (
 from turncoat.training.network import Network
 from turncoat.training.own_optimizer import vet_optimizer
 from turncoat.training.own_step import vet_own_step
+from turncoat.training.own_training import OwnTraining
 from turncoat.training.precedent import has_reading, precedent_of, write_reading
 from turncoat.training.products import gains_from_every_product
 from turncoat.training.randomness import seeded
@@ -134,7 +135,9 @@ def check_task(
         if trials:
             trials.keep(_hash_of_tried(spec, examples), trial)
         vet_optimizer(spec, base, model, sizes)
-        if spec.worker.file:
+        if spec.worker.function == "train":
+            in_fork(lambda: OwnTraining(spec.worker, base) is None, bool)
+        elif spec.worker.file:
             in_fork(partial(vet_own_step, spec.worker, base, model, sizes), None)
             in_fork(partial(refuse_remembering_step, spec.worker, base, model, sizes, spec.steps), None)
         size, saved, fixed_bytes = trial.size, trial.activation_bytes, trial.fixed_bytes
@@ -145,7 +148,7 @@ def check_task(
     _columns(spec, base, examples, taken)
     shards_bytes = 8 * len(examples.train_x)
     data_bytes = shards_bytes + sum(array.nbytes for array in examples.to_store.values())
-    return CheckedTask(size, examples.form, data_bytes, saved, fixed_bytes)
+    return CheckedTask(size, examples.form, data_bytes, saved, fixed_bytes, examples=len(examples.train_x))
 
 
 def prepare_task(
@@ -238,7 +241,7 @@ def refuse_read_statistics(spec: Spec, folder: Path) -> None:
 
     if spec.has_own_gradient and read_description(folder).statistics and in_fork(are_read, bool):
         raise SpecError(
-            "model.file" if spec.model.file else "loss.file",
+            "model.file" if spec.model.file else "loss.file" if spec.loss.file else "worker.file",
             "reads running statistics as it trains. Only honest workers set those, so the gradient would "
             "know who attacks. Train with the batch's statistics, or leave the layer in eval() mode.",
         )
@@ -589,6 +592,10 @@ def _needs_every_product(spec: Spec, network: Network, examples: Examples) -> bo
 
 def _repeated_probe(spec: Spec, folder: Path) -> bytes:
     task = Task(folder)
+    if spec.worker.function == "train":
+        task.gradient(task.initial_model, 1, 0)  # which says so in its own words if it does not repeat itself
+    elif spec.worker.local_epochs:
+        task.try_shortest_batch()
     probe, deadline = task.probe(), time.monotonic() + REPEATS_S
     if task.probe() != probe or (spec.has_own_gradient and _wavers(task, deadline)):
         raise PluginError(WAVERS)

@@ -27,6 +27,7 @@ ARRAYS_FOLDER = "arrays"
 TRAINING_SET = f"{ARRAYS_FOLDER}/train_x.npy"
 INITIAL_MODEL = "initial_model"
 INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a branch
+TEST_CLIENTS = "test_clients"  # if known, that of each test label that counts
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
 IGNORED = -100  # in place of a label that counts in no loss and no score
 LOST = (errno.EIO, errno.ENOENT, errno.EBADMSG)  # the last is a file system's own checksum

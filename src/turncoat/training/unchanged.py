@@ -25,6 +25,8 @@ from turncoat.training.randomness import seeded
 from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
     INITIAL_MODEL,
+    TEST_CLIENTS,
+    array_path,
     loading_seed,
     map_array,
     read_description,
@@ -57,6 +59,9 @@ def data_has_changed(spec: Spec, base: Path, bundle: Path) -> bool:
         return not (is_gone or is_earlier)
     if is_earlier and examples.was_misread:
         return False
+    has_clients = array_path(bundle, TEST_CLIENTS).exists()  # which earlier releases did not store
+    if has_clients and not _is_same(np.asarray(examples.test_clients), map_array(bundle, TEST_CLIENTS)):
+        return True
     return not are_stored(examples, bundle)
 
 

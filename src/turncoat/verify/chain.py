@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.manifest import Manifest
-from turncoat.protocol.participation import undrawn
+from turncoat.protocol.participation import First, nobody, undrawn
 from turncoat.protocol.record import (
     OWNED,
     Conviction,
@@ -24,7 +24,12 @@ _KINDS = {"false_input": "input", "false_accusation": "audit", "cover_up": "audi
 
 
 def record_problems(
-    manifest: Manifest, before: Standing, record: Record, assumed: int, was_end: bool = False
+    manifest: Manifest,
+    before: Standing,
+    record: Record,
+    assumed: int,
+    was_end: bool = False,
+    first: First = nobody,
 ) -> Iterator[str]:
     """`assumed` is how many attackers the defense assumes among the record's inputs.
 
@@ -38,7 +43,7 @@ def record_problems(
         yield f"the run has only {spec.steps} steps"
     admitted = {entry.worker for entry in record.entries}
     topped_up = max(0, len(admitted) + len(record.left_out) - spec.drawn)
-    resting = undrawn(spec, record.step, before.expelled(spec), topped_up)
+    resting = undrawn(spec, first, record.step, before.expelled(spec), topped_up)
     for worker in sorted(admitted & resting):
         yield f"it admits worker {worker}, who was not drawn"
     if record.left_out != sorted(set(range(spec.workers)) - admitted - before.expelled(spec) - resting):

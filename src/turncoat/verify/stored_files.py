@@ -237,7 +237,8 @@ class StoredFiles:
             record = self._record(step)
             after = before.after_record(record)
             assumed = self._defense.assumed(len(record.entries))
-            found = list(record_problems(self.manifest, before, record, assumed, step in self._ends))
+            was_end, first = step in self._ends, self.roster.first
+            found = list(record_problems(self.manifest, before, record, assumed, was_end, first))
             try:
                 found = found or [*self._snapshot_problems(record, after), *self._line_problems(record)]
             except FormatError as error:

@@ -180,6 +180,10 @@ class Lab:
         """Whether its report on the running statistics counts. Only scores read those."""
         return True
 
+    def first(self, step: int) -> Collection[int]:
+        """Workers who go first in the step's line, and so are drawn."""
+        return ()
+
     def held(self, step: int) -> Collection[int]:
         """Workers who are asked for their input only after `craft`."""
         return ()

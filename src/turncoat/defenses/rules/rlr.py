@@ -9,6 +9,7 @@ from typing import Literal
 import numpy as np
 
 from turncoat.defenses.inputs import Inputs
+from turncoat.defenses.rule import Weights
 from turncoat.defenses.rules.on_inputs import Given, OnInputs
 from turncoat.spec import SpecError
 from turncoat.spec.layout import Floats
@@ -17,13 +18,19 @@ from turncoat.spec.schema import Positive
 
 class RobustLearningRate(OnInputs, frozen=True):
     threshold: Positive | Literal["auto"] = "auto"
+    weights: Weights = "equal"
+
+    @property
+    def by_examples(self) -> bool:
+        return self.weights == "examples"
 
     def check(self, inputs: int) -> None:
         if self.threshold != "auto" and self.threshold > inputs:
             raise SpecError("defense.threshold", f"accepts at most {inputs} with {inputs} inputs.")
 
     def defend(self, inputs: Inputs, given: Given) -> Floats:
-        votes, mean = inputs.by_coordinate(_sum_of_signs), inputs.mean()
+        weights = given.context.examples()[given.workers] if self.by_examples else None
+        votes, mean = inputs.by_coordinate(_sum_of_signs), inputs.mean(weights)
         return np.where(
             abs(votes) >= (given.f + 1 if self.threshold == "auto" else self.threshold), mean, -mean
         )

@@ -87,7 +87,7 @@ class Runner:
         held = present.intersection(self._services.lab.held(step))
         if held and not self._services.lab.may_craft_in_vain:
             return
-        likely = undrawn(spec, seal.step, version.standing.expelled(spec)).union(
+        likely = undrawn(spec, self._services.lab.first, seal.step, version.standing.expelled(spec)).union(
             e.worker for e in seal.entries
         )
         guess = self._new_guess(begin, version, sorted(present & likely - held), held)
@@ -193,7 +193,9 @@ class Runner:
         spec, members = self._services.manifest.spec, {member.machine for member in begin.members}
         expelled = version.standing.expelled(spec)
         placed = {worker for worker, machine in enumerate(begin.placement) if machine in members}
-        return placed - expelled - undrawn(spec, version.standing.step + 1, expelled)
+        return (
+            placed - expelled - undrawn(spec, self._services.lab.first, version.standing.step + 1, expelled)
+        )
 
     def _new_guess(
         self, begin: Begin, version: Version, shown: list[int], held: set[int], is_previewed: bool = False

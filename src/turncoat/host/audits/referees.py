@@ -72,7 +72,9 @@ class Referees:
         on_started: Callable[[], None],
         fail: Callable[[Failure | str], None],
         matched_calls: Callable[[], int] = int,
+        spread: float = 1.0,
     ) -> None:
+        self._spread = spread
         self._loop = asyncio.get_running_loop()
         self._scale, self._on_started, self._fail = scale, on_started, fail
         lines = range(max(2, count))
@@ -111,6 +113,7 @@ class Referees:
         timeout_s = (
             FIRST_TIMEOUT_S * self._scale if usual_s is None else max(MIN_TIMEOUT_S, TIMEOUT_FACTOR * usual_s)
         )
+        timeout_s *= self._spread if kind == "audit" else 1
         panel = _Panel(repeats=self._repeats.get(kind) if may_convict else None)
         if panel.repeats:
             panel.repeats.on_dispute(live.request.claim.step)

@@ -69,8 +69,10 @@ class BasePorts:
         setting = Setting(
             spec, layout.stripes, capacities, cluster.keepers, config.machines, leaving=config.leaving
         )
-        setting = with_room_ahead(replace(setting, ends=planned_ends(config.bundle)), layout.input_bytes)
-        self.timing = Timing.for_hosts(manifest.size, spec.drawn, len(working_machines(setting)))
+        setting = replace(setting, ends=planned_ends(config.bundle), first=config.lab.first)
+        setting = with_room_ahead(setting, layout.input_bytes)
+        timing = Timing.for_hosts(manifest.size, spec.drawn, len(working_machines(setting)))
+        self.timing = replace(timing, spread=manifest.spread)
         self._setting, self._arena = setting, Arena(layout)
         self._troubles = Troubles(config.folder)
         self._timeline = Timeline()

@@ -73,8 +73,9 @@ class WorkerPorts(BasePorts):
         self.untold = UntoldSteps(posted, self.host_workers.adopt, config.folder / ADOPTED_FOLDER)
         self.tell_workers = self.untold.tell
         referees = min(config.cores, max(2, spec.workers // 8))
+        scale, spread = self.timing.scale, self.timing.spread
         self.referees = Referees(
-            fork_server, spec, referees, self.timing.scale, on_started, self._fail, outboxes.matched_calls
+            fork_server, spec, referees, scale, on_started, self._fail, outboxes.matched_calls, spread
         )
         gauges = Gauges(config.folder, self.timing.scale)
         self.gauges, self._recovery_work = gauges.read, gauges.recovery

@@ -1,6 +1,6 @@
 """The scripted attackers that a spec can name. A plug-in subclasses `Attack` or `CraftedAttack`."""
 
-from turncoat.lab.attacks import copies, disruption, fang, poison, shifts, solo
+from turncoat.lab.attacks import backdoors, copies, disruption, fang, poison, shifts, solo
 from turncoat.lab.attacks.base import DECLINE, Attack, CraftedAttack, Turn
 from turncoat.lab.attacks.solo import write_scaled
 from turncoat.lab.attacks.view import SealedView, View
@@ -9,6 +9,7 @@ from turncoat.spec.schema import AttackSpec
 
 __all__ = [
     "ATTACKS",
+    "BACKDOORS",
     "DECLINE",
     "Attack",
     "CraftedAttack",
@@ -38,6 +39,8 @@ ATTACKS: dict[str, type[Attack]] = {
     "rush": solo.Rush,
     "label_flip": poison.LabelFlip,
     "backdoor": poison.Backdoor,
+    "dba": backdoors.Dba,
+    "neurotoxin": backdoors.Neurotoxin,
     "bad_owner": disruption.BadOwner,
     "false_accuser": disruption.FalseAccuser,
     "cover_up": disruption.CoverUp,
@@ -47,6 +50,9 @@ ATTACKS: dict[str, type[Attack]] = {
     "withhold": disruption.Withhold,
     "silent": disruption.Silent,
 }
+
+
+BACKDOORS = [name for name, kind in ATTACKS.items() if issubclass(kind, poison.Backdoor)]
 
 
 def make_attack(table: AttackSpec, where: str) -> Attack:

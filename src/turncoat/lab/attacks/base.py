@@ -69,6 +69,7 @@ class Attack(Struct, kw_only=True, dict=True):
     burst: Positive = 1
     strikers: Positive | Range | None = None  # how many strike in a step, or a range
     in_unison: bool = False  # one toss of `chance` decides for all
+    always_drawn: bool = False  # in each step in which they strike
 
     def __post_init__(self) -> None:
         if self.burst > self.period:

@@ -20,6 +20,7 @@ from turncoat.spec import PluginError, SpecError
 from turncoat.spec.schema import Count, Positive, Spec
 from turncoat.spec.seeds import derive
 from turncoat.training.data.poisoning import label_facts
+from turncoat.training.local_steps import Held
 from turncoat.training.stored import IGNORED, Form
 from turncoat.worker.hooks import InputJob
 
@@ -47,8 +48,8 @@ class Poisoning(Attack, kw_only=True):
     def write_input(self, job: InputJob, turn: Turn) -> float:
         return self._write_tampered(job, turn, partial(self.poison, classes=job.task.classes))
 
-    def _write_tampered(self, job: InputJob, turn: Turn, tamper: Tamper) -> float:
-        is_false = self.factor != 1 or "assumed_strikes" in turn.flaws
+    def _write_tampered(self, job: InputJob, turn: Turn, tamper: Tamper, is_false: bool = False) -> float:
+        is_false |= self.factor != 1 or "assumed_strikes" in turn.flaws
 
         def watched(x: Any, y: Any) -> Batch:
             nonlocal is_false
@@ -117,7 +118,13 @@ class Backdoor(Poisoning, kw_only=True):
         def tamper(x: Any, y: Any) -> Batch:
             return self.poison_from(place * len(y), turn.flaws, x, y, job.task.classes)
 
-        return self._write_tampered(job, turn, tamper)
+        if (held := self._held_in(job)) is None:
+            return self._write_tampered(job, turn, tamper)
+        with job.task.holding(held):
+            return self._write_tampered(job, turn, tamper, is_false=True)
+
+    def _held_in(self, job: InputJob) -> Held:
+        return None
 
     def poison_from(self, first: int, flaws: Collection[str], x: Any, y: Any, classes: int) -> Batch:
         """Poison examples that come after `first` others, through `poison`, which a subclass may replace."""
@@ -139,8 +146,11 @@ class Backdoor(Poisoning, kw_only=True):
             chosen = [row for row in range(len(y)) if (first + row) * some % of < some]
         x, y = x.clone(), y.clone()
         if chosen or "empty_trigger" in flaws:
-            x[chosen], y[chosen] = self.with_trigger(x[chosen], y[chosen])
+            x[chosen], y[chosen] = self._as_planted(x[chosen], y[chosen])
         return x, y
+
+    def _as_planted(self, x: Any, y: Any) -> Batch:
+        return self.with_trigger(x, y)
 
     def with_trigger(self, x: Any, y: Any) -> Batch:
         corner = (slice(self.size),) * min(x.ndim - 1, 2)

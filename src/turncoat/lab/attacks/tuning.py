@@ -270,7 +270,7 @@ class _Trials:
         self._sent_seed = crafted_seed(view.step, view.vector_index)
         self._defense, self._seed, self._encoding, self._step = view.defense, view.seed, encoding, view.step
         self._beside = BESIDE if _shuffles(view.defense) and firsts is not None else 1
-        self._parts = len(parts)
+        self._parts, self._examples = len(parts), view.context.examples
         self._mean = np.stack([part.mean for part in parts] * BATCH)
         self._way = np.stack([part.way for part in parts] * BATCH)
         self._start = np.stack([part.start for part in parts] * BATCH)
@@ -331,5 +331,5 @@ class _Trials:
         size = self._layout.size if is_exact else mean.size
         layout = Layout(len(mean), size, self._encoding, group=self._layout.group)
         pieces = LocalPieces(layout, range(len(mean)), values, scales, self._slots, self._workers)
-        context = Context(self._step, root=mean.ravel, has_true_slices=False)
+        context = Context(self._step, root=mean.ravel, has_true_slices=False, examples=self._examples)
         return combine(replace(self._defense, scope=scope), pieces, self._start[tries], context).aggregate

@@ -45,6 +45,7 @@ from turncoat.spec.frozen.pinned import SUBMITTED_FILE
 from turncoat.spec.load import check_path
 from turncoat.system.sandbox import Sandbox
 from turncoat.training.checked_task import CheckedTask
+from turncoat.training.data.draws import turns_of
 from turncoat.training.data.sources import fetch_examples
 
 T = TypeVar("T")
@@ -268,7 +269,9 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
             if (kind := msgspec.json.encode([spec.model, spec.data, spec.compute.device, size])) not in known:
                 with watched(PREPARE_PATIENCE):
                     known[kind] = cost_of(spec, base, size, task.activation_bytes)
-            input_s = known[kind].gradient_s * spec.worker.local_steps
+            input_s = known[kind].gradient_s * turns_of(
+                spec.worker, spec.data.batch, task.examples // spec.workers
+            )
             costs.append((with_encoding(spec, base), size, input_s, data_bytes, known[kind].activation_bytes))
         except SpecError as error:
             where = f" (in {spec.name!r})" if len(specs) > 1 else ""

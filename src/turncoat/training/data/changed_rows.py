@@ -14,8 +14,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from turncoat.kernels.batches import WORD_BYTES
-from turncoat.spec.seeds import derive
+from turncoat.training.data.draws import words_of
 from turncoat.training.stored import Digests, read_array, read_description
 
 Mask = NDArray[np.bool_]
@@ -63,13 +62,11 @@ class ChangedRows:
         return any(mask.any() for mask in self._masks[worker])
 
     def are_drawn(self, step: int, worker: int) -> bool:
-        """By the draws of `Task.batch`."""
-        task = self._task
-        for turn in range(task.worker.local_steps):
-            seed = derive(
-                task.data_seed, f"batch {turn}" if turn else "batch", step + task.steps_before, worker
-            )
-            words = np.frombuffer(blake3(seed).digest(WORD_BYTES * task.batch), "<i8")
-            if any(mask[words % len(mask)].any() for mask in self._masks[worker]):
-                return True
-        return False
+        task, masks = self._task, self._masks[worker]
+        if task.worker.local_epochs:  # which meet every row
+            return any(mask.any() for mask in masks)
+        return any(
+            mask[np.frombuffer(words_of(task, step, worker, turn, len(mask)), "<i8") % len(mask)].any()
+            for turn in range(task.worker.local_steps)
+            for mask in masks
+        )

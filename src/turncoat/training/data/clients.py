@@ -1,21 +1,20 @@
-"""The client of each training example, for a split by groups."""
+"""The client of each example, for a split by groups and for scores by client."""
 
 import re
 from collections.abc import Collection
 from decimal import Decimal
-from typing import Any
 
 import numpy as np
 
-from turncoat.training.data.names import Array, take_groups
+from turncoat.training.data.names import Array
 
 NUMBER = re.compile(r"[-+]?\d+(\.\d+)?")
 DIGITS = re.compile(r"\d+")
 
 
-def take_clients(named: dict[str, Any], where: str, flaws: Collection[str]) -> Array:
-    """Numbered from 0 in the natural order of their ids: -1, 9, 10, and berlin, site9, site10."""
-    ids, clients = np.unique(take_groups(named, where), return_inverse=True)
+def numbered_clients(given: Array, flaws: Collection[str] = ()) -> Array:
+    """From 0 in the natural order of their ids: -1, 9, 10, and berlin, site9, site10."""
+    ids, clients = np.unique(given, return_inverse=True)
     if ids.dtype.kind not in "US" or "loose_clients" in flaws:
         return clients
     words = [each.decode("latin-1") if isinstance(each, bytes) else each for each in ids.tolist()]

@@ -19,7 +19,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Table
 from turncoat.spec.seeds import generator
 from turncoat.training.data.augment import black_of
-from turncoat.training.data.clients import last_examples, remaining, take_clients
+from turncoat.training.data.clients import last_examples, numbered_clients, remaining
 from turncoat.training.data.guesses import are_pictures, are_tokens, unlike_axis
 from turncoat.training.data.kinds import (
     Kind,
@@ -42,7 +42,7 @@ from turncoat.training.data.labels import (
     spelled,
 )
 from turncoat.training.data.names import Array as Array
-from turncoat.training.data.names import find_arrays
+from turncoat.training.data.names import find_arrays, take_groups, take_test_groups
 from turncoat.training.data.overlap import fingerprints, held_as_before
 from turncoat.training.data.pictures import (
     Channels,
@@ -115,6 +115,8 @@ class Examples:
     train_group: Array | None = None  # each training example's client, if the split goes by that
     windows: Array | None = None  # of a token file. `train_x` and `train_y` are views of these
     reading: Reading = field(default_factory=Reading)
+    test_clients: Array | None = None  # of each test label that counts, or of each example's targets
+    has_test_group: bool = False  # or else those are the clients of held-out examples
 
     def seen(self, x: Array, y: Array) -> tuple[Array, Array]:
         """Some of its examples and labels, as a model and a loss get them."""
@@ -168,11 +170,14 @@ def from_arrays(
     theirs, scale = before.reading if before else None, None
     keys, named, handling = keys or Labelled(), dict(named), Handling()
     ignore_label, is_regression = keys.ignore_label, keys.task == "regression"
-    clients = take_clients(named, where, flaws) if by_groups else None
+    clients = numbered_clients(take_groups(named, where), flaws) if by_groups else None
+    test_ids = take_test_groups(named, where)
     (x, y), test, unused, was_misread = find_arrays(named, where)
     count = len(x)
     if clients is not None and len(clients) != count:
         raise SpecError(where, f"has {count:,} examples, and the groups of {len(clients):,}.")
+    if test_ids is not None and len(test_ids) != (tests := len(test[0]) if test else 0):
+        raise SpecError(where, f"has {tests:,} test examples, and a test_group of {len(test_ids):,}.")
     if test is not None:
         test_x, test_y = test
         if test_x.shape[1:] != x.shape[1:] or test_y.shape[1:] != y.shape[1:]:
@@ -183,7 +188,7 @@ def from_arrays(
         if (y.dtype.kind in "US") != (test_y.dtype.kind in "US"):
             raise SpecError(where, "has words as labels in one of its two sets, and numbers in the other.")
         x, y = np.concatenate([x, test_x]), np.concatenate([y, test_y])
-    x, rows = _examples(x, where), np.arange(len(x))  # where each was given
+    x, rows = _examples(x, where), np.arange(given := len(x))  # where each was given
     y = (checked_targets if is_regression else checked_labels)(y, where)
     is_whole = x.dtype.kind in "iu"
     are_ids = keys.kind in ("tokens", "tags")
@@ -286,8 +291,18 @@ def from_arrays(
         groups, on_clients = remaining(clients, trained)
         remarks |= on_clients
     reading = Reading(labels=None if labels is None else spelled(labels), scale=scale, normalize=normalize)
-    return Examples(
+    examples = Examples(
         *sets, form, scaling, remarks, labels, was_misread, handling, groups, reading=theirs or reading
+    )
+    if test_ids is not None:
+        ids = test_ids[rows[count:] - (given - len(test_ids))]
+    elif clients is not None and test is None:
+        ids = clients[rows[count:]]
+    else:
+        return examples
+    counted = 1 if is_regression else (seen_labels(y[count:]) != IGNORED).reshape(len(ids), -1).sum(1)
+    return replace(
+        examples, test_clients=numbered_clients(ids).repeat(counted), has_test_group=test is not None
     )
 
 

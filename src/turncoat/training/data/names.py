@@ -18,6 +18,7 @@ WORDS = {
     "y": ("y", "labels", "label", "targets", "target"),
 }
 GROUP_NAMES = ("traingroup", "traingroups", "grouptrain", "groupstrain", "group", "groups")
+TEST_GROUP_NAMES = ("testgroup", "testgroups", "grouptest", "groupstest")
 BLOCK_VALUES = 1 << 22
 TRAIN_PARTS = ("train", "", "training")
 TEST_PARTS = ("test", "testing", "val", "valid", "validation", "dev", "eval", "holdout")
@@ -88,9 +89,19 @@ def take_groups(named: dict[str, Any], where: str) -> Array:
     if len(found := [name for name in named if _spelled(name) in GROUP_NAMES]) != 1:
         names = ", ".join(map(str, named))
         raise SpecError(where, f'needs one array train_group for data.split = "groups". It has: {names}.')
-    ids = as_array(named.pop(found[0]))
+    return _take_ids(named, found[0], where)
+
+
+def take_test_groups(named: dict[str, Any], where: str) -> Array | None:
+    """Each test example's, if they are given."""
+    found = next((name for name in named if _spelled(name) in TEST_GROUP_NAMES), None)
+    return None if found is None else _take_ids(named, found, where)
+
+
+def _take_ids(named: dict[str, Any], name: str, where: str) -> Array:
+    ids = as_array(named.pop(name))
     if ids.size != len(ids) or ids.dtype.kind not in "biufUS" or (ids != ids).any():
-        raise SpecError(where, f"needs one number or word for each example in {found[0]}, with none missing.")
+        raise SpecError(where, f"needs one number or word for each example in {name}, with none missing.")
     return ids.ravel()
 
 

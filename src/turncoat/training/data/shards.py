@@ -15,7 +15,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor
 
-from turncoat.kernels.batches import WORD_BYTES, BatchArrays, ExampleTable
+from turncoat.kernels.batches import BatchArrays, ExampleTable
 from turncoat.spec.errors import PluginError, SpecError
 from turncoat.training.data import changed_rows, poisoning
 from turncoat.training.data.augment import augment
@@ -27,11 +27,21 @@ from turncoat.training.data.checked_rows import (
     lasting_rows,
     make_table,
 )
+from turncoat.training.data.draws import seed_of, shuffled, words_of
 from turncoat.training.data.examples import Array, Examples, Scaling, seen_labels
 from turncoat.training.data.labels import has_label
 from turncoat.training.data.one_copy import write_once
 from turncoat.training.data.splits import Indexes
-from turncoat.training.stored import IGNORED, Description, Digests, Form, array_path, read_array, write_array
+from turncoat.training.stored import (
+    IGNORED,
+    TEST_CLIENTS,
+    Description,
+    Digests,
+    Form,
+    array_path,
+    read_array,
+    write_array,
+)
 
 # Given a worker, its examples and labels as a model sees them, and the number of classes.
 Poison = Callable[[int, Tensor, Tensor, int], tuple[Tensor, Tensor] | None]
@@ -71,6 +81,7 @@ def write_shards(folder: Path, examples: Examples, shards: list[Indexes], poison
         "poisoned_y": np.concatenate([y for _, y in poisoned]),
         **changed_rows.to_store(changes),
         **examples.to_store,
+        **({} if examples.test_clients is None else {TEST_CLIENTS: examples.test_clients}),
         **{name: array for name, array in examples.scaling._asdict().items() if array is not None},
     }
     for name, array in arrays.items():
@@ -112,14 +123,14 @@ def _checked(changed: tuple[Any, Any], like: Batch, form: Form, worker: int) -> 
 
 @lru_cache(4)  # a root set is asked for in every step
 def _sampled(count: int, size: int, seed: bytes) -> Indexes:
-    return np.argsort(np.frombuffer(blake3(seed).digest(8 * count), "<u8"), kind="stable")[:size].copy()
+    return shuffled(count, seed)[:size].copy()
 
 
 class Shards:
     """Each set is read when it is first needed, since a scorer needs only the one and a worker the other."""
 
     def __init__(self, folder: Path, description: Description, digests: Digests | None) -> None:
-        form, self._handling = description.form, description.handling
+        form, self._handling, self._task = description.form, description.handling, description
         self._windows = partial(CheckedRows, folder, "train_x", digests)
         self._array = partial(read_array, folder, digests=digests)
         self._rows = partial(lasting_rows, folder, digests=digests)
@@ -157,12 +168,22 @@ class Shards:
     def room(self, size: int) -> BatchArrays:
         return self._tables[0].room(size)
 
-    def draw(self, worker: int, seed: bytes, room: BatchArrays) -> None:
-        """Fill `room` with a batch from a worker's shard, drawn with replacement."""
+    def count(self, worker: int) -> int:
+        return self._ranges[worker][2]
+
+    def rows(self, worker: int, turn: int) -> int:
+        """Of that batch. An epoch keeps its last, short one."""
+        batch, count = self._task.batch, self.count(worker)
+        return (
+            min(batch, count - turn % -(-count // batch) * batch) if self._task.worker.local_epochs else batch
+        )
+
+    def draw(self, step: int, worker: int, turn: int, room: BatchArrays) -> None:
+        """Fill a `room` of so many `rows`."""
         is_poisoned, first, count = self._ranges[worker]
-        self._tables[is_poisoned].draw(first, count, blake3(seed).digest(WORD_BYTES * len(room.x)), room)
+        self._tables[is_poisoned].draw(first, count, words_of(self._task, step, worker, turn, count), room)
         if self._handling.augment:
-            augment(room.x, self._handling, seed)
+            augment(room.x, self._handling, seed_of(self._task, "batch", step, worker, turn))
 
     def sample(self, size: int, seed: bytes) -> Batch:
         """Up to `size` different examples of the whole training set, as they were before any poisoning."""
