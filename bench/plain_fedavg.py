@@ -4,6 +4,7 @@
     python bench/plain_fedavg.py --rounds 10 --turns 3    time `turncoat sweep` in turns with it
 
 `--pool` gives each cell a process and a share of the cores, as a sweep does.
+`--epochs 1` has clients make passes over their shards, and weighs the mean by examples.
 """
 
 import argparse
@@ -70,6 +71,13 @@ def split(labels: Tensor, random: np.random.Generator) -> list[list[int]]:
     return shards
 
 
+def batches(shard: list[int], epochs: int, random: np.random.Generator) -> list[np.ndarray]:
+    if not epochs:
+        return list(random.choice(shard, (LOCAL_STEPS, BATCH)))
+    cuts = range(BATCH, len(shard), BATCH)
+    return [rows for _ in range(epochs) for rows in np.split(random.permutation(shard), cuts)]
+
+
 def with_trigger(x: Tensor) -> Tensor:
     x = x.clone()
     x[..., :4, :4] = 3
@@ -82,7 +90,7 @@ def share_of(model: nn.Module, x: Tensor, y: Tensor | int) -> float:
     return (torch.cat([model(batch).argmax(1) for batch in x.split(100)]) == y).float().mean().item()
 
 
-def cell(defense: str, attackers: int, data: Path, rounds: int, threads: int) -> None:
+def cell(defense: str, attackers: int, data: Path, rounds: int, epochs: int, threads: int) -> None:
     torch.set_num_threads(threads)
     torch.manual_seed(0)
     (train_x, train_y), (test_x, test_y) = load(data, "train"), load(data, "t10k")
@@ -92,9 +100,9 @@ def cell(defense: str, attackers: int, data: Path, rounds: int, threads: int) ->
     optimizer = torch.optim.SGD(local.parameters(), RATE)
     for number in range(1, rounds + 1):
         start, updates = model.state_dict(), []
-        for client in random.choice(CLIENTS, DRAWN, replace=False):
+        for client in (drawn := random.choice(CLIENTS, DRAWN, replace=False)):
             local.load_state_dict(start)
-            for rows in random.choice(shards[client], (LOCAL_STEPS, BATCH)):
+            for rows in batches(shards[client], epochs, random):
                 x, y = train_x[rows], train_y[rows]
                 if client < attackers:
                     x[::2], y[::2] = with_trigger(x[::2]), 0
@@ -103,18 +111,27 @@ def cell(defense: str, attackers: int, data: Path, rounds: int, threads: int) ->
                 optimizer.step()
             boost, end = BOOST if client < attackers else 1, local.state_dict()
             updates.append({k: (end[k] - start[k]) * (boost if k in weights else 1) for k in start})
+        sizes = torch.tensor([len(shards[client]) if epochs else 1.0 for client in drawn]).float()
         for key, value in start.items():
             if value.is_floating_point():
                 stacked = torch.stack([update[key] for update in updates])
-                value += stacked.mean(0) if defense == "mean" else stacked.quantile(0.5, 0)
+                value += (
+                    torch.tensordot(sizes / sizes.sum(), stacked, 1)
+                    if defense == "mean"
+                    else stacked.quantile(0.5, 0)
+                )
         if number % EVALUATE_EVERY == 0 or number == rounds:
             scores = share_of(model, test_x, test_y), share_of(model, with_trigger(test_x[test_y != 0]), 0)
             print(defense, attackers, number, *(f"{score:.3f}" for score in scores), flush=True)
 
 
-def time_in_turns(data: Path, rounds: int, turns: int) -> None:
-    plain = [sys.executable, __file__, "--data", str(data), "--rounds", str(rounds)]
+def time_in_turns(data: Path, rounds: int, epochs: int, turns: int) -> None:
+    plain = [sys.executable, __file__, "--data", str(data), "--rounds", str(rounds), f"--epochs={epochs}"]
     sweep = [sys.executable, "-m", "turncoat", "sweep", str(SPEC), "--export", f"--set=steps={rounds}"]
+    if epochs:
+        sweep += ["--set=worker.local_steps=1", f"--set=worker.local_epochs={epochs}"]
+        sweep += [f"--set=optimizer.rate={epochs * RATE}"]
+        sweep += ['--set=sweep.defense=[{name="mean", weights="examples"}, {name="median"}]']
     for _ in range(turns):
         with tempfile.TemporaryDirectory() as out:
             for name, command in {
@@ -132,19 +149,24 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data", type=Path, default=Path("/usr/share/datasets/fashion-mnist"))
     parser.add_argument("--rounds", type=int, default=80)
+    parser.add_argument("--epochs", type=int, default=0)
     parser.add_argument("--pool", action="store_true")
     parser.add_argument("--turns", type=int)
     flags, cores = parser.parse_args(), len(os.sched_getaffinity(0))
     if flags.turns:
-        time_in_turns(flags.data, flags.rounds, flags.turns)
+        time_in_turns(flags.data, flags.rounds, flags.epochs, flags.turns)
     elif flags.pool:
         with multiprocessing.Pool(min(cores, len(CELLS))) as pool:
             pool.starmap(
-                cell, [(*each, flags.data, flags.rounds, max(1, cores // len(CELLS))) for each in CELLS]
+                cell,
+                [
+                    (*each, flags.data, flags.rounds, flags.epochs, max(1, cores // len(CELLS)))
+                    for each in CELLS
+                ],
             )
     else:
         for each in CELLS:
-            cell(*each, flags.data, flags.rounds, cores)
+            cell(*each, flags.data, flags.rounds, flags.epochs, cores)
 
 
 if __name__ == "__main__":

@@ -148,6 +148,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [one-fact-for-queue-and-ledger](one-fact-for-queue-and-ledger.md) | What stops a host whose node never hears of a cancel, a pause or a move? |
 | [sweeps](sweeps.md) | How does a report find the table in a set of runs? |
 | [checked-tables](checked-tables.md) | What makes a table checkable, and how do trackers and shards stay out of the way? |
+| [federated](federated.md) | How do epochs, weights, a researcher's `train` and attackers who are always drawn fit an audited run? |
 | [declared-inputs](declared-inputs.md) | Which variables, folders and libraries does a plug-in get? |
 | [experiment-identity](experiment-identity.md) | What makes two runs one experiment? |
 | [pages](pages.md) | How do reports and the dashboard stay small for long runs? |

@@ -51,7 +51,9 @@ class Bench:
         monkeypatch.setattr(module, "Switchboard", Switchboard)
         monkeypatch.setattr(asyncio, "get_running_loop", lambda: self)
         spec = Spec(workers=8, steps=9, **tables)
-        self.referees = module.Referees(None, spec, 3, 1.0, None, self.failures.append, lambda: matched, spread)
+        self.referees = module.Referees(
+            None, spec, 3, 1.0, None, self.failures.append, lambda: matched, spread
+        )
 
     def call_soon(self, call):
         call()

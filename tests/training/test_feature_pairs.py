@@ -246,6 +246,10 @@ class Plain:
     def local_rate(self):
         return LOCAL_RATE / 100 if self.has("local adamw") else LOCAL_RATE
 
+    @property
+    def reach(self):
+        return self.local_rate * (1 + self.has("local steps", "epochs"))
+
     def counted(self, logits, y):
         return (logits, y) if y.is_floating_point() else (logits[y != -100], y[y != -100])
 
@@ -307,7 +311,7 @@ class Plain:
             optimizer.step()
         change = start - parameters_to_vector(local.parameters()).detach()
         local.float()
-        return change.float() / (self.local_rate * (1 + has("local steps", "epochs")))
+        return change.float() / self.reach
 
     def gradient(self, task, step, worker):
         """As it goes into the momentum, and the worker's running statistics."""
@@ -337,7 +341,7 @@ class Plain:
         if has("weighted"):
             return np.average(rows, 0, self.sizes[workers])
         if has("flame"):
-            models = model - (2 * LOCAL_RATE if has("local steps") else RATE) * rows.astype(float)
+            models = model - (1 if has("train") else self.reach) * rows.astype(float)
             return published.flame(rows, models, task.data_seed, step)
         if has("fldetector"):
             return self.detector.step(rows, workers, model, task.data_seed, step)

@@ -216,10 +216,12 @@ def make_defense(spec: Spec, folder: Path, seed: bytes | None = None) -> Defense
         reason = "it predicts each input from that of the step before, so all workers must take part"
         raise SpecError("worker.participation", f"accepts only 1 with fldetector: {reason}.")
     if isinstance(defense.rule, Flame):
-        local = spec.worker.local_rate
-        defense = replace(
-            defense, reach=local * spec.worker.local_steps if local else make_optimizer(spec).full_rate
+        reach = (
+            1.0
+            if spec.worker.function == "train"
+            else (spec.worker.local_rate or 0) * spec.worker.local_length
         )
+        defense = replace(defense, reach=reach or make_optimizer(spec).full_rate)
     if "unseeded_defense" not in spec.flaws:
         defense = replace(defense, seed=seed or data_seed(spec.seed))
     if exchange.precision and exchange.encoding != "float32" and defense.may_sum:

@@ -1,0 +1,28 @@
+# Federated learning as the field runs it
+
+A model tester who tried cross-device FedAvg found no weights by examples, no epochs, no local optimizer and no way into a worker's training.
+A Flower client ran only by loading its own data, and `label_flip` then did nothing.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| What divides (start − end) under epochs? | `local_rate` × epochs, the same for all. The weighted mean is then FedAvg's model, and the default rate follows from the spec alone | A worker's own number of steps, which is FedNova and not FedAvg |
+| Who knows a shard's size? | The bundle. Owners get the weights as a plan | The worker's word, which an attacker would inflate |
+| How is a large shard not late? | One factor for the run, from the shards' sizes: the most batches over those of the worker who could complete a quorum. It stretches the deadlines and a referee's limit | Requiring `late = "wait"`, under which one silent worker stalls the run. A factor for each draw would be tighter, and matters only while somebody is silent |
+| What does `train` get? | A deep copy of the module. Its hooks, modes and frozen flags end with the call | The worker's module, whose parameters are views of read-only shared memory and whose layers have native shortcuts |
+| How does the spec know of `train`? | Reading the spec sets `local_optimizer = "own"` from the file's source. Rates, identity and refusals then need no import | Asking the loaded module, which a submitting client and a report may not run |
+| How are attackers always drawn? | The lab gives the protocol a function: who goes first in a step's line. Only the draw calls it | A list in the spec, which would need the lab's schedules below the wall |
+| Which Neurotoxin? | The paper's: the last aggregate, which every replay has | The authors' code ranks by a clean gradient, a second pass that also depends on whose clean data is assumed |
+
+An epoch's short batch gets a native stack of its own size, so an MLP keeps the same bits on every processor.
+
+## What went wrong
+
+- The weights of the running statistics travel as a last column. A replay has no exchange, and took the count of batches in that place for the weight.
+  That is nearly proportional to the shard's size, so the error was 0.1%. The comparison of a cluster's hash with a simulation's found it.
+- FLAME rebuilds each worker's model from its input, and knew only local steps. It is now in the test of pairs with epochs and `train`.
+
+## What is left
+
+- A worker with a large shard that misses a deadline through a fault is not awaited for 16 steps, and is seldom on time meanwhile.
+- `sweep.control` has no trigger to score. A cell with `count = 0` gives the clean model's rate.
+- `flwr` holds Typer and Rich back, so it is not among the test dependencies. Without it, the example's test stands in for its base class.
