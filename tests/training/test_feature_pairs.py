@@ -61,6 +61,7 @@ APART |= {frozenset(pair) for pair in product(["train"], [*LOCAL, "worker", "dev
 APART |= {frozenset(pair) for pair in product(["regression"], BACKDOORS)}
 APART |= {frozenset(pair) for pair in [("epochs", "local steps"), LOCAL[:2], ("test groups", "token file")]}
 APART |= {frozenset(["local adamw", it]) for it in ("batchnorm", "rlr", "neurotoxin")}  # as below, or ties
+APART.add(frozenset(["told multi_krum", "always drawn"]))
 APART.add(frozenset(["fldetector", "sampling"]))  # which is refused
 APART.add(frozenset(["rlr", "batchnorm"]))  # the signs of a bias before it are those of rounding errors
 WORKERS, ATTACKERS, STEPS, VOCABULARY, RATE, LOCAL_RATE = 8, [1, 6], 3, 24, 0.2, 0.1

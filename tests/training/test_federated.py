@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import tomli_w
 import torch
+from msgspec.structs import replace
 
 import turncoat
 from tests.lab.small_runs import simulated, small_spec, verdict
@@ -16,6 +17,7 @@ from turncoat.bundle.bundle import check_settings
 from turncoat.lab.attacks.backdoors import Dba
 from turncoat.protocol.manifest import read_manifest
 from turncoat.results.files import read_metrics
+from turncoat.results.lifespan import lifespan_of
 from turncoat.spec import PluginError, SpecError
 from turncoat.training.task import Task
 
@@ -191,6 +193,22 @@ def test_attackers_who_are_always_drawn_take_places_only_while_they_strike(tmp_p
         assert len(other.struck) == (3 <= other.step <= 9) and len(other.drawn) == 4
         assert {*other.drawn} <= {*one.drawn, *other.struck}
     assert verdict(tmp_path / "True")[0]
+
+
+def test_a_backdoor_has_a_clean_rate_and_a_lifespan(tmp_path, sites):
+    table = {"name": "backdoor", "target": 1, "from_step": 2, "to_step": 4}
+    tables = FEDAVG | {"steps": 12, "evaluate_every": 1, "defense": {"name": "mean"}}
+    tables |= {"worker": {"local_steps": 20, "local_rate": 0.2}}
+    _, clean = simulated(tmp_path, "clean", **tables, attack=[table | {"count": 0}])
+    assert (
+        0 < clean.backdoor_rate < 0.5 and clean.backdoor_lifespan is None and not clean.attacks_never_struck
+    )
+    run, summary = simulated(tmp_path, **tables, attack=[table | {"ids": [0, 1, 2], "factor": 2}])
+    metrics, spec = read_metrics(run), read_manifest(run / "bundle")[0].spec
+    assert summary.backdoor_lifespan > 0 and verdict(run)[0]
+    for rates, found in (("9999999", (3, True)), ("0005549", (1, False)), ("9991999", (0, False))):
+        steps = [replace(step, backdoor_rate=int(it) / 10) for step, it in zip(metrics, rates, strict=False)]
+        assert lifespan_of(spec, steps) == found
 
 
 @pytest.mark.cluster

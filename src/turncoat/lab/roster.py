@@ -328,7 +328,7 @@ class Roster:
         """Refuse for a new run the keys that would not do what they say."""
         for one, other in permutations(filter(_searches, self.coalitions), 2):
             _check_searches(one, other)
-        _check_draws([each for each in self.coalitions if each.attack.always_drawn], self.spec.drawn)
+        _check_draws([each for each in self.coalitions if each.attack.always_drawn], self.spec)
         for coalition in self.coalitions:
             table, attack = coalition.table, coalition.attack
             if table.settings.get("placement") and table.share is None and table.count is None:
@@ -418,8 +418,12 @@ class Roster:
             )
 
 
-def _check_draws(tables: list[Coalition], drawn: int) -> None:
+def _check_draws(tables: list[Coalition], spec: Spec) -> None:
     """The most are at work in a step in which one of them begins."""
+    drawn = spec.drawn
+    if tables and spec.is_partial and spec.defense.f == "attackers":
+        reason = "would count the attackers as if they were drawn at random, and some are always_drawn"
+        raise SpecError("defense.f", f"{reason}. Give their number in a draw, such as:\n  f = 1")
     for one in tables:
         step = one.table.from_step
         together = [it for it in tables if it.table.from_step <= step <= (it.table.to_step or step)]

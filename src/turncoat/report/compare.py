@@ -18,6 +18,7 @@ from functools import cached_property, partial
 
 import numpy as np
 
+from turncoat.lab.attacks import BACKDOORS
 from turncoat.report.curves import Curve, drawn_columns
 from turncoat.report.estimates import BySeed, Estimate, estimate, paired_difference
 from turncoat.report.labels import NO_ATTACK, Place, Variant, label_order, variant_label, variant_order
@@ -123,6 +124,13 @@ DETECTION = (
 MEASURES = (
     ACCURACY,
     BACKDOOR,
+    Measure(
+        "backdoor_lifespan",
+        "Steps that the backdoor outlived its attack, up to the run's end",
+        False,
+        False,
+        lambda s: s.backdoor_lifespan,
+    ),
     LOSS,
     Measure("attackers_convicted", "Attackers convicted, %", True, True, _convicted_share),
     Measure(
@@ -353,7 +361,7 @@ class Grid:
 
 
 def _has_backdoor(run: StoredRun) -> bool:
-    return any((table.name, table.file) == ("backdoor", None) for table in run.spec.attack)
+    return any(table.name in BACKDOORS and not table.file for table in run.spec.attack)
 
 
 def _worst(against: Mapping[str, Outcome | None], caveat: str, measure: Measure) -> Outcome:

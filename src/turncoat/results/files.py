@@ -142,6 +142,8 @@ class Summary(Scores, frozen=True, kw_only=True):
     detection_fpr: float | None = None
     detection_auc: float | None = None
     detection_delay: float | None = None
+    backdoor_lifespan: int | None = None
+    backdoor_outlasts_run: bool | None = None
     never_flagged: list[int] | None = None  # None if the defense gave no flags
 
 

@@ -19,6 +19,7 @@ from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of
 from turncoat.results.files import Caught, Convicted, Evaluation, Metrics, StepLine, Summary
+from turncoat.results.lifespan import lifespan_of
 from turncoat.spec.flaws import flaws_of
 from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
@@ -122,6 +123,7 @@ def summarize(
     `as_before` counts the time between resumes towards a conviction, as releases up to 0.4.0 did.
     """
     spec = manifest.spec
+    lifespan, outlasts = lifespan_of(spec, metrics)
     last = metrics[-1] if metrics and len(metrics) == len(lines) else Evaluation()
     times = np.array([step.step_s for step in metrics if step.step_s is not None])
     first_strikes = {worker: step for step in reversed(metrics) for worker in step.struck}
@@ -195,6 +197,8 @@ def summarize(
         worst_attacker_share=_attacker_share(worst) if worst else None,
         steps_misseen=misseen,
         attacks_never_struck=idle,
+        backdoor_lifespan=lifespan,
+        backdoor_outlasts_run=outlasts,
         detection_tpr=mean("detection_tpr"),
         detection_fpr=mean("detection_fpr"),
         detection_auc=mean("detection_auc"),
@@ -282,7 +286,7 @@ def _idle_tables(spec: Spec, status: Status, metrics: Sequence[Metrics]) -> list
     return [
         index
         for index, table in enumerate(spec.attack)
-        if index not in struck
+        if index not in struck and (table.count or table.share or table.ids or "same_as" in table.settings)
         if status.state == "finished" or (status.state == "diverged" and table.from_step > len(metrics) + 1)
     ]
 
