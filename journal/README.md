@@ -79,6 +79,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [attack-tuning](attack-tuning.md) | How does an attack find its strength against a defense? |
 | [headline-divergence](headline-divergence.md) | Is the headline's divergence a bug, and which rate lasts 20,000 steps? |
 | [study](study.md) | Do 8 bits and slices distort a study's results? |
+| [suspicion-and-search](suspicion-and-search.md) | Where do a defense's scores lie, and how is the worst case found? |
 | **The ledger** | |
 | [keeper-files](keeper-files.md) | How do keepers store a step? |
 | [keeper-memory](keeper-memory.md) | Why did keepers grow, what do they keep cached, and how is a run fetched without a node's disk? |

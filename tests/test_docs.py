@@ -11,6 +11,9 @@ from typer.main import get_command
 
 from turncoat.bundle.bundle import check_settings
 from turncoat.cli.main import make_app
+from turncoat.search.command import vet
+from turncoat.search.question import questions_of
+from turncoat.spec import read_toml
 from turncoat.spec.sweep import expand, load_sweep
 
 ROOT = Path(__file__).parents[1]
@@ -22,6 +25,13 @@ COMMANDS = get_command(make_app())
 
 def blocks(page, language):
     return re.findall(rf"```{language}\n(.*?)```", page.read_text(), re.DOTALL)
+
+
+def check(tables, base):
+    if "search" in tables:
+        return vet(questions_of(tables, base))
+    for cell in expand(tables, base):
+        check_settings(cell.spec, base)
 
 
 def anchors(page):
@@ -45,7 +55,7 @@ def test_a_page_s_commands_have_these_flags_and_their_specs_take_these_keys(page
             command = command.commands[words.pop(0)]
         flags = {flag for parameter in command.params for flag in parameter.opts}
         assert {word.lstrip("[") for word in words if word.startswith(("--", "[--"))} <= flags, words
-        if words and words[0].startswith("examples/"):
+        if words and words[0].startswith("examples/") and command.name != "search":
             sets = [words[at + 1] for at, word in enumerate(words) if word == "--set"]
             check_settings(load_sweep(ROOT / words[0], sets)[0].spec, ROOT / "examples")
 
@@ -54,14 +64,12 @@ def test_a_page_s_commands_have_these_flags_and_their_specs_take_these_keys(page
 def test_a_page_s_specs_are_accepted(page, tmp_path):
     base = shutil.copytree(ROOT / "examples", tmp_path / "examples")
     for block in blocks(page, "toml"):
-        for cell in expand({"workers": 512, "steps": 200} | tomllib.loads(block), base):
-            check_settings(cell.spec, base)
+        check({"workers": 512, "steps": 200} | tomllib.loads(block), base)
 
 
 @pytest.mark.parametrize("spec", sorted(ROOT.glob("examples/*.toml")), ids=lambda spec: spec.name)
 def test_an_example_is_accepted(spec):
-    for cell in load_sweep(spec):
-        check_settings(cell.spec, spec.parent)
+    check(read_toml(spec), spec.parent)
 
 
 def test_every_command_is_in_the_reference():

@@ -86,7 +86,7 @@ def draw_chart(chart: Chart, curves: Mapping[str, Curve]) -> Figure:
         _draw_curve(axes, curve, index)
     _set_scale(axes, chart.scale, list(shown.values()))
     axes.set(title=chart.title, xlabel="step")
-    _draw_legend(figure, list(shown), len(shown))
+    draw_legend(figure, list(shown), len(shown))
     return figure
 
 
@@ -111,7 +111,7 @@ def draw_panels(grid: Grid, name: str, title: str, scale: Scale) -> Figure | Non
         axes.remove()
     _set_scale(panels[0], scale, list(curves.values()))
     figure.suptitle(title, x=0, ha="left", fontsize=11)
-    _draw_legend(figure, grid.columns, legend_columns)
+    draw_legend(figure, grid.columns, legend_columns)
     return figure
 
 
@@ -168,12 +168,12 @@ def tick_steps(axes: Axes, most: int) -> None:
     axes.xaxis.set_major_locator(MaxNLocator(most, steps=(1, 2, 5, 10), integer=True, min_n_ticks=1))
 
 
-def _look(index: int) -> dict[str, Any]:
+def look_of(index: int) -> dict[str, Any]:
     return {"color": COLOURS[index % len(COLOURS)], "linestyle": DASHES[index // len(COLOURS) % len(DASHES)]}
 
 
 def _draw_curve(axes: Axes, curve: Curve, index: int) -> None:
-    look = _look(index)
+    look = look_of(index)
     axes.plot(curve.step, curve.mean, marker="o" if len(curve.step) == 1 else "", **look)
     if curve.low != curve.high:
         fill, edge = (look["color"], BAND_OPACITY), (look["color"], 2 * BAND_OPACITY)
@@ -181,8 +181,8 @@ def _draw_curve(axes: Axes, curve: Curve, index: int) -> None:
     tick_steps(axes, 6)
 
 
-def _draw_legend(figure: Figure, labels: Sequence[str], columns: int) -> None:
-    handles = [Line2D([], [], **_look(index)) for index in range(len(labels))]
+def draw_legend(figure: Figure, labels: Sequence[str], columns: int) -> None:
+    handles = [Line2D([], [], **look_of(index)) for index in range(len(labels))]
     texts = [wrapped(label, KEY_CHARS) for label in labels]
     figure.legend(handles, texts, loc="outside lower center", ncols=columns)
 

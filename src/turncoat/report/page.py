@@ -88,7 +88,7 @@ def render_report(folders: Iterable[Path | str]) -> str:
     return render(gather(folders))
 
 
-def render(contents: Contents) -> str:
+def template(name: str) -> jinja2.Template:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "templates"),
         autoescape=True,
@@ -98,8 +98,12 @@ def render(contents: Contents) -> str:
     )
     environment.filters |= {"percent": _percent, "number": _number, "variant": variant_label}
     environment.filters |= {"cause": cause_of, "last_name": lambda source: Path(source).name}
+    return environment.get_template(name)
+
+
+def render(contents: Contents) -> str:
     with style():
-        return environment.get_template("report.html").render(
+        return template("report.html").render(
             title=_title(contents.runs),
             runs=list(zip(contents.runs, contents.places, strict=True)),
             doubts=[(run, doubt) for run in contents.runs for doubt in [*run.ending(), *run.doubts()]],
@@ -130,7 +134,7 @@ def _run_section(contents: Contents, index: int) -> dict[str, Any]:
         "run": run,
         "tiles": dict(_tiles(run, run.summary) if run.summary else _tiles_so_far(run, metrics)),
         "convictions": _convictions(run, metrics),
-        "pictures": _pictures(contents.run_figures(index)),
+        "pictures": pictures_of(contents.run_figures(index)),
         "times": step_times(events),
         "stalls": read_stalls(run.folder),
         "events": faults[-MAX_LISTED_EVENTS:],
@@ -204,7 +208,7 @@ def _grid_section(contents: Contents, index: int) -> dict[str, Any]:
         "grid": grid,
         "tables": tables,
         "notes": _grouped(note for summary in summaries for note in summary.notes),
-        "pictures": _pictures(contents.grid_figures(index)),
+        "pictures": pictures_of(contents.grid_figures(index)),
     }
 
 
@@ -240,7 +244,7 @@ def _difference_table(grid: Grid, baseline: Grid) -> PageTable:
     return PageTable(f"{what} against {against}, seed by seed", grid.rows, entries, prominent=True)
 
 
-def _pictures(drawings: Iterable[Drawing]) -> list[Picture]:
+def pictures_of(drawings: Iterable[Drawing]) -> list[Picture]:
     pictures = []
     for name, figure in drawings:
         svg = save(figure, "svg")

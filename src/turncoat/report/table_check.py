@@ -17,7 +17,7 @@ from turncoat.report.contents import gather
 from turncoat.report.exports import table_files
 from turncoat.report.own_files import RECORD_FILE, recorded_in
 from turncoat.report.page import render
-from turncoat.results.files import REPORT_FILE
+from turncoat.results.files import REPORT_FILE, SEARCH_FILE
 from turncoat.simulate.sweep_folder import LIBRARIES_FILE
 
 UNCOMPARED_COLUMNS = ("folder",)  # which says where the sweep lay
@@ -36,6 +36,11 @@ def check_tables(out: Path, begun: Sequence[Path], report: Callable[[str], None]
     candidates = {"the sweep's cells": _Expected([*begun, out / PLANNED_FILE], is_tested)} if begun else {}
     candidates["all runs in the folder"] = _Expected([out], is_tested)
     places = [*filter(Path.is_file, [out / REPORT_FILE]), *exports_in(out)]
+    if (out / SEARCH_FILE).exists():
+        report(
+            f"{SEARCH_FILE} and {REPORT_FILE} are not checked: the same `search` writes them from the runs"
+        )
+        places = exports_in(out)
     for place in places:
         first: list[str] = []
         for basis, expected in candidates.items():

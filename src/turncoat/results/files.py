@@ -24,6 +24,7 @@ STEPS_FILE = "steps.jsonl"
 METRICS_FILE = "metrics.jsonl"
 SUMMARY_FILE = "summary.json"
 STATUS_FILE = "status.json"
+SEARCH_FILE = "search.json"
 REPORT_FILE = "report.html"
 LATER_FIELDS = ("misseen", "attacker_share", "worst_attacker_share", "steps_misseen")  # None before 0.4.0
 

@@ -182,6 +182,8 @@ def spec_from_dict(tables: Mapping[str, Any], base: Path | None, sets: Iterable[
             raise SpecError(
                 name, "makes this file a sweep. Give it to `turncoat sweep` or `turncoat submit`."
             )
+        if name == "search":
+            raise SpecError(name, "makes this file a search. Give it to `turncoat search`.")
         if name == "origin":
             raise SpecError(name, "is written by `--from RUN@STEP`, and no spec may set it.")
         if name == "flaws":

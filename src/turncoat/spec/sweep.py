@@ -133,7 +133,7 @@ def _take_grids(tables: dict[str, Any]) -> list[dict[str, Any]]:
         grids += value if isinstance(value, list) else [value]
     if not all(isinstance(grid, Mapping) for grid in grids):
         raise SpecError("sweep", "accepts a table, such as [sweep] with seed = [1, 2, 3] below it.")
-    flat = [case for grid in grids for case in _cases(dict(_dotted_items(grid)))]
+    flat = [case for grid in grids for case in _cases(dict(dotted_items(grid)))]
     total = sum(math.prod(len(_values(axis)) for axis in grid.values()) for grid in flat)
     if total > MAX_CELLS:
         raise SpecError("sweep", f"has {total:,} cells, and the limit is {MAX_CELLS:,}.")
@@ -144,7 +144,7 @@ def _cases(grid: dict[str, Any]) -> list[dict[str, Any]]:
     cases = grid.pop("case", [{}])
     if not (isinstance(cases, list) and cases and all(isinstance(case, Mapping) for case in cases)):
         raise SpecError("sweep.case", "accepts a list of tables. Write [[sweep.case]], with two brackets.")
-    return [each for case in cases for each in _with_axes(grid, dict(_dotted_items(case)))]
+    return [each for case in cases for each in _with_axes(grid, dict(dotted_items(case)))]
 
 
 def _with_axes(grid: dict[str, Any], axes: dict[str, Any]) -> Iterator[dict[str, Any]]:
@@ -214,10 +214,10 @@ def _spelled(key: str) -> str:
     return table + dot + (rest if is_setting else rest.lower())
 
 
-def _dotted_items(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+def dotted_items(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     for key, value in table.items():
         if isinstance(value, Mapping):
-            yield from _dotted_items(value, f"{prefix}{key}.")
+            yield from dotted_items(value, f"{prefix}{key}.")
         else:
             yield _spelled(f"{prefix}{key}"), value
 
@@ -257,7 +257,7 @@ def _spec_of(common: dict[str, Any], choice: Choice, base: Path | None) -> Spec:
             done.append(key)
         return spec_from_dict(tables, base)
     except SpecError as error:
-        raise SpecError(error.field, f"{error.message} (In the sweep's cell {_label(choice)}.)") from error
+        raise SpecError(error.field, f"{error.message} (In the sweep's cell {label_of(choice)}.)") from error
 
 
 def _assignment(key: str, value: Any) -> tuple[str, Any]:
@@ -270,14 +270,14 @@ def _assignment(key: str, value: Any) -> tuple[str, Any]:
 
 
 def _named(spec: Spec, choice: Choice, mark: str = "") -> Spec:
-    name = f"{spec.name}: {_label(choice)}" if choice else spec.name
+    name = f"{spec.name}: {label_of(choice)}" if choice else spec.name
     if len(name) > MAX_NAME_CHARS:
         suffix = f"… {mark or _fingerprint(spec)}"
         name = name[: MAX_NAME_CHARS - len(suffix)] + suffix
     return msgspec.structs.replace(spec, name=name)
 
 
-def _label(choice: Choice) -> str:
+def label_of(choice: Choice) -> str:
     return ", ".join(f"{key}={_text(value)}" for key, value in choice.items())
 
 

@@ -1,0 +1,144 @@
+"""A spec's `[search]` table, and the cells in which its settings are tried.
+
+Each combination of a `[sweep]`'s axes but the seed is searched by itself. A setting runs on all seeds.
+"""
+
+import copy
+import itertools
+import re
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta
+from msgspec.structs import replace
+
+from turncoat.bundle.bundle import check_settings
+from turncoat.search.plans import Family, Range, Settings
+from turncoat.spec import Spec, SpecError, build, spec_to_dict
+from turncoat.spec.schema import Table
+from turncoat.spec.sweep import MAX_CELLS, Cell, dotted_items, expand, override_all
+
+MAX_RANGES = 8  # in one table
+CONTROL: Settings = {"attack": []}
+
+
+class SearchSpec(Table, frozen=True):
+    worst: dict[str, Any] | list[dict[str, Any]] = []
+    runs: Annotated[int, Meta(ge=1, le=MAX_CELLS)] = 12
+    breakdown: str | None = None
+    loss: Annotated[float, Meta(gt=0)] = 0.05
+    most: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    measure: Literal["auto", "accuracy", "loss", "backdoor_rate"] = "auto"
+
+
+@dataclass(frozen=True)
+class Question:
+    """What is asked about one experiment."""
+
+    asked: SearchSpec
+    spec: Spec
+    seeds: list[int]
+    base: Path
+
+    def cells(self, settings: Settings) -> list[Cell]:
+        """The spec's own number of attackers is in no name, so the two parts of a search share those runs."""
+        own = {
+            f"attack.{index}.{key}": getattr(table, key)
+            for index, table in enumerate(self.spec.attack)
+            for key in ("share", "count")
+        }
+        axes = {key: [value] for key, value in settings.items() if own.get(key) != value}
+        [cell] = expand(spec_to_dict(self.spec) | {"sweep": axes}, self.base)
+        return [Cell(replace(cell.spec, seed=seed)) for seed in self.seeds]
+
+    @cached_property
+    def families(self) -> list[Family]:
+        """One for each table of `worst`, and for each combination of its lists of choices."""
+        tables = self.asked.worst if isinstance(self.asked.worst, list) else [self.asked.worst]
+        families: list[Family] = []
+        for table in filter(None, (dict(dotted_items(each)) for each in tables)):
+            ends = {key: sorted(value) for key, value in table.items() if _is_range(value)}
+            choices = {
+                key: it if isinstance(it, list) else [it] for key, it in table.items() if key not in ends
+            }
+            if (
+                {"seed", "workers", "name"} & table.keys()
+                or not all(choices.values())
+                or len(ends) > MAX_RANGES
+            ):
+                raise SpecError(
+                    "search.worst",
+                    f"accepts up to {MAX_RANGES} ranges, no empty list, and no seed, workers or name.",
+                )
+            for values in itertools.product(*choices.values()):
+                if len(families) >= self.asked.runs:
+                    raise SpecError("search.runs", f"is {self.asked.runs}, and `worst` has more choices.")
+                families.append(self._family(dict(zip(choices, values, strict=True)), ends))
+        if self.asked.runs < (least := sum(2 if each.ranges else 1 for each in families)):
+            raise SpecError("search.runs", f"must be at least {least}, to try both ends of each range.")
+        return families
+
+    def with_attackers(self, count: int) -> Settings:
+        key = str(self.asked.breakdown)
+        return {key: count if key.endswith(".count") else round(count / self.spec.workers, 6)}
+
+    def most_attackers(self, settings: Settings) -> int:
+        """That a run accepts. One worker stays honest."""
+        self.check(settings | self.with_attackers(1))
+        low, high = 1, min(self.spec.workers - 1, int(self.asked.most * self.spec.workers + 1e-9))
+        if high < low:
+            raise SpecError("search.most", f"is less than one of {self.spec.workers} workers.")
+        while low < high:
+            middle = (low + high + 1) // 2
+            is_accepted = self._accepts(settings | self.with_attackers(middle))
+            low, high = (middle, high) if is_accepted else (low, middle - 1)
+        return low
+
+    def check(self, settings: Settings) -> None:
+        check_settings(self.cells(settings)[0].spec, self.base)
+
+    def _family(self, fixed: Settings, ends: dict[str, list[float]]) -> Family:
+        lowest, highest = (fixed | {key: both[end] for key, both in ends.items()} for end in (0, 1))
+        for settings in (lowest, highest):
+            self.check(settings)
+
+        def is_whole(key: str, low: float, high: float) -> bool:
+            return low % 1 == high % 1 == 0 and not self._accepts(lowest | {key: low + 0.5})
+
+        ranges = {key: Range(low, high, is_whole(key, low, high)) for key, (low, high) in ends.items()}
+        return Family(fixed, ranges)
+
+    def _accepts(self, settings: Settings) -> bool:
+        try:
+            self.check(settings)
+        except SpecError:
+            return False
+        return True
+
+
+def questions_of(
+    tables: Mapping[str, Any], base: Path, changes: Iterable[tuple[str, Any]] = ()
+) -> list[Question]:
+    rest = copy.deepcopy(dict(tables))
+    override_all(rest, changes)
+    table = rest.pop(next((key for key in rest if key.lower() == "search"), "search"), {})
+    asked = build(SearchSpec, table if isinstance(table, Mapping) else {}, "search")
+    if not (asked.worst or asked.breakdown):
+        example = 'worst = {"attack.0.z" = [0.1, 4]} or breakdown = "attack.0.share"'
+        raise SpecError("search", f"accepts a table [search], with {example} below it.")
+    if asked.breakdown and not re.fullmatch(r"attack\.\d+\.(share|count)", asked.breakdown):
+        raise SpecError("search.breakdown", 'accepts an attack\'s share or count, such as "attack.0.share".')
+    if asked.breakdown and asked.measure == "backdoor_rate":
+        raise SpecError("search.measure", "cannot be backdoor_rate for a breakdown: no attack gives no rate.")
+    seeds = list(dict.fromkeys(cell.spec.seed for cell in expand(rest, base)))
+    override_all(rest, [("seed", seeds[0])])
+    specs = [cell.spec for cell in expand(rest, base)]
+    attacked = [spec for spec in specs if spec.attack] or specs  # a search adds its own control
+    return [Question(asked, spec, seeds, base) for spec in attacked]
+
+
+def _is_range(value: Any) -> bool:
+    return isinstance(value, list) and len(value) == 2 and all(type(end) in (int, float) for end in value)
