@@ -1,9 +1,11 @@
 """What the protocol alone costs: the real state machines of a cluster, in one thread and simulated time.
 
-    python -m bench.control_plane WORKERS MACHINES [--profile leader|host]
+    python -m bench.control_plane WORKERS MACHINES [--lies] [--expel] [--profile leader|host]
 
 Workers, links, data rounds and the ledger only take time here. A quarter of the workers is held back, as in
-the main job. It prints each step's processor time, messages and bytes, for the leader and the other hosts.
+the main job. With `--lies` their inputs are false, so audits convict some in every step, and hosts send
+the lab's notes. With `--expel` they all begin to lie in one measured step, and are all convicted in it.
+It prints each step's processor time, messages and bytes, for the leader and the other hosts.
 """
 
 import argparse
@@ -17,11 +19,15 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import cached_property
 from typing import Any, cast
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
+from turncoat.defenses import Deviation
+from turncoat.lab.notes import FORMAT, Note, Observed, Sight, pack
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Recheck
 from turncoat.protocol.host_seal import HostSeal
@@ -31,9 +37,10 @@ from turncoat.protocol.ports import Built, Ports, Readings, Setting, Version
 from turncoat.protocol.record import Outcome, Standing
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.protocol.timing import Timing
-from turncoat.spec.schema import AuditSpec, OptimizerSpec, Spec
+from turncoat.spec.layout import slices_for
+from turncoat.spec.schema import AuditSpec, DefenseSpec, OptimizerSpec, Spec
 
-WARM_STEPS, STEPS = 10, 20
+WARM_STEPS, STEPS, NEVER = 10, 20, 1000
 GRADIENT_S, CORES = 0.004, 4
 LINK_S, ROUNDS_S, SYNC_S = 0.001, 0.03, 0.005  # the craft and the combine each take `ROUNDS_S`
 SIGNATURE, TRUTH = os.urandom(64), os.urandom(32)
@@ -42,11 +49,22 @@ _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
 
 class Cluster:
-    def __init__(self, workers: int, machines: int) -> None:
-        audit, optimizer = AuditSpec(peers=32, spot=16, expel=False), OptimizerSpec(worker_momentum=0.9)
-        spec = Spec(workers=workers, steps=1000, audit=audit, optimizer=optimizer)
+    def __init__(self, workers: int, machines: int, lies_from: int = NEVER, expel: bool = False) -> None:
+        audit, optimizer = AuditSpec(peers=32, spot=16, expel=expel), OptimizerSpec(worker_momentum=0.9)
+        self.lies_from = lies_from
+        self.attackers = frozenset(np.random.default_rng(0).permutation(workers)[: workers // 4].tolist())
+        self.seen, self.sealed = pack(set(range(workers)) - self.attackers), pack(range(workers))
+        spec = Spec(
+            workers=workers, steps=1000, audit=audit, optimizer=optimizer, defense=DefenseSpec(name="mean")
+        )
         self.setting = Setting(
-            spec, max(64, workers // 16), [CORES] * machines, [0, 1, 2], most_ahead=2, seals_early=True
+            spec,
+            max(64, workers // 16),
+            [CORES] * machines,
+            [0, 1, 2],
+            most_ahead=2,
+            seals_early=True,
+            heeds_convictions=expel,
         )
         self.now, self.lead = 0.0, Lead(step=0, record_hash=TRUTH)
         self.profile, self.profiled = cProfile.Profile(), -1
@@ -71,7 +89,10 @@ class Cluster:
             machine.busy_s, machine.messages, machine.bytes = 0.0, Counter(), Counter()
 
     def digest(self, worker: int, step: int) -> bytes:
-        return (step << 32 | (worker if worker % 4 else 0)).to_bytes(32)
+        return (step << 32 | (0 if worker in self.attackers else 1 + worker)).to_bytes(32, "little")
+
+    def truth(self, worker: int, step: int) -> bytes:
+        return TRUTH if step >= self.lies_from and worker in self.attackers else self.digest(worker, step)
 
 
 class Machine:
@@ -82,6 +103,7 @@ class Machine:
         self.messages, self.bytes = Counter[str](), Counter[str]()
         self._last_sent: tuple[Message | None, bytes] = None, b""
         self._held: dict[int, Signed] = {}
+        self._refereed_at = 0.0
 
     def __getattr__(self, name: str) -> Callable[..., int]:
         setattr(self, name, nothing := lambda *_: False if name.startswith("is_") else 0)
@@ -161,7 +183,7 @@ class Machine:
             claim = Statement(
                 "input", worker, step, basis, worker, parent, self._cluster.digest(worker, step)
             )
-            if worker % 4:
+            if worker not in self._cluster.attackers:
                 wait_s = next(turns) / CORES * GRADIENT_S
                 self._later(wait_s, self.agent.host.on_input, worker, Signed(claim, SIGNATURE), 1.0)
             else:
@@ -182,17 +204,23 @@ class Machine:
 
     def combine(self, begin: Begin, version: Version, seal: Seal) -> None:
         setting, member = self._cluster.setting, begin.members[self.index]
-        width = setting.spec.workers // setting.stripes
+        width = slices_for(setting.spec) // setting.stripes
         slices = range(member.first_stripe * width, member.end_stripe * width)
         built = Built(None, Outcome(TRUTH, TRUTH, TRUTH), lambda _: TRUTH, 0, ROUNDS_S)
         self._later(ROUNDS_S / 2, self._tell_seal, seal.ticket, HostSeal.on_combined, slices)
         self._later(ROUNDS_S, self._tell_seal, seal.ticket, HostSeal.on_built, built)
-        self._later(ROUNDS_S + LINK_S, self._tell_seal, seal.ticket, HostSeal.on_noted, b"")
+        self._later(ROUNDS_S + LINK_S, self._tell_seal, seal.ticket, HostSeal.on_noted, self._note)
+
+    @cached_property
+    def _note(self) -> bytes:
+        cluster, here = self._cluster, set(self.agent.host.begin.workers_on[self.index])  # type: ignore[union-attr]
+        held, observed = pack(here & cluster.attackers), Observed(cluster.sealed, 0, 1, Deviation(), 0.25)
+        sights = [Sight(held, cluster.seen)]
+        return Note(FORMAT, pack(here - cluster.attackers), 1.0, sights, {}, observed, held).encode()
 
     def ask_peer(self, ticket: Ticket, version: Version, claim: Statement, lender: int | None) -> None:
-        self._later(
-            GRADIENT_S, self._tell_seal, ticket, HostSeal.on_peer, claim.signer, Signed(claim, SIGNATURE)
-        )
+        signed = Signed(replace(claim, result=self._cluster.truth(claim.subject, claim.step)), SIGNATURE)
+        self._later(GRADIENT_S, self._tell_seal, ticket, HostSeal.on_peer, claim.signer, signed)
 
     def ask_owners(self, ticket: Ticket, claims: Sequence[Statement]) -> None:
         for claim in claims:
@@ -203,8 +231,11 @@ class Machine:
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         step = version.standing.step + 1
-        digest = self._cluster.digest(recheck.subject.worker, step)
-        self._later(GRADIENT_S, self.agent.host.on_recomputed, step, recheck, digest, True)
+        digest = self._cluster.truth(recheck.subject.worker, step)
+        self._refereed_at = max(self._refereed_at, self.now()) + GRADIENT_S / CORES
+        self._later(
+            self._refereed_at - self.now(), self.agent.host.on_recomputed, step, recheck, digest, True
+        )
 
 
 def describe(name: str, machines: Sequence[Machine]) -> None:
@@ -220,10 +251,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("workers", type=int)
     parser.add_argument("machines", type=int)
+    parser.add_argument("--lies", action="store_true")
+    parser.add_argument("--expel", action="store_true")
     parser.add_argument("--profile", choices=["leader", "host"])
     arguments = parser.parse_args()
     gc.disable()  # as in a host
-    cluster = Cluster(arguments.workers, arguments.machines)
+    lies_from = WARM_STEPS + STEPS // 2 if arguments.expel else 1 if arguments.lies else NEVER
+    cluster = Cluster(arguments.workers, arguments.machines, lies_from, arguments.expel)
     cluster.run_to(WARM_STEPS)
     cluster.forget_costs()
     leader, began_at = cluster.machines[cluster.lead.leader or 0], cluster.now
@@ -232,6 +266,8 @@ def main() -> None:
         cluster.profiled = leader.index if arguments.profile == "leader" else others[-1].index
     cluster.run_to(WARM_STEPS + STEPS)
     print(f"a step takes {1000 * (cluster.now - began_at) / STEPS:.1f} simulated ms")
+    assert leader.agent.host.version
+    print(f"{len(leader.agent.host.version.standing.convicted)} are convicted")
     describe("leader", [leader])
     if others:
         describe("host", others)

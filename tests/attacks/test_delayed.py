@@ -13,7 +13,7 @@ from turncoat.defenses import Context, combine
 from turncoat.lab.delays import check_delays, remembered_bytes, with_delays_that_fit
 from turncoat.launch.local import run
 from turncoat.ledger.files.history import FolderHistory
-from turncoat.protocol.record import Entry
+from turncoat.protocol.entries import Entry
 from turncoat.simulate.command import simulate
 from turncoat.spec import SpecError
 from turncoat.spec.memory import unpack_state

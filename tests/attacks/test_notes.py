@@ -9,8 +9,9 @@ from tests.attacks.scene import SIZE, WORKERS, Scene, make_spec
 from turncoat.defenses import LocalPieces, combine, make_defense
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.notes import Notes, measure
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.manifest import FormatError
-from turncoat.protocol.record import Draw, Entry, encode_lab
+from turncoat.protocol.record import Draw, encode_lab
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.worker.hooks import Seen, Sent
 

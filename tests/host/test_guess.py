@@ -10,6 +10,7 @@ pytestmark = pytest.mark.cluster
 # vector in step 9.
 WATCHED = """
 from turncoat.host.aggregation.guess import Guess
+from turncoat.host.aggregation.runner import Runner
 from turncoat.lab.adversary import Adversary
 
 def copies(self, step, sound=Adversary.copies):
@@ -28,12 +29,14 @@ def is_shown(self, standing, preview, sound=Guess.is_shown):
         file.write(f"shown-{{shown}}\\n")
     return {shown}
 
-def begin(self, begin, version, shown, *more, sound=Guess.__init__, begun=set()):
+def begin(self, begin, version, lineup, sound=Runner._new_guess, begun=set()):
     is_early = version.standing.step == 2 and not version.record_hash and begin.attempt not in begun
     begun.update([begin.attempt] * is_early)  # the preview's own work comes second
-    sound(self, begin, version, shown[is_early:], *more)
+    if is_early:
+        lineup = self._lineup_of(begin, 3, lineup.shown[1:], set(lineup.copies))
+    return sound(self, begin, version, lineup)
 
-Adversary.copies, Guess.is_right, Guess.is_shown, Guess.__init__ = copies, is_right, is_shown, begin
+Adversary.copies, Guess.is_right, Guess.is_shown, Runner._new_guess = copies, is_right, is_shown, begin
 """
 ATTACKS = "attack=[{name='alie', ids=[1]}, {name='ipm', ids=[6]}]"
 SETS = "workers=9", "steps=12", "exchange.late=wait", "audit.expel=false", "audit.key=k"

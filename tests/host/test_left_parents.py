@@ -8,7 +8,7 @@ import pytest
 from turncoat.host.catching_up import admissions
 from turncoat.host.copies.left_parents import LeftParents
 from turncoat.host.requests.inputs import Inputs
-from turncoat.protocol.record import Entry
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import Spec, StorageSpec
 from turncoat.worker.arena import Arena

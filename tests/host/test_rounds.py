@@ -12,9 +12,10 @@ from turncoat.bundle.bundle import build_bundle
 from turncoat.exchange.choice import Exchanges
 from turncoat.host.aggregation.step import Rules, Sealed, Work, take_step
 from turncoat.lab.adversary import make_lab
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Admitted, Standing
+from turncoat.protocol.record import Standing
 from turncoat.replay.engine import Engine
 from turncoat.spec.load import load_spec
 from turncoat.worker.arena import Arena
@@ -39,7 +40,7 @@ class Moment:
                 crafted = engine.craft(honest, ())
                 made += engine.run([engine.order(worker, crafted=crafted) for worker in self.held])
                 pairs = sorted(zip(honest + self.held, made, strict=True))
-                self.entries = [Admitted(worker, each.digest, each.norm) for worker, each in pairs]
+                self.entries = [Entry(worker, each.digest, b"", each.norm) for worker, each in pairs]
                 self.inputs = {worker: engine.input(worker).copy() for worker in honest if number == step}
                 engine.advance(engine.combine(self.entries).aggregate)
                 engine.admit(honest + self.held)

@@ -7,9 +7,9 @@ from turncoat.bundle.bundle import build_bundle
 from turncoat.ledger.files.items import StepFiles
 from turncoat.ledger.files.store import Store, store_folder
 from turncoat.protocol.audit import Case
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.record import (
-    Entry,
     Standing,
     encode_lab,
     encode_record,

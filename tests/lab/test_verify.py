@@ -15,8 +15,9 @@ from turncoat.bundle import bundle
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import death, run_apart
 from turncoat.protocol.draw import make_draw
+from turncoat.protocol.entries import contents_of
 from turncoat.protocol.manifest import read_manifest
-from turncoat.protocol.record import OWNED, Conviction, Standing, contents_of, decode_record
+from turncoat.protocol.record import OWNED, Conviction, Standing, decode_record
 from turncoat.protocol.statements import Signed, Signer, Statement, hash_of, key_seed
 from turncoat.results.files import write_status
 from turncoat.spec import Spec, SpecError

@@ -8,7 +8,7 @@ from tests.plugins.test_machines import attack_file, crafting
 from turncoat.defenses import combine
 from turncoat.lab.adversary import make_lab
 from turncoat.lab.plugin import whole as whole_view
-from turncoat.protocol.record import Entry
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.statements import NOTHING
 from turncoat.worker.hooks import AT_FIRST
 

@@ -1,7 +1,8 @@
 """Small specs, entries and records for the protocol's tests."""
 
 from tests.simulation.arithmetic import initial_version
-from turncoat.protocol.record import Entry, Outcome
+from turncoat.protocol.entries import Entry
+from turncoat.protocol.record import Outcome
 from turncoat.protocol.statements import SIGNATURE_BYTES
 from turncoat.spec.schema import AuditSpec, ExchangeSpec, Spec
 from turncoat.spec.seeds import derive

@@ -2,7 +2,7 @@ import pytest
 
 from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_standing, make_spec, truth
 from turncoat.protocol.audit import Case, Diverged, NotRepeatable, Recheck, Subject
-from turncoat.protocol.record import contents_of
+from turncoat.protocol.entries import contents_of
 from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
 
 WORKERS = range(10)
@@ -143,7 +143,7 @@ def test_without_expulsion_a_conviction_is_recorded_and_changes_nothing_else():
 
 def test_convictions_survive_a_new_seal_with_the_seal_that_they_are_about():
     case = sealed_case(false=[4], peers=0, spot=10)
-    first = case.entries
+    first = list(case.entries)
     lie = Statement("slice", 7, 1, case.standing.basis, 0, contents_of(first), NONSENSE)
     case.on_false_slice(Signed(lie, SIGNATURE), truth(0))
     referee(case)

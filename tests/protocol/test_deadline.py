@@ -2,6 +2,7 @@ import pytest
 
 from tests.protocol.made import entries, make_spec
 from turncoat.protocol.audit import Subject
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.input_deadline import InputDeadline
 from turncoat.protocol.messages import Arrived, Attempt
 from turncoat.protocol.statements import NOTHING
@@ -29,7 +30,9 @@ class OneHost:
         )
         counts = pending, max(0, pending - self._backed_off), max(0, pending - self._absent), self._held
         rest = previewed, False, returning, list(late)
-        arrived = Arrived(Attempt(1, 1), 1, NOTHING, entries(fresh[:sound]), subjects, *counts, *rest)
+        arrived = Arrived(
+            Attempt(1, 1), 1, NOTHING, EntryTable.of(entries(fresh[:sound])), subjects, *counts, *rest
+        )
         self.input_deadline.on_arrived(0, arrived, now)
 
     def closes_at(self, start, barred=()):

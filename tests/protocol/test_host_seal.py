@@ -5,10 +5,11 @@ from unittest.mock import Mock
 import pytest
 
 from turncoat.protocol.attendance import Attendance
+from turncoat.protocol.entries import Entry, EntryTable
 from turncoat.protocol.host_seal import Assignment, HostSeal
 from turncoat.protocol.messages import Attempt, AtWork, Begin, Member, Propose, Report, Seal, Ticket
 from turncoat.protocol.ports import Built, Setting, Version
-from turncoat.protocol.record import OWNED, Entry, Outcome
+from turncoat.protocol.record import OWNED, Outcome
 from turncoat.protocol.statements import NOTHING, Signed
 from turncoat.spec import spec_from_dict
 
@@ -31,7 +32,7 @@ def test_how_long_silent_owners_hold_up_the_report(tmp_path, late, silent, took_
     attendance, attempt = Attendance(), Attempt(1, 1)
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, WORKERS)], [0] * WORKERS)
     entries = [Entry(worker, NOTHING, bytes(64), 1.0) for worker in range(WORKERS)]
-    seal = Seal(Ticket(attempt, 1), 1, entries, [], patience_s=100, contents=NOTHING)
+    seal = Seal(Ticket(attempt, 1), 1, EntryTable.of(entries), [], patience_s=100, contents=NOTHING)
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
     storing = Mock(**{"due.return_value": {}})
     host_seal = HostSeal(
@@ -61,7 +62,12 @@ def test_an_owner_is_awaited_past_its_deadline_while_the_lab_is_at_work_and_the_
     ports, storing = Mock(**{"now.return_value": 0}), Mock(**{"due.return_value": {}})
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, 4)], [0] * 4)
     seal = Seal(
-        Ticket(attempt, 1), 1, [Entry(0, NOTHING, bytes(64), 1.0)], [], patience_s=1, contents=NOTHING
+        Ticket(attempt, 1),
+        1,
+        EntryTable.of([Entry(0, NOTHING, bytes(64), 1.0)]),
+        [],
+        patience_s=1,
+        contents=NOTHING,
     )
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
     host_seal = HostSeal(Setting(spec, 4, [1], [0]), ports, Attendance(), storing, assignment, lambda: None)
@@ -79,7 +85,7 @@ def test_peers_are_asked_at_the_seal_and_owners_before_the_candidate_is_built(tm
     ports.now.return_value = 0
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, 4)], [0] * 4)
     entries = [Entry(worker, NOTHING, bytes(64), 1.0) for worker in range(4)]
-    seal = Seal(Ticket(attempt, 1), 1, entries, [(0, 1)], patience_s=100, contents=NOTHING)
+    seal = Seal(Ticket(attempt, 1), 1, EntryTable.of(entries), [(0, 1)], patience_s=100, contents=NOTHING)
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
     host_seal = HostSeal(Setting(spec, 4, [1], [0]), ports, Attendance(), Mock(), assignment, ports.go_ahead)
     assert [call[0] for call in ports.mock_calls] == ["now", "combine", "ask_peer"]
@@ -95,9 +101,16 @@ def test_a_parent_is_lent_only_to_a_machine_where_no_sealed_worker_has_it(tmp_pa
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, 3), Member(1, 0, 3, 6)], [0, 0, 0, 1, 1, 1])
     parents = [b"shared", b"own", b"left out", b"shared", b"other", b"left out"]
     standing = Mock(step=0, basis=NOTHING)
-    standing.parent = lambda _, worker, reset: parents[worker]
+    standing.parent = lambda _, worker, reset=False: parents[worker]
     entries = [Entry(worker, NOTHING, bytes(64), 1.0) for worker in range(5)]
-    seal = Seal(Ticket(attempt, 1), 1, entries, [(4, 0), (3, 1), (4, 2)], patience_s=100, contents=NOTHING)
+    seal = Seal(
+        Ticket(attempt, 1),
+        1,
+        EntryTable.of(entries),
+        [(4, 0), (3, 1), (4, 2)],
+        patience_s=100,
+        contents=NOTHING,
+    )
     lender, borrower = hosts = [Mock(**{"now.return_value": 0}) for _ in range(2)]
     for machine, ports in enumerate(hosts):
         assignment = Assignment(machine, 0, begin, Version(standing, None), seal)
@@ -110,8 +123,8 @@ def test_a_host_that_lost_a_proposal_with_its_link_does_not_serve_it(tmp_path):
     spec, ports, attempt = spec_from_dict({"workers": 4, "steps": 9}, tmp_path), Mock(), Attempt(1, 1)
     ports.now.return_value = 0
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, 4)], [0] * 4)
-    seal = Seal(Ticket(attempt, 1), 1, [], [], patience_s=100, contents=NOTHING)
+    seal = Seal(Ticket(attempt, 1), 1, EntryTable(), [], patience_s=100, contents=NOTHING)
     assignment = Assignment(0, 0, begin, Version(Mock(step=0, basis=NOTHING), None), seal)
     host_seal = HostSeal(Setting(spec, 4, [1], [0]), ports, Attendance(), Mock(), assignment, ports.go_ahead)
-    host_seal.on_serve(Propose(seal.ticket, b"record", b"lab", [0], NOTHING, NOTHING, [], None))
+    host_seal.on_serve(Propose(seal.ticket, b"record", b"lab", [0], NOTHING, NOTHING, b"", None))
     assert not ports.store.called

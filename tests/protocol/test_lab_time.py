@@ -48,7 +48,7 @@ class Step:
     def preview(self):
         assert self.deadline.closed((), LONG_S) and self.deadline.wants_preview
         self.deadline.previewing = True
-        self.round.on_preview(self.deadline.entries, self)
+        self.round.on_preview(self.deadline.senders, self)
         self.holding = set()
         self.round.on_previewed(())
 

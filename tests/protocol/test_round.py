@@ -65,7 +65,7 @@ def test_a_new_attempt_forgets_the_crafted_input_of_a_worker_whose_parent_came_d
     round_.on_asked({returning: b""}, holding(ATTACKER, returning))
     round_.on_answer(returning, *entries([returning]))
     round_.restart()
-    assert report(round_, Attendance()).entries == []
+    assert report(round_, Attendance()).entries.ids.tolist() == []
 
 
 def test_a_worker_whose_draft_missed_the_preview_misses_the_step():

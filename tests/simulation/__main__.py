@@ -13,7 +13,8 @@ from msgspec.structs import asdict
 from tests.simulation.promises import Breach
 from tests.simulation.scenario import make_scenario
 from tests.simulation.world import simulate
-from turncoat.protocol.record import Conviction, Entry
+from turncoat.protocol.entries import Entry, EntryTable
+from turncoat.protocol.record import Conviction
 
 
 def brief(value):
@@ -26,9 +27,9 @@ def brief(value):
             return f"{value.worker}{'!' * value.reset}"
         case Conviction():
             return f"{value.worker}:{value.reason}"
-        case Struct():
+        case Struct() if not isinstance(value, EntryTable):
             return f"{type(value).__name__}({' '.join(f'{k}={brief(v)}' for k, v in asdict(value).items())})"
-        case list() | tuple():
+        case list() | tuple() | EntryTable():
             return f"[{' '.join(map(brief, value))}]"
     return str(value)
 

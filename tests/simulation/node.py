@@ -20,11 +20,11 @@ from turncoat.exchange.mailbox import Part
 from turncoat.host.aggregation.runner import Runner
 from turncoat.host.services import Services
 from turncoat.protocol.agent import Agent
+from turncoat.protocol.entries import contents_of
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
 from turncoat.protocol.placement import linked_machines
 from turncoat.protocol.ports import Readings
-from turncoat.protocol.record import contents_of
 from turncoat.protocol.statements import NOTHING
 
 REPLAY_SUCCESS = 0.9

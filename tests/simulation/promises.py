@@ -16,9 +16,10 @@ from tests.simulation.arithmetic import (
     twins_in,
 )
 from turncoat.protocol.draw import make_draw
+from turncoat.protocol.entries import contents_of
 from turncoat.protocol.messages import Begin, Found, Propose
 from turncoat.protocol.participation import line
-from turncoat.protocol.record import contents_of, decode_lab, quorum, stores_inputs, stores_snapshot
+from turncoat.protocol.record import decode_lab, quorum, stores_inputs, stores_snapshot
 from turncoat.protocol.statements import NOTHING, hash_of
 
 RECOVERY_S = 10.0  # from the end of the last fault to a commit, or to a status that says why there is none

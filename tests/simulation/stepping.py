@@ -16,8 +16,9 @@ from tests.simulation.network import BULK
 from turncoat.exchange.mailbox import Abandoned, Part
 from turncoat.host.aggregation.lull import MOST_WAIT_S
 from turncoat.host.jobs import THREADS
+from turncoat.protocol.entries import contents_of
 from turncoat.protocol.ports import Built
-from turncoat.protocol.record import contents_of, quorum
+from turncoat.protocol.record import quorum
 from turncoat.protocol.statements import hash_of
 from turncoat.worker.hooks import Seen
 

@@ -25,6 +25,7 @@ from turncoat.host.requests.early import EarlyRequests
 from turncoat.protocol import input_deadline, leader
 from turncoat.protocol.agent import Agent
 from turncoat.protocol.audit import Case
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.host import Host
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.input_deadline import InputDeadline
@@ -119,7 +120,7 @@ def an_unknown_outcome_counts_as_a_commit(patch):
 @against("Fair")
 def an_accusation_is_believed(patch):
     def believe(self, auditor, signed):
-        if signed and signed.statement.result != self._by_worker[signed.statement.subject].digest:
+        if signed and signed.statement.result != self.entries.entry_of(signed.statement.subject).digest:
             accused = self._commitment(signed.statement.subject)
             self._convict(Conviction("false_input", accused, signed.statement.result))
 
@@ -284,7 +285,7 @@ def a_wrong_guess_of_the_preview_is_trusted(patch):
 
 def judge_another_seal(patch, entries_of):
     def is_right(self, standing, seal, original=Guess.is_right):
-        return original(self, standing, replace(seal, entries=entries_of(self, seal.entries)))
+        return original(self, standing, replace(seal, entries=EntryTable.of(entries_of(self, seal.entries))))
 
     patch(Guess, "is_right", is_right)
 

@@ -30,8 +30,9 @@ from turncoat.lab.notes import FORMAT, Note, Observed, Sight, Suspected, pack, s
 from turncoat.lab.plugin.hooks import Traits
 from turncoat.lab.roster import Coalition, Crafting, Roster
 from turncoat.protocol.draw import make_draw, without_secrets
+from turncoat.protocol.entries import Entries
 from turncoat.protocol.participation import line, undrawn
-from turncoat.protocol.record import Admitted, Conviction, Entry
+from turncoat.protocol.record import Conviction
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory
 from turncoat.spec.schema import Spec
@@ -143,8 +144,7 @@ class Adversary(Lab):
         return self.roster.plan(step).drafts
 
     def copies(self, step: int) -> Mapping[int, int]:
-        copying = (each for each in self.roster.plan(step).craftings if each.only_copies)
-        return {worker: each.vectors.start for each in copying for worker in each.senders}
+        return self.roster.plan(step).copies
 
     def craft(self, step: int, pieces: Pieces, start: Floats, before: Before = AT_FIRST) -> list[Floats]:
         """Attacks that try the defense come last, and know the vectors crafted before theirs.
@@ -195,7 +195,7 @@ class Adversary(Lab):
         pieces: Pieces,
         start: Floats,
         before: Before,
-        entries: Sequence[Entry | Admitted],
+        entries: Entries,
         combined: Combined,
     ) -> Memory:
         return {
@@ -312,7 +312,7 @@ class Adversary(Lab):
         pieces: Pieces,
         start: Floats,
         before: Before,
-        entries: Sequence[Entry | Admitted],
+        entries: Entries,
         combined: Combined,
     ) -> SealedView:
         honest = _positions(pieces, self.roster.honest)

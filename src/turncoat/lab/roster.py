@@ -177,6 +177,12 @@ class StrikePlan:
                     self.drafts |= coalition.members
                 self.held |= senders | self.drafts
 
+    @cached_property
+    def copies(self) -> dict[int, int]:
+        """The crafted vector of each worker who only copies one."""
+        copying = (each for each in self.craftings if each.only_copies)
+        return {worker: each.vectors.start for each in copying for worker in each.senders}
+
     def striking(self, worker: int) -> list[Coalition]:
         return [coalition for coalition, strikers in self.strikers.items() if worker in strikers]
 

@@ -18,7 +18,6 @@ from turncoat.protocol.messages import (
     Attempt,
     Begin,
     Committed,
-    Entries,
     Fail,
     Finish,
     Found,
@@ -28,6 +27,7 @@ from turncoat.protocol.messages import (
     Probe,
     Propose,
     Recompute,
+    Relayed,
     Seal,
     Serve,
     Stored,
@@ -185,7 +185,7 @@ class Agent:
                 host.on_preview(message)
             case Seal():
                 self.relay.on_seal(message)
-            case Entries():
+            case Relayed():
                 self.relay.on_entries(message)
             case Recompute():
                 self.relay.on_recompute(message)

@@ -8,23 +8,21 @@ A `Case` outlives the seals of its step. The leader repeats:
 """
 
 from collections.abc import Collection, Iterable, Sequence
-from itertools import filterfalse
-from operator import attrgetter
-from typing import NamedTuple
+from itertools import count
+from typing import NamedTuple, cast
 
 from turncoat.protocol.draw import make_draw, shuffled
+from turncoat.protocol.entries import Entry, EntryTable
 from turncoat.protocol.participation import First, nobody, undrawn
 from turncoat.protocol.record import (
     OWNED,
     Conviction,
     Draw,
-    Entry,
     Outcome,
     Reason,
     Record,
     Standing,
     Tally,
-    contents_of,
     quorum,
 )
 from turncoat.protocol.statements import NOTHING, Signed
@@ -72,7 +70,8 @@ class Case:
         self.spec, self._first = spec, first
         self.standing = standing  # before the step
         self.step = standing.step + 1
-        self.entries: list[Entry] = []  # the latest seal
+        self.entries = EntryTable()  # the latest seal
+        self._listed: list[Entry] = []  # the same, once a conviction is about it
         self.contents = NOTHING  # its hash
         self.draw = Draw(NOTHING, [], [], [])
         self.convictions: dict[int, Conviction] = {}  # only grows
@@ -85,20 +84,22 @@ class Case:
         self._overflowing: set[int] = set()  # workers whose true input is malformed
         self.top_up(0)
 
-    def top_up(self, count: int) -> None:
+    def top_up(self, workers: int) -> None:
         """Begin again with so many workers beyond the first draw. Convictions stay."""
-        self.topped_up, self.entries = count, []
-        self.undrawn = undrawn(self.spec, self._first, self.step, self.standing.expelled(self.spec), count)
+        self.topped_up, self.entries = workers, EntryTable()
+        self.undrawn = undrawn(self.spec, self._first, self.step, self.standing.expelled(self.spec), workers)
+        self._barred: set[int] | None = None
         self.suspend()
 
     def suspend(self) -> None:
         """Drop the latest seal and all that is asked about it. Convictions and referees' results stay."""
-        self._by_worker: dict[int, Entry] = {}
         self._commitments: dict[int, Signed] = {}
         self._agreed: dict[int, list[Signed]] = {}  # peers' confirmations that no referee has tested
         self._peers: dict[int, int] = {}  # auditors who may still speak, and their targets
         self._answered_by_peers = 0
         self._open: dict[Subject, list[Signed]] = {}  # statements that await a verdict
+        self._turns: dict[Subject, int] = {}  # in which they were opened
+        self._next_turn = count().__next__
         self._news: set[Subject] = set()  # since they were last judged
         self._asked: set[Recheck] = set()
         self._answered: set[Recheck] = set()
@@ -111,7 +112,9 @@ class Case:
     @property
     def barred(self) -> set[int]:
         """Workers who may not be in the next seal."""
-        return self.expelled | self.undrawn
+        if self._barred is None:
+            self._barred = self.expelled | self.undrawn
+        return self._barred
 
     @property
     def settled(self) -> bool:
@@ -126,12 +129,13 @@ class Case:
         self.suspend()
         if self.spec.exchange.late == "wait" and not self.entries:
             self._truths.clear()  # an input examined in a stall must not be audited more than in a calm run
-        self.entries = sorted(entries, key=attrgetter("worker"))
-        self._by_worker = {entry.worker: entry for entry in self.entries}
-        self.contents = contents_of(self.entries)
+        self.entries = (
+            entries if isinstance(entries, EntryTable) else EntryTable.joined([EntryTable.of([*entries])])
+        )
+        self.contents, self._listed = self.entries.contents(), []
         self.draw = make_draw(self.spec, self.step, self.entries, self._convicted_before, self.contents)
         self._peers = dict(self.draw.peers)
-        for worker in self._by_worker if self.escalated else self.draw.spot + self.draw.outliers:
+        for worker in self.entries.ids if self.escalated else self.draw.spot + self.draw.outliers:
             self._question(worker)
         self._malformed = subjects = {subject.worker: subject for subject in malformed}
         chosen = shuffled(subjects, self.draw.seed, "malformed")[:MALFORMED_CHECKS]
@@ -142,6 +146,7 @@ class Case:
         """It was sealed before the last step's convictions were known. They change only the outliers."""
         if standing.convicted != self.standing.convicted:
             self.standing, self._convicted_before = standing, set(standing.convicted)
+            self._barred = None
             self.seal(self.entries, self._malformed.values())
 
     def subject(self, worker: int) -> Subject:
@@ -151,8 +156,7 @@ class Case:
     def examine(self, malformed: Iterable[Subject]) -> None:
         """Have referees find out whether these inputs are malformed because training has diverged."""
         for subject in malformed:
-            self._open.setdefault(subject, [])
-            self._news.add(subject)
+            self._reopen(subject, [])
 
     def is_hopeless(self, malformed: Collection[int], withheld: int = 0) -> bool:
         """Whether too few workers are left for a seal, however long it waits."""
@@ -169,11 +173,13 @@ class Case:
         if not self._news:
             return []
         escalated, news, self._news = self.escalated, self._news, set()
-        needed = [recheck for each in list(self._open) if each in news and (recheck := self._judge(each))]
+        needed = filter(
+            None, map(self._judge, sorted(filter(self._open.__contains__, news), key=self._turns.__getitem__))
+        )
         fresh = [recheck for recheck in needed if recheck not in self._asked]
         self._asked.update(fresh)
         if self.escalated and not escalated:
-            for worker in self._by_worker:
+            for worker in self.entries.ids:
                 self._question(worker)
             fresh += self.wanted()
         return fresh
@@ -188,7 +194,11 @@ class Case:
             return
         self._answered_by_peers += 1
         subject, result = self.subject(target), signed.statement.result
-        if result != self._by_worker[target].digest or subject in self._open or subject in self._truths:
+        if (
+            result != self._commitment(target).statement.result
+            or subject in self._open
+            or subject in self._truths
+        ):
             self._question(target).append(signed)
         else:
             self._agreed.setdefault(target, []).append(signed)
@@ -213,7 +223,8 @@ class Case:
 
     def on_false_slice(self, signed: Signed, truth: bytes) -> None:
         """Take an owner's statement that its host contradicts, and a referee too for a first offence."""
-        self._convict(Conviction("false_slice", signed, truth, self.entries))
+        self._listed = self._listed or list(self.entries)
+        self._convict(Conviction("false_slice", signed, truth, self._listed))
 
     def restore(self, convictions: Iterable[Conviction]) -> None:
         """Take over convictions that an earlier leader reached for this step."""
@@ -235,15 +246,15 @@ class Case:
         stored_inputs: Sequence[bytes] = (),
     ) -> Record:
         assert self.settled and not self.must_reseal
-        contents, excused = self.contents, self.standing.expelled(self.spec) | self.undrawn
-        absent = filterfalse(self._by_worker.__contains__, range(self.spec.workers))
+        contents, absent = self.contents, self.entries.lacking(self.spec.workers)
+        excused = self.standing.expelled(self.spec) | self.undrawn if absent else set()
         return Record(
             step=self.step,
             previous=previous,
             outcome=outcome,
             snapshot=snapshot,
             lab=lab,
-            entries=self.entries,
+            entries=cast(list[Entry], self.entries),  # see `encode_record`
             left_out=[worker for worker in absent if worker not in excused],
             draw=self.draw,
             escalated=self.escalated,
@@ -260,15 +271,23 @@ class Case:
 
     def _commitment(self, worker: int) -> Signed:
         if worker not in self._commitments:
-            self._commitments[worker] = self.standing.commitment(self.spec, self._by_worker[worker])
+            entry = self.entries.entry_of(worker)
+            assert entry
+            self._commitments[worker] = self.standing.commitment(self.spec, entry)
         return self._commitments[worker]
 
     def _question(self, worker: int) -> list[Signed]:
         """Put a sealed input before the referees, with every statement made about it."""
-        self._news.add(subject := self.subject(worker))
-        statements = self._open.setdefault(subject, [self._commitment(worker)])
+        statements = self._reopen(self.subject(worker), [self._commitment(worker)])
         statements += self._agreed.pop(worker, [])
         return statements
+
+    def _reopen(self, subject: Subject, statements: list[Signed]) -> list[Signed]:
+        """It is to be judged again, on these statements if it has none."""
+        self._news.add(subject)
+        if subject not in self._open:
+            self._open[subject], self._turns[subject] = statements, self._next_turn()
+        return self._open[subject]
 
     def _judge(self, subject: Subject) -> Recheck | None:
         """Close a subject, or return the recomputation that it still needs."""
@@ -294,12 +313,14 @@ class Case:
         statement = signed.statement
         if statement.kind == "input":
             return "false_input"
-        covers = statement.result == self._by_worker[statement.subject].digest
+        covers = statement.result == self._commitment(statement.subject).statement.result
         return "cover_up" if covers else "false_accusation"
 
     def _convict(self, conviction: Conviction) -> None:
         self.caught.add(conviction.worker)
         if conviction.worker not in self._convicted_before:
             self.convictions.setdefault(conviction.worker, conviction)
+            if self.spec.audit.expel and self._barred is not None:
+                self._barred.add(conviction.worker)
         if conviction.reason == "false_input" and self.spec.audit.expel and self.spec.audit.escalate:
             self.escalated = True

@@ -4,15 +4,16 @@ The key is `audit.key`, which nothing else is derived from and no worker or atta
 before the seal whether it will be audited, or whether a step has any audit at all.
 """
 
-import statistics
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator
+from itertools import filterfalse, islice
 
 import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from turncoat.protocol.record import Admitted, Draw, Entry, contents_of
+from turncoat.protocol.entries import Entries, EntryTable, contents_of
+from turncoat.protocol.record import Draw
 from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import derive
@@ -44,7 +45,7 @@ def _first(ordered: NDArray[np.int64], count: int, seed: bytes, purpose: str) ->
 def make_draw(
     spec: Spec,
     step: int,
-    entries: Sequence[Entry | Admitted],
+    entries: Entries,
     convicted: Collection[int],
     contents: bytes = b"",
 ) -> Draw:
@@ -52,7 +53,8 @@ def make_draw(
     audit = spec.audit
     key = getattr(audit, "key", None)  # attack plug-ins in stored runs pass a spec of their own making
     seed = derive(key.encode() if key else spec.seed, "draw", step, contents or contents_of(entries))
-    workers = np.sort(np.array([entry.worker for entry in entries], np.int64))
+    table = EntryTable.of(entries)
+    workers = np.sort(table.workers, kind="stable").astype(np.int64)
     auditors = _first(workers, _count(audit.peers, seed, "auditors"), seed, "auditors")
     targets = _first(workers, len(auditors) + 1, seed, "targets")
     for position, auditor in enumerate(auditors):
@@ -61,7 +63,7 @@ def make_draw(
             targets[position], targets[other] = targets[other], targets[position]
     spot = _first(workers, _count(audit.spot, seed, "spot"), seed, "spot")
     rate = audit.outliers if key else OUTLIERS_WITHOUT_KEY * bool(audit.spot)
-    outliers = _outliers(entries, set(convicted))[: _count(rate, seed, "outliers")]
+    outliers = list(islice(_outliers(table, convicted), _count(rate, seed, "outliers")))
     return Draw(seed, list(zip(auditors, targets, strict=False)), spot, outliers)
 
 
@@ -82,7 +84,8 @@ def _count(rate: float, seed: bytes, purpose: str) -> int:
     return int(whole) + (toss < fraction * 2**64)
 
 
-def _outliers(entries: Sequence[Entry | Admitted], convicted: Collection[int]) -> list[int]:
-    limit = OUTLIER_FACTOR * statistics.median(entry.norm for entry in entries)
-    large = [entry for entry in entries if entry.norm > limit and entry.worker not in convicted]
-    return [entry.worker for entry in sorted(large, key=lambda entry: -entry.norm)]
+def _outliers(entries: EntryTable, convicted: Collection[int]) -> Iterator[int]:
+    """The largest first."""
+    large = np.flatnonzero((norms := entries.norms) > OUTLIER_FACTOR * np.median(norms))
+    workers = entries.workers[large[np.argsort(-norms[large], kind="stable")]].tolist()
+    return filterfalse(set(convicted if workers else ()).__contains__, workers)

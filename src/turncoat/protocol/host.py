@@ -12,6 +12,7 @@ from collections.abc import Collection, Iterable, Sequence
 from turncoat.protocol.answer_times import AnswerTimes
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import Recheck
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.host_seal import Assignment, HostSeal
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.messages import (
@@ -23,13 +24,14 @@ from turncoat.protocol.messages import (
     Propose,
     Recompute,
     Recomputed,
+    Result,
     Seal,
     Ticket,
 )
 from turncoat.protocol.participation import undrawn
 from turncoat.protocol.placement import place_workers, working_machines
 from turncoat.protocol.ports import Ports, Setting, Version
-from turncoat.protocol.record import Entry, quorum, stores_inputs
+from turncoat.protocol.record import quorum, stores_inputs
 from turncoat.protocol.round import Round
 from turncoat.protocol.statements import NOTHING, Signed
 from turncoat.protocol.storing import Storing
@@ -38,6 +40,7 @@ from turncoat.protocol.timing import Timing
 COLD_STEPS = 6  # in which a new worker loads code, and maps the memory of its host for the first time
 REPORTS_A_TICK = 8  # so many hosts may tell the leader of each input at their next tick. More wait longer
 MOST_REPORT_S = 0.05
+FEW_RECHECKS = 48  # whose results are sent one by one. An escalation asks for all of a host's workers
 
 
 class Host:
@@ -62,6 +65,8 @@ class Host:
         self._rounds: list[Round] = []
         self._proposals: dict[int, bytes] = {}  # by step, the hash of the last record that it had a part in
         self._found: list[Found] = []
+        self._recomputed: Recomputed | None = None  # what awaits more, or the next report
+        self._rechecks, self._recomputed_at = 0, 0.0  # left of a long request; when results were last sent
         self._attendance = Attendance()
         self._is_partial, self._answers = self._spec.is_partial, AnswerTimes()
         self.storing = Storing(self._spec, ports, setting.alone, setting.ends)
@@ -96,15 +101,19 @@ class Host:
         """Whether the members of an attempt run enough workers for a seal, and at least half of all."""
         machines = {member.machine for member in begin.members}
         expelled = self.version.standing.expelled(self._spec) if self.version else set()
-        away = set(begin.placement) - machines
-        absent = {w for w, machine in enumerate(begin.placement) if machine in away} if away else set()
+        absent = {w for machine in begin.workers_on.keys() - machines for w in begin.workers_on[machine]}
         if self._spec.exchange.late == "wait":
             return absent <= expelled
         workers = len(begin.placement)
-        return workers - len(absent | expelled) >= quorum(self._spec.drawn) and 2 * len(absent) <= workers
+        return (
+            workers - len(expelled) - len(absent - expelled) >= quorum(self._spec.drawn)
+            and 2 * len(absent) <= workers
+        )
 
     def on_tick(self) -> None:
         self._report()
+        if self._recomputed and self._ports.now() >= self._recomputed_at + MOST_REPORT_S:
+            self._send_recomputed()
         for host_seal in self._seals:
             host_seal.on_tick()
 
@@ -249,7 +258,7 @@ class Host:
 
     def _leave(self) -> None:
         self._ports.abandon()
-        self.begin = None
+        self.begin = self._recomputed = None
         self._seals.clear()
 
     def _place(self, placement: list[int]) -> None:
@@ -417,12 +426,27 @@ class Host:
     def on_recompute(self, recompute: Recompute) -> None:
         round_ = self._round_on(recompute.step - 1)
         if self.begin and round_ and self.begin.attempt == recompute.attempt:
+            self._rechecks = (
+                len(recompute.rechecks) if len(recompute.rechecks) > FEW_RECHECKS else self._rechecks
+            )
             for recheck in recompute.rechecks:
                 self._ports.recompute(round_.version, recheck)
 
     def on_recomputed(self, step: int, recheck: Recheck, digest: bytes, finite: bool) -> None:
-        if self.begin:
-            self._ports.send(self.leader, Recomputed(self.begin.attempt, step, recheck, digest, finite))
+        if not self.begin:
+            return
+        if self._recomputed and self._recomputed.step != step:
+            self._send_recomputed()
+        self._recomputed = self._recomputed or Recomputed(self.begin.attempt, step, [])
+        self._recomputed.results.append(Result(recheck, digest, finite))
+        self._rechecks -= 1
+        if self._rechecks <= 0:
+            self._send_recomputed()
+
+    def _send_recomputed(self) -> None:
+        assert self._recomputed
+        self._ports.send(self.leader, self._recomputed)
+        self._recomputed, self._recomputed_at = None, self._ports.now()
 
     def on_propose(self, propose: Propose) -> None:
         if host_seal := self.host_seal_of(propose.ticket):

@@ -14,10 +14,8 @@ The report on the run's last step also waits for the work that earlier steps hav
 """
 
 import math
-from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
-from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -29,7 +27,7 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
 from turncoat.protocol.placement import assign_owners, ownerless_runs
 from turncoat.protocol.ports import Built, Ports, Setting, Version
-from turncoat.protocol.record import Admitted, pack_owned
+from turncoat.protocol.record import pack_owned
 from turncoat.protocol.stage import Stage
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.protocol.storing import Storing
@@ -45,10 +43,6 @@ class Assignment(NamedTuple):
     awaits_room: bool = False  # its candidate must wait for a commit
     seals: Sequence["HostSeal"] = ()  # all that the host has at any time
     awaits_record: bool = False  # of the step before, which is still being judged
-
-
-def _workers_on(placement: Sequence[int], machine: int) -> list[int]:
-    return [worker for worker, home in enumerate(placement) if home == machine]
 
 
 class HostSeal:
@@ -67,7 +61,7 @@ class HostSeal:
             assignment
         )
         self._begin, self._version, self.seal = begin, version, seal
-        self._go_ahead, self._here = go_ahead, _workers_on(begin.placement, self._machine)
+        self._go_ahead, self._here = go_ahead, begin.workers_on.get(self._machine, [])
         self.ticket, self.stage = seal.ticket, Stage.SEALED
         self.step = version.standing.step + 1
         self.candidate: Version | None = None
@@ -138,7 +132,7 @@ class HostSeal:
         if not self._is_checked:
             return
         standing, contents = self._version.standing, self.seal.contents
-        workers = [worker for worker in self._here if self._entry_of(worker)]
+        workers = self.seal.entries.among(self._here)
         owned: Sequence[int] = slices
         if self._spec.is_partial:
             owned = owned_slices(standing.basis, slices, len(workers))
@@ -280,26 +274,18 @@ class HostSeal:
         assert self._built
         return self._built.truth(index)
 
-    def _entry_of(self, worker: int) -> Admitted | None:
-        """Usually everyone is in."""
-        entries = self.seal.entries
-        if len(entries) == self._spec.workers:
-            return entries[worker]
-        index = bisect_left(entries, worker, key=attrgetter("worker"))
-        return entries[index] if index < len(entries) and entries[index].worker == worker else None
-
     def _start_audits(self) -> None:
         placement, standing = self._begin.placement, self._version.standing
 
         def holds(machine: int, parent: bytes) -> bool:
             """Workers may share one."""
-            sealed = filter(None, map(self._entry_of, _workers_on(placement, machine)))
-            return any(standing.parent(self._spec, each.worker, each.reset) == parent for each in sealed)
+            sharers = (w for w in self._begin.workers_on[machine] if standing.parent(self._spec, w) == parent)
+            return bool(self.seal.entries.among(sharers))
 
         for auditor, target in self.seal.peers:
             if self._machine not in (placement[auditor], placement[target]):
                 continue
-            entry = self._entry_of(target)
+            entry = self.seal.entries.entry_of(target)
             assert entry
             parent = standing.parent(self._spec, target, entry.reset)
             are_apart = placement[auditor] != placement[target]

@@ -16,8 +16,9 @@ from operator import add, attrgetter, sub
 from typing import NamedTuple
 
 from turncoat.protocol.audit import Subject
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.messages import Arrived
-from turncoat.protocol.record import Entry, quorum
+from turncoat.protocol.record import quorum
 from turncoat.protocol.timing import Timing
 from turncoat.spec.schema import Spec
 
@@ -51,7 +52,8 @@ class InputDeadline:
         self._spec = spec
         self._timing = timing
         self._members = members
-        self.entries: dict[int, Entry] = {}
+        self.senders: set[int] = set()  # of sound inputs
+        self._tables: list[EntryTable] = []  # their entries
         self.malformed: dict[int, Subject] = {}
         self.previewing = False
         self.patience_s = timing.floor_s
@@ -111,13 +113,12 @@ class InputDeadline:
     def reporting(self) -> Collection[int]:
         return self._latest.keys()
 
-    def admissible(self, barred: Collection[int]) -> list[Entry]:
-        out = self._late.union(barred)
-        return [entry for worker, entry in self.entries.items() if worker not in out]
+    def admissible(self, barred: Collection[int]) -> EntryTable:
+        return EntryTable.joined(self._tables, without=self._late.union(barred))
 
     def count(self, barred: Collection[int]) -> int:
         """Of those that are `admissible`."""
-        return len(self.entries) - len(self.entries.keys() & self._late.union(barred))
+        return len(self.senders) - len(self.senders & self._late.union(barred))
 
     def needs_the_late(self, barred: Collection[int], now: float) -> bool:
         """Whether there is a quorum only with inputs that missed the preview, which must then be redone."""
@@ -125,7 +126,7 @@ class InputDeadline:
             return False
         if self.at_work:
             return False
-        usable = len(self.entries.keys() - barred) + self._sums.held
+        usable = len(self.senders.difference(barred)) + self._sums.held
         return self.count(barred) < quorum(self._spec.drawn) <= usable
 
     def falls_short(self, barred: Collection[int]) -> bool:
@@ -151,14 +152,15 @@ class InputDeadline:
             self._counts[machine] += len(arrived.entries)
             if self._counts[machine] >= arrived.pending:
                 self._halfway_s[machine] = arrived.halfway_s or now - self._opened_at[machine]
-        for entry in arrived.entries:
-            self.entries[entry.worker] = entry
+        if arrived.entries:
+            self._tables.append(arrived.entries)
+            self.senders.update(arrived.entries.ids)
         for subject in arrived.malformed:
             self.malformed[subject.worker] = subject
         if (
             self._deadline is None
             and self.opened
-            and len(self.entries) + self.held >= quorum(self._spec.drawn)
+            and len(self.senders) + self.held >= quorum(self._spec.drawn)
         ):
             self._set_deadline(now)
         self._late.update(arrived.late)
@@ -196,7 +198,7 @@ class InputDeadline:
         floor_s = timing.floor_s if added else self._floor_s
         if usual_s is None:
             answer_s = max(arrived.answer_s for arrived in self._latest.values()) or math.inf
-            blind_s = timing.cold_floor_s if self.entries else load * timing.first_step_s
+            blind_s = timing.cold_floor_s if self.senders else load * timing.first_step_s
             floor_s = max(floor_s, min(blind_s, timing.deadline_factor * load * answer_s))
         if lacking and now >= self._last_opened_at + max(floor_s, timing.deadline_factor * took_s):
             return max(lacking, added)
@@ -205,7 +207,7 @@ class InputDeadline:
     def _all_are_in(self, barred: Collection[int]) -> bool:
         if self._sums.pending:
             return False
-        answered = len((self.entries.keys() | self.malformed.keys()) - set(barred))
+        answered = len((self.senders | self.malformed.keys()) - set(barred))
         return answered + self.held + len(barred) >= self._spec.workers
 
     @property

@@ -47,8 +47,9 @@ from turncoat.protocol.messages import (
     Vitals,
 )
 from turncoat.protocol.participation import least_top_up
+from turncoat.protocol.pinging import FEW
 from turncoat.protocol.ports import Ports, Setting, Version
-from turncoat.protocol.record import admitted, quorum, stores_snapshot
+from turncoat.protocol.record import quorum, stores_snapshot, with_each_seal_once, with_their_seals
 from turncoat.protocol.seal_relay import SealSender
 from turncoat.protocol.stage import Stage
 from turncoat.protocol.statements import NOTHING
@@ -250,7 +251,8 @@ class Leader:
             case Arrived() if message.attempt == attempt and message.step > self._head:
                 self._on_arrived(machine, message)
             case Recomputed() if case and (message.attempt, message.step) == (attempt, case.step):
-                case.on_recomputed(message.recheck, message.digest, message.finite)
+                for result in message.results:
+                    case.on_recomputed(*result)
             case AtWork() if leader_seal and message.ticket == leader_seal.ticket:
                 leader_seal.at_work[machine] = message.winding_up
                 self._on_work(self._ports.now())
@@ -368,7 +370,7 @@ class Leader:
         self._relief.on_inputs(input_deadline.halfway_s())
         assert self._begin
         ticket, shown = self._next_ticket(), input_deadline.admissible(barred)
-        self._tell_members(Preview.of(ticket, step, [entry.worker for entry in shown]))
+        self._tell_members(Preview.of(ticket, step, shown.workers))
         self._sender.send_ahead(self._begin, ticket, step, shown)
 
     def _advance(self) -> None:
@@ -428,7 +430,7 @@ class Leader:
         now = self._ports.now()
         while self._found:
             found = self._found.pop()
-            case.restore(found.convictions)
+            case.restore(with_their_seals(found.convictions))
             case.notes[:0] = [note for note in found.notes if note not in case.notes]
         if input_deadline.needs_the_late(case.barred, now):
             self._start_anew()
@@ -460,7 +462,7 @@ class Leader:
         lacking = input_deadline.shortfall(case.barred, now := self._ports.now(), usual_s)
         topped_up = case.topped_up + min(lacking, len(case.undrawn))
         if case.topped_up and not input_deadline.previewing:
-            usable = {entry.worker for entry in input_deadline.admissible(case.barred)}
+            usable = set(input_deadline.admissible(case.barred).ids)
             expelled = case.standing.expelled(self._spec)
             needed = least_top_up(self._spec, self._setting.first, case.step, expelled, usable)
             may_cut = self._cut_back != case.step  # once, or inputs that trickle in could hold the step
@@ -498,7 +500,7 @@ class Leader:
         ]
         draw = case.seal(input_deadline.admissible(case.barred), malformed)
         ticket = self._next_ticket()
-        entries, convicted = admitted(case.entries), len(case.standing.convicted)
+        entries, convicted = case.entries.unsigned(), len(case.standing.convicted)
         seal = Seal(
             ticket, case.step, entries, draw.peers, input_deadline.patience_s, case.contents, convicted
         )
@@ -525,7 +527,7 @@ class Leader:
             self._ports.send(machine, Recompute(self._begin.attempt, case.step, list(rechecks)))
 
     def _share(self, case: Case) -> None:
-        """Tell the hosts of new convictions, so that they outlast this leader."""
+        """Tell new convictions to the hosts that stand ready to lead, so that they outlast this leader."""
         if (
             len(case.convictions) > len(case.shared)
             and self._spec.exchange.late == "drop"
@@ -534,7 +536,7 @@ class Leader:
             fresh = [c for worker, c in case.convictions.items() if worker not in case.shared]
             case.shared = set(case.convictions)
             notes = list(case.notes) if any(c.reason == "false_slice" for c in fresh) else []
-            self._tell_members(Found(case.step, fresh, notes))
+            self._tell_members(Found(case.step, with_each_seal_once(fresh), notes), FEW + 1)
 
     def _hash_snapshot(self, leader_seal: LeaderSeal, case: Case) -> None:
         host_seal = self._host.host_seal_of(leader_seal.ticket)
@@ -578,7 +580,7 @@ class Leader:
         self._ticket_at = self._ports.now()
         return Ticket(self._begin.attempt, self._tickets)
 
-    def _tell_members(self, message: Message) -> None:
+    def _tell_members(self, message: Message, first: int | None = None) -> None:
         assert self._begin
-        for member in self._begin.members:
+        for member in self._begin.members[:first]:
             self._ports.send(member.machine, message)

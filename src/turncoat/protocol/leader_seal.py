@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
-from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket
+from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket, as_bits
 from turncoat.protocol.ports import Setting
 from turncoat.protocol.record import COPY_PERIOD, Standing, encode_lab, encode_record
 from turncoat.protocol.stage import Stage
@@ -44,7 +44,7 @@ class LeaderSeal:
         self.ticket, self.case, self.stage = ticket, case, Stage.SEALED
         self._machines = [member.machine for member in begin.members]
         self._spec, self._alone, self._step = setting.spec, setting.alone, case.step
-        self._has_all_workers = set(self._machines).issuperset(begin.placement)
+        self._has_all_workers = set(self._machines).issuperset(begin.workers_on)
         self._keepers, self._choice = setting.keepers, choice
         self._servers: dict[int, int] = {}  # by keeper, once proposed
         self._whole: Propose | None = None  # likewise
@@ -100,7 +100,14 @@ class LeaderSeal:
         data, after = encode_record(record), case.standing_after(record.outcome)
         self.stage, self.record_hash, self.after = Stage.PROPOSED, hash_of(data), after
         brief = Propose(
-            self.ticket, b"", b"", [], self.record_hash, after.basis, after.convicted, record.replay_from
+            self.ticket,
+            b"",
+            b"",
+            [],
+            self.record_hash,
+            after.basis,
+            as_bits(after.convicted),
+            record.replay_from,
         )
         self._whole = replace(brief, record=data, lab=lab)
         self._servers = {keeper: self._server_of(keeper) for keeper in self._keepers}

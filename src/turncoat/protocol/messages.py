@@ -4,24 +4,27 @@ Messages between two machines arrive in order, or the sender learns that its lin
 its attempt or ticket, and is dropped if that is no longer the receiver's.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
 
 from turncoat.protocol.audit import Recheck, Subject
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.lead import Status
-from turncoat.protocol.record import Admitted, Conviction, Entry, Outcome
+from turncoat.protocol.record import Conviction, Outcome
 from turncoat.protocol.statements import Signed
 
 
-def as_bits(workers: list[int]) -> bytes:
+def as_bits(workers: ArrayLike) -> bytes:
     return np.packbits(np.bincount(np.array(workers, np.int64))).tobytes()
 
 
-def workers_in(bits: bytes) -> list[int]:
+def workers_in(bits: bytes) -> NDArray[np.intp]:
     """In ascending order."""
-    return list(np.flatnonzero(np.unpackbits(np.frombuffer(bits, np.uint8))).tolist())
+    return np.flatnonzero(np.unpackbits(np.frombuffer(bits, np.uint8)).view(np.bool_))
 
 
 class Attempt(NamedTuple):
@@ -99,7 +102,7 @@ class Member(Struct, frozen=True, array_like=True):
     end_stripe: int
 
 
-class Begin(Tagged, frozen=True):
+class Begin(Tagged, frozen=True, dict=True):
     """Begins an attempt on top of a committed step, and ends all earlier attempts."""
 
     attempt: Attempt
@@ -112,8 +115,16 @@ class Begin(Tagged, frozen=True):
     moved_at: dict[int, int] = {}  # by machine, the last step after which workers may have moved to it
     handed_over: list[int] = []  # workers who move off a host that can send their parents at once
 
+    @cached_property
+    def workers_on(self) -> dict[int, list[int]]:
+        """Ascending, for each machine that has any."""
+        workers: dict[int, list[int]] = {}
+        for worker, machine in enumerate(self.placement):
+            workers.setdefault(machine, []).append(worker)
+        return workers
 
-class Preview(Tagged, frozen=True):
+
+class Preview(Tagged, frozen=True, dict=True):
     """The lab may see these inputs, and must then send those that it holds back.
 
     It may come as soon as every member has a candidate for the step before.
@@ -124,12 +135,12 @@ class Preview(Tagged, frozen=True):
     shown: bytes  # as from `as_bits`
 
     @classmethod
-    def of(cls, ticket: Ticket, step: int, workers: list[int]) -> "Preview":
+    def of(cls, ticket: Ticket, step: int, workers: ArrayLike) -> "Preview":
         return cls(ticket, step, as_bits(workers))
 
-    @property
+    @cached_property
     def workers(self) -> list[int]:
-        return workers_in(self.shown)
+        return list(workers_in(self.shown).tolist())
 
 
 class Alike(Struct, frozen=True, array_like=True):
@@ -145,7 +156,7 @@ class Seal(Tagged, frozen=True):
 
     ticket: Ticket
     step: int
-    entries: list[Admitted]  # by ascending worker. Empty on the way, if they come as `Entries`
+    entries: EntryTable  # empty on the way, if they are `Relayed`
     peers: list[tuple[int, int]]
     patience_s: float  # how long to wait for owners and peers
     contents: bytes  # `contents_of` the entries
@@ -154,11 +165,11 @@ class Seal(Tagged, frozen=True):
     added: list[Alike] = []
 
 
-class Entries(Tagged, frozen=True):
-    """Those of a preview or a large seal, which hosts pass on to each other."""
+class Relayed(Tagged, frozen=True):
+    """The entries of a preview or a large seal, which hosts pass on to each other."""
 
     ticket: Ticket
-    encoded: bytes
+    entries: EntryTable
     onward: list[int]  # the machines that are to get them through the receiver
 
 
@@ -177,8 +188,12 @@ class Propose(Tagged, frozen=True):
     keepers: list[int]  # those to whom this host takes the step
     record_hash: bytes
     basis: bytes
-    convicted: list[int]
+    convicted_bits: bytes  # as from `as_bits`
     replay_from: int | None
+
+    @property
+    def convicted(self) -> list[int]:
+        return list(workers_in(self.convicted_bits).tolist())
 
 
 class Serve(Tagged, frozen=True):
@@ -202,7 +217,7 @@ class Found(Tagged, frozen=True):
     """Convictions of a step that is not committed yet. Hosts hand them back to the next leader."""
 
     step: int
-    convictions: list[Conviction]
+    convictions: list[Conviction]  # `with_each_seal_once`
     notes: list[bytes]  # of the seals that false slices were about
 
 
@@ -215,7 +230,7 @@ class Arrived(Tagged, frozen=True):
     attempt: Attempt
     step: int
     basis: bytes
-    entries: list[Entry]
+    entries: EntryTable
     malformed: list[Subject]
     pending: int  # not counting those held back, nor the late
     awaited: int  # those among the pending who are not backed off
@@ -247,12 +262,16 @@ class Heard(Tagged, frozen=True):
     answers: list[tuple[int, Signed | None]]
 
 
-class Recomputed(Tagged, frozen=True):
-    attempt: Attempt
-    step: int
+class Result(NamedTuple):
     recheck: Recheck
     digest: bytes
     finite: bool  # or else the model may have diverged. An overflow on poisoned data does not count
+
+
+class Recomputed(Tagged, frozen=True):
+    attempt: Attempt
+    step: int
+    results: list[Result]
 
 
 class Report(Tagged, frozen=True):
@@ -284,6 +303,6 @@ class Fail(Tagged, frozen=True):
     status: Status
 
 
-ToHost = Begin | Preview | Seal | Entries | Recompute | Propose | Serve | Finish | Committed
+ToHost = Begin | Preview | Seal | Relayed | Recompute | Propose | Serve | Finish | Committed
 ToLeader = Arrived | AtWork | Heard | Recomputed | Report | Stored | Fail
 Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader

@@ -6,8 +6,8 @@ If that machine came back empty and took them home at once, the replay would beg
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.messages import Ping
-from turncoat.protocol.record import Entry
 from turncoat.protocol.timing import Timing
 
 
@@ -40,11 +40,9 @@ class Moves:
             machine: move._replace(until=until) for machine, move in self._from.items() if now < move.until
         }
 
-    def on_committed(self, entries: Sequence[Entry], now: float) -> None:
+    def on_committed(self, entries: EntryTable, now: float) -> None:
         for machine, move in list(self._from.items()):
-            if now >= move.until or 2 * sum(entry.worker in move.workers for entry in entries) >= len(
-                move.workers
-            ):
+            if now >= move.until or 2 * len(entries.among(move.workers)) >= len(move.workers):
                 del self._from[machine]
 
     def too_early(self, now: float) -> set[int]:

@@ -2,15 +2,17 @@
 
 import struct
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from turncoat.kernels.examine import hash_rows
+from turncoat.protocol.entries import Entries, Entry, EntryTable, contents_of
 from turncoat.protocol.manifest import FORMAT, FormatError, Manifest
-from turncoat.protocol.statements import NOTHING, Hash, Signature, Signed, Statement, hash_of
+from turncoat.protocol.statements import NOTHING, Hash, Signed, Statement
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows, logged
 from turncoat.spec.schema import Spec
@@ -54,34 +56,6 @@ def stores_snapshot(spec: Spec, step: int) -> bool:
     return periodic or step == spec.steps or stores_inputs(spec, step)
 
 
-class Entry(Struct, frozen=True, array_like=True, gc=False):
-    """An input that its host has checked against the worker's commitment."""
-
-    worker: int
-    digest: Hash
-    signature: Signature
-    norm: float  # measured by the host
-    reset: bool = False  # up to 0.3.3: the worker's parent was lost, so this input starts from zero
-
-
-class Admitted(Struct, frozen=True, array_like=True, gc=False):
-    """An entry without its signature, which is most of it. The leader sends them all to each host."""
-
-    worker: int
-    digest: Hash
-    norm: float
-    reset: bool = False
-
-
-def admitted(entries: Sequence[Entry]) -> list[Admitted]:
-    return [Admitted(entry.worker, entry.digest, entry.norm, entry.reset) for entry in entries]
-
-
-def contents_of(entries: Sequence[Entry | Admitted]) -> bytes:
-    """The hash of a seal: who is in it and with which bytes, and nothing about keys or machines."""
-    return hash_of(msgspec.msgpack.encode([(entry.worker, entry.digest) for entry in entries]))
-
-
 class Draw(Struct, frozen=True, array_like=True):
     seed: Hash  # reveals this draw and no other
     peers: list[tuple[int, int]]  # auditor, and the worker whom it audits
@@ -100,6 +74,25 @@ class Conviction(Struct, frozen=True, array_like=True):
     @property
     def worker(self) -> int:
         return self.signed.statement.signer
+
+
+def with_each_seal_once(convictions: Iterable[Conviction]) -> list[Conviction]:
+    """For a message or a record. Thousands may be about one seal of thousands."""
+    given, once = set[bytes](), []
+    for each in convictions:
+        once.append(replace(each, seal=[]) if each.seal and each.signed.statement.given in given else each)
+        given.update([each.signed.statement.given] if each.seal else ())
+    return once
+
+
+def with_their_seals(convictions: Iterable[Conviction]) -> list[Conviction]:
+    seals, whole = dict[bytes, list[Entry]](), []
+    for each in convictions:
+        if each.seal:
+            seals.setdefault(each.signed.statement.given, each.seal)
+        seal = each.seal or seals.get(each.signed.statement.given)
+        whole.append(replace(each, seal=seal) if seal and each.reason == "false_slice" else each)
+    return whole
 
 
 class Outcome(Struct, frozen=True, array_like=True):
@@ -175,7 +168,7 @@ class Standing(Struct, frozen=True, kw_only=True):
 
     def after(
         self,
-        entries: Sequence[Entry | Admitted],
+        entries: Entries,
         outcome: Outcome,
         convicted: Sequence[int] = (),
         contents: bytes = b"",
@@ -184,12 +177,15 @@ class Standing(Struct, frozen=True, kw_only=True):
 
         The basis leaves out convictions, so the step after can start while audits are still running.
         """
-        parents = list(self.parents)
-        for entry in entries:
-            parents[entry.worker] = entry.digest
+        table = EntryTable.of(entries)
+        parents = digests = table.digests.tolist()
+        if len(digests) < len(self.parents):
+            parents = list(self.parents)
+            for worker, digest in zip(table.ids, digests, strict=True):
+                parents[worker] = digest
         contents = contents or contents_of(entries)
         basis = derive(self.basis, contents, outcome.aggregate, outcome.model, outcome.optimizer)
-        everyone = sorted({*self.convicted, *convicted})
+        everyone = sorted({*self.convicted, *convicted}) if convicted else self.convicted
         return Standing(step=self.step + 1, basis=basis, parents=parents, convicted=everyone)
 
     def after_record(self, record: Record) -> "Standing":
@@ -217,14 +213,18 @@ def _decode(data: bytes | memoryview, kind: type[T], what: str) -> T:
 
 
 def encode_record(record: Record) -> bytes:
-    return msgspec.msgpack.encode(record)
+    """A leader's has a table for its entries."""
+    entries: Any = record.entries
+    entries = msgspec.Raw(entries.encoded()) if isinstance(entries, EntryTable) else entries
+    convictions = with_each_seal_once(record.convictions)
+    return msgspec.msgpack.encode(replace(record, entries=entries, convictions=convictions))
 
 
 def decode_record(data: bytes) -> Record:
     record = _decode(data, Record, "record")
     if record.format != FORMAT:
         raise FormatError(f"the record has format {record.format}, and this release reads format {FORMAT}")
-    return record
+    return replace(record, convictions=with_their_seals(record.convictions))
 
 
 def encode_lab(notes: Sequence[bytes]) -> bytes:

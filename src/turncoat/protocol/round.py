@@ -4,9 +4,9 @@ from collections.abc import Callable, Collection, Mapping
 
 from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import Subject
+from turncoat.protocol.entries import Entry, EntryTable
 from turncoat.protocol.messages import Arrived, Attempt
 from turncoat.protocol.ports import Ports, Version
-from turncoat.protocol.record import Entry
 from turncoat.protocol.timing import Timing
 
 
@@ -116,7 +116,7 @@ class Round:
             attempt,
             self.step,
             self.basis,
-            entries=[self.entries[worker] for worker in fresh if worker in self.entries],
+            entries=EntryTable.of([self.entries[worker] for worker in fresh if worker in self.entries]),
             malformed=[self.malformed[worker] for worker in fresh if worker in self.malformed],
             pending=pending,
             awaited=pending - count(attendance.awaited, False),

@@ -7,24 +7,20 @@ A host holds the seal back until it has both, and with it the requests for refer
 or host ends the attempt, as it does for any other message.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
-from operator import attrgetter
 
-import msgspec
+import numpy as np
 from msgspec.structs import replace
 
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.host import Host
-from turncoat.protocol.messages import Alike, Begin, Entries, Recompute, Seal, Ticket, as_bits, workers_in
+from turncoat.protocol.messages import Alike, Begin, Recompute, Relayed, Seal, Ticket, as_bits, workers_in
 from turncoat.protocol.ports import Ports, Setting
-from turncoat.protocol.record import Admitted, Entry, admitted
 
 FAN_BYTES = 400_000  # that a machine sends of one seal
+ENTRY_BYTES = 42
 LEAST_FAN, MOST_FAN = 4, 16  # machines to which it sends them
 MOST_ADDED = 4  # different inputs. With more, all entries go down the tree again
-
-_entries = msgspec.msgpack.Decoder(list[Admitted])
-_worker = attrgetter("worker")
 
 
 class SealSender:
@@ -32,21 +28,21 @@ class SealSender:
 
     def __init__(self, setting: Setting, ports: Ports, machine: int) -> None:
         self._setting, self._ports, self._machine = setting, ports, machine
-        self._shown: tuple[Ticket, int, set[int]] | None = None  # the last preview, its step and its workers
+        self._shown: tuple[Ticket, int, EntryTable] | None = (
+            None  # the last preview, its step and its entries
+        )
 
-    def send_ahead(self, begin: Begin, ticket: Ticket, step: int, shown: Sequence[Entry]) -> None:
+    def send_ahead(self, begin: Begin, ticket: Ticket, step: int, shown: EntryTable) -> None:
         if others := self._others(begin):
-            self._shown = ticket, step, {entry.worker for entry in shown}
-            _pass_on(self._setting, self._ports, entries := _encoded(ticket, admitted(shown)), others)
-            self._ports.send(self._machine, entries)
+            self._shown = ticket, step, shown
+            _pass_on(self._setting, self._ports, relayed := Relayed(ticket, shown.unsigned(), []), others)
+            self._ports.send(self._machine, relayed)
 
     def send(self, begin: Begin, seal: Seal) -> None:
         others, told = self._others(begin), self._without_the_shown(seal)
-        if others and told is seal:
-            entries = _encoded(seal.ticket, seal.entries)
-            if len(others) > _fan(self._setting, entries):
-                told = replace(seal, entries=[])
-                _pass_on(self._setting, self._ports, entries, others)
+        if told is seal and len(others) > _fan(self._setting, seal.entries):
+            told = replace(seal, entries=EntryTable())
+            _pass_on(self._setting, self._ports, Relayed(seal.ticket, seal.entries, []), others)
         for machine in others:
             self._ports.send(machine, told)
         self._ports.send(self._machine, seal)
@@ -59,34 +55,33 @@ class SealSender:
         if self._shown is None:
             return seal
         (ticket, step, shown), self._shown = self._shown, None
-        senders = defaultdict(list)
-        for entry in (rest := [entry for entry in seal.entries if entry.worker not in shown]):
-            senders[entry.digest, entry.norm].append(entry.worker)
-        follows = (ticket.attempt, step) == (seal.ticket.attempt, seal.step)
-        if not follows or len(shown) + len(rest) != len(seal.entries) or len(senders) > MOST_ADDED:
+        entries, added = seal.entries, list[Alike]()
+        rest = entries.at(np.flatnonzero(np.isin(entries.workers, shown.workers, invert=True, kind="table")))
+        if (ticket.attempt, step) != (seal.ticket.attempt, seal.step) or len(shown) + len(rest) != len(
+            entries
+        ):
             return seal
-        added = [Alike(as_bits(workers), *sent) for sent, workers in senders.items()]
-        return replace(seal, entries=[], preview=ticket, added=added)
+        while rest and len(added) < MOST_ADDED:
+            is_alike = (rest.digests == rest.digests[0]) & (rest.norms == rest.norms[0])
+            added.append(Alike(as_bits(rest.workers[is_alike]), rest[0].digest, rest[0].norm))
+            rest = rest.at(np.flatnonzero(~is_alike))
+        return seal if rest else replace(seal, entries=EntryTable(), preview=ticket, added=added)
 
 
-def _encoded(ticket: Ticket, entries: list[Admitted]) -> Entries:
-    return Entries(ticket, msgspec.msgpack.encode(entries), [])
+def _fan(setting: Setting, entries: EntryTable) -> int:
+    return setting.fan or min(max(LEAST_FAN, FAN_BYTES // ENTRY_BYTES // max(1, len(entries))), MOST_FAN)
 
 
-def _fan(setting: Setting, entries: Entries) -> int:
-    return setting.fan or min(max(LEAST_FAN, FAN_BYTES // len(entries.encoded)), MOST_FAN)
-
-
-def _pass_on(setting: Setting, ports: Ports, entries: Entries, machines: Sequence[int]) -> None:
-    fan = _fan(setting, entries)
+def _pass_on(setting: Setting, ports: Ports, relayed: Relayed, machines: Sequence[int]) -> None:
+    fan = _fan(setting, relayed.entries)
     for index, machine in enumerate(machines[:fan]):
-        ports.send(machine, replace(entries, onward=list(machines[fan + index :: fan])))
+        ports.send(machine, replace(relayed, onward=list(machines[fan + index :: fan])))
 
 
 class SealRelay:
     def __init__(self, setting: Setting, ports: Ports, host: Host) -> None:
         self._setting, self._ports, self._host = setting, ports, host
-        self._entries: tuple[Ticket, list[Admitted]] | None = None  # the latest
+        self._entries: tuple[Ticket, EntryTable] | None = None  # the latest
         self._seal: Seal | None = None  # that awaits its entries
         self._recomputes: list[Recompute] = []  # that have come since
 
@@ -95,15 +90,15 @@ class SealRelay:
             self._seal, self._recomputes = seal, []
             self._deliver()
 
-    def on_entries(self, entries: Entries) -> None:
-        _pass_on(self._setting, self._ports, entries, entries.onward)
-        if self._entries is None or entries.ticket > self._entries[0]:
-            self._entries = entries.ticket, sorted(_entries.decode(entries.encoded), key=_worker)
+    def on_entries(self, relayed: Relayed) -> None:
+        _pass_on(self._setting, self._ports, relayed, relayed.onward)
+        if self._entries is None or relayed.ticket > self._entries[0]:
+            self._entries = relayed.ticket, relayed.entries
             self._deliver()
 
-    def entries_of(self, ticket: Ticket) -> Sequence[Admitted]:
+    def entries_of(self, ticket: Ticket) -> EntryTable:
         """Those of a preview among several hosts, if they have come."""
-        return self._entries[1] if self._entries and self._entries[0] == ticket else ()
+        return self._entries[1] if self._entries and self._entries[0] == ticket else EntryTable()
 
     def on_recompute(self, recompute: Recompute) -> None:
         if self._seal and (self._seal.ticket.attempt, self._seal.step) == (recompute.attempt, recompute.step):
@@ -114,10 +109,10 @@ class SealRelay:
     def _deliver(self) -> None:
         seal = self._seal
         if seal and self._entries and self._entries[0] == (seal.preview or seal.ticket):
-            added = [
-                Admitted(w, each.digest, each.norm) for each in seal.added for w in workers_in(each.workers)
-            ]
-            seal = replace(seal, entries=sorted(self._entries[1] + added, key=_worker))
+            added = (
+                EntryTable.alike(workers_in(each.workers), each.digest, each.norm) for each in seal.added
+            )
+            seal = replace(seal, entries=EntryTable.joined([self._entries[1], *added]))
         if seal and seal.entries:
             self._seal = None
             self._host.on_seal(seal)

@@ -26,10 +26,7 @@ def named(noun: str, items: Collection[int]) -> str:
 
 def missing_workers(case: Case, input_deadline: InputDeadline) -> set[int]:
     return (
-        set(range(case.spec.workers))
-        - input_deadline.entries.keys()
-        - input_deadline.malformed.keys()
-        - case.barred
+        set(range(case.spec.workers)) - input_deadline.senders - input_deadline.malformed.keys() - case.barred
     )
 
 

@@ -31,8 +31,8 @@ from turncoat.ledger.errors import Damaged
 from turncoat.process.clean_process import CannotReproduce, busy_with, watch_only_if, watched
 from turncoat.process.fork_pool import Done, ForkPool, shared
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
+from turncoat.protocol.entries import Entries
 from turncoat.protocol.manifest import SIMULATION, Manifest
-from turncoat.protocol.record import Admitted, Entry
 from turncoat.replay.unprobed import lacks_probes, was_made_elsewhere
 from turncoat.spec import PluginError, SpecError
 from turncoat.spec.layout import Bytes, Floats, layout_in
@@ -311,10 +311,10 @@ class Engine:
         self._crafting, self._spares = self._crafting + 1, {}
         return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
 
-    def combine(self, entries: Sequence[Entry | Admitted]) -> Combined:
+    def combine(self, entries: Entries) -> Combined:
         return self.next_step([entry.worker for entry in entries]).combine(self.twins_in(entries))
 
-    def next_state(self, step: Step, entries: Sequence[Entry | Admitted], combined: Combined) -> Floats:
+    def next_state(self, step: Step, entries: Entries, combined: Combined) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""
         statistics = next_statistics(
             layout_in(step.number, self.layout, self._rules.spec),

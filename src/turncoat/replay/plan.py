@@ -15,7 +15,8 @@ from turncoat.lab.notes import Notes, pack
 from turncoat.lab.roster import Roster
 from turncoat.ledger.files.history import History
 from turncoat.ledger.files.items import Item
-from turncoat.protocol.record import Entry, Record, decode_record
+from turncoat.protocol.entries import Entry
+from turncoat.protocol.record import Record, decode_record
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.storing import is_spread, steps_past
 from turncoat.worker.hooks import Lab

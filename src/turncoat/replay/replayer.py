@@ -19,7 +19,8 @@ from turncoat.ledger.errors import Damaged, Irreproducible
 from turncoat.ledger.files.history import History
 from turncoat.ledger.files.versions import check_state, snapshot_version
 from turncoat.process.clean_process import watched
-from turncoat.protocol.record import Conviction, Entry, Record, contents_of, decode_record
+from turncoat.protocol.entries import Entry, contents_of
+from turncoat.protocol.record import Conviction, Record, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.replay.engine import Engine, Made
 from turncoat.replay.plan import Goals, Planner, Work

@@ -4,18 +4,10 @@ from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise
 
 from turncoat.protocol.draw import make_draw
+from turncoat.protocol.entries import Entry, contents_of
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.participation import First, nobody, undrawn
-from turncoat.protocol.record import (
-    OWNED,
-    Conviction,
-    Entry,
-    Record,
-    Standing,
-    contents_of,
-    quorum,
-    stores_snapshot,
-)
+from turncoat.protocol.record import OWNED, Conviction, Record, Standing, quorum, stores_snapshot
 from turncoat.protocol.statements import NOTHING, is_authentic
 from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec

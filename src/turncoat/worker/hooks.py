@@ -13,7 +13,8 @@ from msgspec import Struct
 
 from turncoat.defenses.context import Context
 from turncoat.defenses.pieces import Pieces
-from turncoat.protocol.record import Admitted, Conviction, Entry
+from turncoat.protocol.entries import Entries
+from turncoat.protocol.record import Conviction
 from turncoat.protocol.statements import Kind, Signed, Signer, Statement
 from turncoat.spec.layout import Bytes, Floats
 from turncoat.spec.memory import Memory
@@ -209,7 +210,7 @@ class Lab:
         pieces: Pieces,
         start: Floats,
         before: Before,
-        entries: Sequence[Entry | Admitted],
+        entries: Entries,
         combined: "Combined",
     ) -> Memory:
         """The sections of the run's memory that this seal changes for the lab. All hosts get the same."""

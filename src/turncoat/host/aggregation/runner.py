@@ -16,7 +16,7 @@ from turncoat.exchange.handout import Handout
 from turncoat.exchange.interface import Exchange
 from turncoat.exchange.mailbox import Abandoned, Mailbox
 from turncoat.exchange.mesh import Mesh
-from turncoat.host.aggregation.guess import Guess
+from turncoat.host.aggregation.guess import Guess, Lineup
 from turncoat.host.aggregation.lull import Lull
 from turncoat.host.aggregation.step import Sealed, Work
 from turncoat.host.audits.audit_requests import AuditRequests
@@ -26,6 +26,7 @@ from turncoat.host.requests.intake import Intake
 from turncoat.host.services import Services
 from turncoat.kernels.examine import Examined, examine
 from turncoat.protocol.agent import Agent
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.messages import Attempt, Begin, Preview, Seal, Ticket
 from turncoat.protocol.participation import undrawn
@@ -66,6 +67,9 @@ class Runner:
         self._sealed_in: Attempt | None = None
         self._guess: Guess | None = None  # of the next seal
         self._guessed_wrong_in: Attempt | None = None  # at the last one
+        self._lineup: tuple[object, Lineup | None] | None = (
+            None  # the last guess's, and what it followed from
+        )
 
     def abandon(self) -> None:
         while self._unnoted:
@@ -78,21 +82,16 @@ class Runner:
 
     def on_asked(self, begin: Begin, version: Version) -> None:
         """On top of a candidate, the work begins as soon as this host has its own inputs."""
-        step, spec = version.standing.step + 1, self._services.manifest.spec
+        step = version.standing.step + 1
         if self._guess and self._guess.step != step:  # the others have committed its step without this host
             self._drop(self._guess)
         if self._guess or not (seal := self._seal) or seal.step != step - 1:
             return
-        present = self._present(begin, version)
-        held = present.intersection(self._services.lab.held(step))
-        if held and not self._services.lab.may_craft_in_vain:
+        if (lineup := self._likely_lineup(begin, version, seal)) is None:
             return
-        likely = undrawn(spec, self._services.lab.first, seal.step, version.standing.expelled(spec)).union(
-            e.worker for e in seal.entries
-        )
-        guess = self._new_guess(begin, version, sorted(present & likely - held), held)
+        guess = self._new_guess(begin, version, lineup)
         self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
-        guess.missing = {worker for worker in guess.shown if begin.placement[worker] == self._machine}
+        guess.missing = set(lineup.shown_here)
         if guess.start and seal.step > begin.step + 1:  # an attempt's first commit ends a gap
             self.lull.expect()
         self.on_input(-1)
@@ -116,7 +115,9 @@ class Runner:
         self._phases.end(preview.step, "send")
         if not (guess and guess.job and guess.is_shown(version.standing, preview)):
             held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
-            guess = self._new_guess(begin, version, preview.workers, held, is_previewed=True)
+            guess = self._new_guess(
+                begin, version, self._lineup_of(begin, preview.step, preview.workers, held)
+            )
             self._plan(guess, _key(preview.ticket), needs_preview=True)
         guess.on_released, guess.preview = then, preview.ticket
 
@@ -152,7 +153,7 @@ class Runner:
             exchange = self._exchanges.exchange_for(begin.attempt, version, job.group)
         self._seal, self._sealed_in = seal, begin.attempt
         self._unnoted.append(job)
-        here = [entry.worker for entry in seal.entries if begin.placement[entry.worker] == self._machine]
+        here = seal.entries.among(begin.workers_on.get(self._machine, ()))
         sent = [self._services.inputs.at(worker, step) for worker in here]
 
         def on_combined(slices: range, handouts: dict[int, Handout]) -> None:
@@ -185,34 +186,59 @@ class Runner:
         sealed.set_result(result)
         if exchange:
             inputs = {each.worker: each.data for each in sent}
-            twins = twins_of((entry.digest for entry in seal.entries), self._services.manifest.layout.group)
+            twins = twins_of(seal.entries.digests.tolist(), self._services.manifest.layout.group)
             self._run(job, Work(job.group, exchange, version, inputs, twins, sealed))
 
     def _present(self, begin: Begin, version: Version) -> set[int]:
         """The workers who are asked for an input on top of this version."""
         spec, members = self._services.manifest.spec, {member.machine for member in begin.members}
         expelled = version.standing.expelled(spec)
-        placed = {worker for worker, machine in enumerate(begin.placement) if machine in members}
-        return (
-            placed - expelled - undrawn(spec, self._services.lab.first, version.standing.step + 1, expelled)
-        )
+        placed = set[int]().union(*(begin.workers_on.get(machine, ()) for machine in members))
+        return placed - expelled - undrawn(spec, self._services.lab.first, version.standing.step + 1, expelled)
 
-    def _new_guess(
-        self, begin: Begin, version: Version, shown: list[int], held: set[int], is_previewed: bool = False
-    ) -> Guess:
+    def _due_here(self, begin: Begin, version: Version) -> list[int]:
+        """Those of them who are here, and not held back."""
+        spec, step = self._services.manifest.spec, version.standing.step + 1
+        here, expelled = set(begin.workers_on.get(self._machine, ())), version.standing.expelled(spec)
+        return sorted(here.difference(expelled, undrawn(spec, self._services.lab.first, step, expelled), self._services.lab.held(step)))
+
+    def _likely_lineup(self, begin: Begin, version: Version, seal: Seal) -> Lineup | None:
+        """None if the lab may not be shown a guess."""
+        lab, spec, step = self._services.lab, self._services.manifest.spec, seal.step + 1
+        expelled = version.standing.convicted if spec.audit.expel else ()
+        key = (
+            begin,
+            seal.entries.packed_workers,
+            expelled,
+            spec.is_partial and step,
+            lab.held(step),
+            lab.copies(step),
+        )
+        if self._lineup is None or self._lineup[0] != key:
+            present, lineup = self._present(begin, version), None
+            held = present.intersection(lab.held(step))
+            if lab.may_craft_in_vain or not held:
+                likely = undrawn(spec, self._services.lab.first, seal.step, set(expelled)).union(seal.entries.ids)
+                lineup = self._lineup_of(begin, step, sorted(present & likely - held), held or None)
+            self._lineup = key, lineup
+        return self._lineup[1]
+
+    def _lineup_of(self, begin: Begin, step: int, shown: list[int], held: set[int] | None) -> Lineup:
+        copies = (
+            None if held is None else {w: i for w, i in self._services.lab.copies(step).items() if w in held}
+        )
+        return Lineup(begin, self._machine, shown, copies, self._services.manifest.layout.group)
+
+    def _new_guess(self, begin: Begin, version: Version, lineup: Lineup) -> Guess:
         self._drop(self._guess)
-        copies = {
-            w: index for w, index in self._services.lab.copies(version.standing.step + 1).items() if w in held
-        }
-        self._guess = Guess(begin, version, shown, copies if held or is_previewed else None, self._services)
+        self._guess = Guess(begin, version, lineup, self._services)
         return self._guess
 
     def _plan(self, guess: Guess, key: Ticket, needs_preview: bool) -> None:
         """It goes on to the combine only if the last guess was right, since a wrong one takes the cores."""
         job = self._new_job(guess.begin, guess.step, key)
         may_guess = guess.has_quorum and self._exchanges.may_guess(guess.version, job.group)
-        is_apart = not guess.copies or guess.copies.keys().isdisjoint(guess.shown)
-        if may_guess and is_apart and self._guessed_wrong_in != guess.begin.attempt:
+        if may_guess and guess.lineup.is_apart and self._guessed_wrong_in != guess.begin.attempt:
             guess.sealed = Future()
         if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
             exchange = self._exchanges.exchange_for(guess.begin.attempt, guess.version, job.group)
@@ -225,12 +251,8 @@ class Runner:
     def _start(self, guess: Guess, job: TicketJob, exchange: Exchange[Any]) -> None:
         services, intake, step, placement = self._services, self._intake, guess.step, guess.begin.placement
         self._phases.end(step, "send")
-        held = set(services.lab.held(step))
-        shown = [
-            services.inputs.at(w, step)
-            for w in guess.shown
-            if placement[w] == self._machine and w not in held
-        ]
+        held = services.lab.held(step)
+        shown = [services.inputs.at(w, step) for w in guess.lineup.shown_here if w not in held]
         inputs = {each.worker: each.data for each in shown}
         guess.start, guess.here = None, {each.worker: each.digest for each in shown}
         guess.undrafted, expelled = intake.drafting(), guess.version.standing.expelled(services.manifest.spec)
@@ -256,11 +278,9 @@ class Runner:
             report = job.reporter(on_examined, waits=False, goes_first=True)
             job.start(lambda: report([examine(services.manifest.layout, data) for data in crafted], seen))
 
-        ranks = {member.machine: rank for rank, member in enumerate(guess.begin.members)}
-        copies = {worker: (ranks[placement[worker]], index) for worker, index in (guess.copies or {}).items()}
         work = Work(job.group, exchange, guess.version, inputs, guess.twins, guess.sealed)
         if guess.copies is not None:
-            work.on_crafted, work.copies, work.drafts = on_crafted, copies, drafts
+            work.on_crafted, work.copies, work.drafts = on_crafted, guess.lineup.ranked_copies, drafts
         if self._asks_early and guess.sealed:
             work.on_guessed = job.reporter(on_guessed, waits=False, goes_first=True)
             if not job.group.others and services.lab.may_craft_in_vain:
@@ -287,11 +307,9 @@ class Runner:
         services, agent, built = self._services, self._agent(), guess.built
         if not (built and guess.step < services.manifest.spec.steps and agent.host.has_room):
             return
-        shown = agent.relay.entries_of(guess.preview) if guess.preview else ()
-        guess.built, digests = None, {entry.worker: entry.digest for entry in shown} or guess.here
-        if version := guess.version_after(built, digests):
-            due = self._present(guess.begin, version).difference(services.lab.held(guess.step + 1))
-            workers = (worker for worker in sorted(due) if guess.begin.placement[worker] == self._machine)
+        guess.built, shown = None, agent.relay.entries_of(guess.preview) if guess.preview else EntryTable()
+        if version := guess.version_after(built, shown):
+            workers = self._due_here(guess.begin, version)
             self._intake.ask_early(version, workers, self._exchanges.notebook_for(version))
 
     def _drop(self, guess: Guess | None) -> None:

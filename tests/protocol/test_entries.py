@@ -1,0 +1,47 @@
+"""A table gives the bytes that its entries would as objects, so records keep their format."""
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_standing, make_spec, truth
+from turncoat.protocol.audit import Case
+from turncoat.protocol.entries import Entry, EntryTable, contents_of
+from turncoat.protocol.record import decode_record, encode_record
+from turncoat.protocol.statements import NOTHING, Signed, Statement
+from turncoat.spec.schema import MAX_WORKERS
+
+
+@pytest.mark.parametrize("count", [0, 1, 15, 16, 300, MAX_WORKERS])
+@pytest.mark.parametrize("among", [300, MAX_WORKERS])
+def test_a_table_is_encoded_and_hashed_as_its_entries_are(count, among):
+    random = np.random.default_rng(count)
+    workers = np.sort(random.permutation(among)[:count]).tolist()
+    listed = [Entry(w, random.bytes(31) + b"\0", random.bytes(64), random.random()) for w in workers]
+    table = EntryTable.of(listed)
+    assert (list(table), table.encoded()) == (listed, msgspec.msgpack.encode(listed))
+    assert contents_of(table) == contents_of(listed)
+    assert table.lacking(among) == sorted(set(range(among)).difference(workers))
+    assert table.among(range(among)) == workers
+
+
+def test_joined_tables_have_each_workers_last_entry_in_order():
+    tables = [EntryTable.of(each) for each in (entries([7, 2, 5]), [], entries([0, 2], false=[2]))]
+    joined = EntryTable.joined(tables, without={5, 99})
+    assert list(joined) == entries([0, 2, 7], false=[2])
+    assert (joined.entry_of(7), joined.entry_of(5)) == (entries([7])[0], None)
+
+
+def test_a_record_holds_an_abandoned_seal_once_for_all_who_lied_about_it():
+    case = Case(spec := make_spec(workers=300, peers=0, spot=0), first_standing(spec))
+    case.seal(first := entries(range(300)))
+    for liar in range(90):
+        said = Statement("slice", liar, 1, NOTHING, liar, case.contents, NOTHING)
+        case.on_false_slice(Signed(said, SIGNATURE), truth(liar))
+    case.seal(first[90:])
+    record = case.record(NOTHING, OUTCOME, lab=NOTHING, assumed=0, owned=b"")
+    data = encode_record(record)
+    assert len(data) < 3 * len(msgspec.msgpack.encode(first))
+    assert decode_record(data) == replace(record, entries=first[90:])
+    assert all(each.seal == first for each in decode_record(data).convictions)
