@@ -52,7 +52,8 @@ class Cluster:
     def __init__(self, workers: int, machines: int, lies_from: int = NEVER, expel: bool = False) -> None:
         audit, optimizer = AuditSpec(peers=32, spot=16, expel=expel), OptimizerSpec(worker_momentum=0.9)
         self.lies_from = lies_from
-        self.attackers = frozenset(np.random.default_rng(0).permutation(workers)[: workers // 4].tolist())
+        order = np.arange(workers) if lies_from == NEVER else np.random.default_rng(0).permutation(workers)
+        self.attackers = frozenset(order[::4].tolist())
         self.seen, self.sealed = pack(set(range(workers)) - self.attackers), pack(range(workers))
         spec = Spec(
             workers=workers, steps=1000, audit=audit, optimizer=optimizer, defense=DefenseSpec(name="mean")

@@ -29,7 +29,7 @@ def test_each_is_taken_and_dated_on_its_side_of_the_last_mark(tmp_path, monkeypa
 
     monkeypatch.setattr(admissions, "decode_record", decode_record)
     spec = Spec(workers=4, steps=1000, storage=StorageSpec(inputs_every=every))
-    layout, history = SimpleNamespace(input_bytes=4096, slices=4), SimpleNamespace(record=lambda step: step)
+    layout, history = SimpleNamespace(input_bytes=4096, workers=4), SimpleNamespace(record=lambda step: step)
     old, shelf = Arena(layout), socket.socketpair()
     blocks = [old.take_input(worker) for worker in range(4)]
     for worker, block in enumerate(blocks):

@@ -157,9 +157,13 @@ class LocalPieces(Pieces):
     def identity(self) -> object:
         return (self.part(0).distances(None) if self._block.is_float else self.scales).tobytes()
 
-    def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summed:
+    def adding(self, weights: Doubles, sets: int, inputs: int) -> Adding:
+        """These pieces' part of a sum of so many `inputs`."""
         rows = Rows(self._block.values, self._block.slots, self.scales, np.arange(len(self)))
-        adding = Adding(rows, self.workers // self.layout.group, weights, sets, len(self))
+        return Adding(rows, self.workers // self.layout.group, weights, sets, inputs)
+
+    def integer_sums(self, weights: Doubles, scope: Scope, sets: int, rounding: Rounding) -> Summed:
+        rows = (adding := self.adding(weights, sets, len(self))).rows
         scales = cache(lambda: Scales(rows.summarise_scales(), len(self)))
         known = weights if scope == "whole" else None
         limits = rounding.limits(known, sets, self.groups, scales, adding.largest)

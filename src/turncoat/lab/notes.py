@@ -8,6 +8,7 @@ defense's report too, which all hosts know alike.
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cache
 from typing import get_args
 
 import msgspec
@@ -38,7 +39,7 @@ def pack(workers: Iterable[int]) -> bytes:
 
 
 def unpack(bitmap: bytes) -> tuple[int, ...]:
-    return tuple(np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8))).tolist())
+    return tuple(np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8)).view(np.bool_)).tolist())
 
 
 class Sight(Struct, frozen=True, array_like=True):
@@ -124,10 +125,12 @@ class Notes:
                     f"a lab note has format {note.format}, and this release reads format {FORMAT}"
                 )
         self.newest_first = notes[::-1]
+        self._stored = {digest: data for note in notes for digest, data in note.stored.items()}
         self._sights: dict[int, list[Seen | None]] = {}
+        seen_as = cache(lambda seen, resets: Seen(unpack(seen), unpack(resets)))  # alike in every host's note
         for note in self.newest_first:
             for sight in note.sights:
-                seen = None if sight.seen is None else Seen(unpack(sight.seen), unpack(sight.resets))
+                seen = None if sight.seen is None else seen_as(sight.seen, sight.resets)
                 for worker in unpack(sight.held):
                     known = self._sights.setdefault(worker, [])
                     if seen not in known:
@@ -135,7 +138,7 @@ class Notes:
 
     def stored(self, digest: bytes) -> bytes | None:
         """The bytes of an input that cannot be replayed."""
-        return next((note.stored[digest] for note in self.newest_first if digest in note.stored), None)
+        return self._stored.get(digest)
 
     def lies(self) -> dict[int, bool] | None:
         """Whether each accepted input that an attack decided was false, if the notes are new enough."""

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from turncoat.bundle.bundle import plugin_files
-from turncoat.defenses import Combined, LocalPieces
+from turncoat.defenses import Combined, LocalPieces, Pieces
 from turncoat.host.aggregation.statistics import next_statistics
 from turncoat.host.aggregation.step import Encoded, Rules, Step
 from turncoat.kernels.examine import examine
@@ -51,6 +51,8 @@ from turncoat.worker.sample import ADVICE, is_sampled
 DRAFT_BANK = 2
 INPUT_BANKS = 3
 BYTES_PER_THREAD = 1 << 21  # of a step's inputs; with less, a thread costs more than it saves
+
+InputOf = Callable[[int], Any]  # a worker's input, as far as its report of running statistics
 
 
 class Order(Struct, frozen=True, array_like=True):
@@ -93,6 +95,7 @@ class Engine:
     """Holds the state after `step` and the workers' parents. `extra` are more functions for its pool.
 
     With a folder as `disk`, the inputs lie in a file there and need not fit in memory.
+    With a `batch`, workers whose ids differ by a multiple of it share their slots.
     """
 
     def __init__(
@@ -102,8 +105,10 @@ class Engine:
         cores: int,
         extra: Callable[["Engine"], Sequence[Callable[[Any], Any]]] = lambda _: (),
         disk: Path | None = None,
+        batch: int = 0,
     ) -> None:
         self.spec, self.layout = spec, layout = manifest.spec, manifest.layout
+        self.batch = batch or spec.workers
         watch_only_if(bool(plugin_files(spec)))
         self._manifest, self._bundle = manifest, bundle
         if manifest.arithmetic > VERSION:
@@ -124,8 +129,8 @@ class Engine:
         self._files = [shared_zeros(4 * math.prod(states))]  # which a device may share
         self._states: Floats = np.frombuffer(self._files[0][1], np.float32, math.prod(states)).reshape(states)
         self._editions = shared((2,), np.int64)  # of each state
-        self._places = list(range(INPUT_BANKS * spec.workers))  # where each worker's slots' bytes now lie
-        shape = INPUT_BANKS * (spec.workers + len(spec.attack)), layout.input_bytes
+        self._places = list(range(INPUT_BANKS * self.batch))  # where each worker's slots' bytes now lie
+        shape = INPUT_BANKS * (self.batch + len(spec.attack)), layout.input_bytes
         self._files += [shared_zeros(math.prod(shape))] if disk is None else []
         self._memory = self._files[1][1] if disk is None else shared(shape, np.uint8, disk).data
         self._is_small = shared((-(-self._memory.nbytes // HUGE_PAGE_BYTES),), np.bool_)  # by huge page
@@ -150,7 +155,7 @@ class Engine:
                 [self.compute, *extra(self)], cores, lambda: self.task, spec.has_own_gradient
             )
         make_usual(floats)
-        set_threads(min(cores, spec.workers * layout.input_bytes // BYTES_PER_THREAD))
+        set_threads(min(cores, self.batch * layout.input_bytes // BYTES_PER_THREAD))
 
     def __enter__(self) -> Self:
         return self
@@ -200,6 +205,11 @@ class Engine:
         state: Floats = self._states[self._current, : self._rows]
         return state
 
+    @property
+    def start(self) -> Floats:
+        """The last aggregate, slice by slice."""
+        return self._rules.start_of(self.state)
+
     def input(self, worker: int) -> Bytes:
         """The worker's input for the next step."""
         slot: Bytes = self._slots[self._places[self._next_slot(worker)]]
@@ -224,6 +234,7 @@ class Engine:
     def rewind(self) -> None:
         """Go back to before the first step."""
         self._has_parent, self.convicted = [False] * self.spec.workers, ()
+        self._places = list(range(len(self._places)))
         self.set_state(0, initial_state(self.spec, self._bundle, self._manifest.files))
 
     def set_parent(self, worker: int, data: Any) -> None:
@@ -292,8 +303,13 @@ class Engine:
 
     def next_step(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Step:
         """On these workers' inputs."""
-        pieces, _ = self.read(self.place_of(workers, drafts), range(self.layout.slices))
+        return self.step_on(self.pieces_of(workers, drafts))
+
+    def step_on(self, pieces: Pieces) -> Step:
         return Step(self._rules, self.step + 1, self.state, self.convicted, pieces)
+
+    def pieces_of(self, workers: Sequence[int], drafts: Collection[int] = ()) -> LocalPieces:
+        return self.read(self.place_of(workers, drafts), range(self.layout.slices))[0]
 
     def place_of(self, workers: Sequence[int], drafts: Collection[int] = ()) -> Place:
         slots = [self._draft_slot(w) if w in drafts else self._next_slot(w) for w in workers]
@@ -308,18 +324,33 @@ class Engine:
 
     def craft(self, seen: Sequence[int], drafts: Collection[int]) -> int:
         """Show the lab these inputs, and return how many vectors it crafted."""
+        return len(self.craft_from(self.pieces_of(seen, drafts)))
+
+    def craft_from(self, pieces: Pieces) -> Bytes:
         self._crafting, self._spares = self._crafting + 1, {}
-        return len(self.next_step(seen, drafts).craft(self._room_for_crafted))
+        return self._crafted[: len(self.step_on(pieces).craft(self._room_for_crafted))]
+
+    def show_crafted(self, vectors: Bytes) -> int:
+        """As `craft`, for what that has made before."""
+        self._crafting, self._spares = self._crafting + 1, {}
+        self._crafted[: len(vectors)] = vectors
+        return len(vectors)
 
     def combine(self, entries: Entries) -> Combined:
         return self.next_step([entry.worker for entry in entries]).combine(self.twins_in(entries))
 
-    def next_state(self, step: Step, entries: Entries, combined: Combined) -> Floats:
+    def next_state(
+        self, step: Step, entries: Entries, combined: Combined, input_of: InputOf | None = None
+    ) -> Floats:
         """Room beside the current state, with all that a step with this seal and result logs."""
         statistics = next_statistics(
             layout_in(step.number, self.layout, self._rules.spec),
             self.state,
-            ((self.input(e.worker), say) for e in entries if (say := self._rules.say(step.number, e.worker))),
+            (
+                ((input_of or self.input)(e.worker), say)
+                for e in entries
+                if (say := self._rules.say(step.number, e.worker))
+            ),
             None,
         )
         state = step.next_state(entries, combined, self._room_for_state, statistics)
@@ -363,13 +394,13 @@ class Engine:
         return slot
 
     def _parent_slot(self, worker: int) -> int:
-        return self._parent_bank[worker] * self.spec.workers + worker
+        return self._parent_bank[worker] * self.batch + worker % self.batch
 
     def _next_slot(self, worker: int) -> int:
-        return (1 - self._parent_bank[worker]) * self.spec.workers + worker
+        return (1 - self._parent_bank[worker]) * self.batch + worker % self.batch
 
     def _draft_slot(self, worker: int) -> int:
-        return DRAFT_BANK * self.spec.workers + worker
+        return DRAFT_BANK * self.batch + worker % self.batch
 
     def compute(self, order: Order) -> Made | None:
         """Runs in the pool."""

@@ -16,7 +16,7 @@ from turncoat.lab.roster import Roster
 from turncoat.ledger.files.history import History
 from turncoat.ledger.files.items import Item
 from turncoat.protocol.entries import Entry
-from turncoat.protocol.record import Record, decode_record
+from turncoat.protocol.record import Conviction, Record, decode_record
 from turncoat.protocol.statements import NOTHING
 from turncoat.protocol.storing import is_spread, steps_past
 from turncoat.worker.hooks import Lab
@@ -97,11 +97,10 @@ class Planner:
         self._state = work.advance or prove or bool(entries)
         if not self._roster.spec.has_parents:
             return work
-        for conviction in record.convictions if prove else ():
-            statement = conviction.signed.statement
-            if statement.kind == "slice":
-                entries += conviction.seal or record.entries
-            elif statement.given != NOTHING:
+        for seal, _ in seals_of(record) if prove else ():
+            entries += seal
+        for statement in (conviction.signed.statement for conviction in record.convictions if prove):
+            if statement.kind != "slice" and statement.given != NOTHING:
                 self._parents.add(statement.subject)
         if named:  # repeating an audit takes the parent, however the input itself comes back
             self._parents.update(entry.worker for entry in record.entries if not entry.reset)
@@ -140,6 +139,15 @@ class Planner:
             if seen is not None:
                 sources.update(set(self._roster.visible(step, seen.workers)).difference(seen.resets))
         return sources
+
+
+def seals_of(record: Record) -> list[tuple[list[Entry], list[Conviction]]]:
+    """Those that its false slices were about, each with their convictions."""
+    about: dict[bytes, list[Conviction]] = {}
+    for conviction in record.convictions:
+        if conviction.signed.statement.kind == "slice":
+            about.setdefault(conviction.signed.statement.given, []).append(conviction)
+    return [(convictions[0].seal or record.entries, convictions) for convictions in about.values()]
 
 
 def _may_read_parent(attack: CraftedAttack) -> bool:

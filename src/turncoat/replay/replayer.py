@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from turncoat.defenses import Combined
+from turncoat.defenses import Combined, Pieces
 from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.kernels.examine import examine
 from turncoat.lab.notes import Notes, unpack
@@ -19,11 +19,12 @@ from turncoat.ledger.errors import Damaged, Irreproducible
 from turncoat.ledger.files.history import History
 from turncoat.ledger.files.versions import check_state, snapshot_version
 from turncoat.process.clean_process import watched
-from turncoat.protocol.entries import Entry, contents_of
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.record import Conviction, Record, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of
-from turncoat.replay.engine import Engine, Made
-from turncoat.replay.plan import Goals, Planner, Work
+from turncoat.replay.engine import Engine, InputOf, Made
+from turncoat.replay.plan import Goals, Planner, Work, seals_of
+from turncoat.spec.layout import Floats
 from turncoat.spec.memory import logged
 from turncoat.worker.hooks import Seen
 
@@ -45,7 +46,10 @@ class Replayer:
         """None of it has been done yet."""
 
     def on_combined(self, record: Record, step: Step, combined: Combined) -> None:
-        """The engine holds the step's inputs, whose aggregate matches, and the state before it."""
+        """The aggregate matches, and the engine holds the state before it. It may be called again."""
+
+    def on_rebuilt(self, record: Record, entries: Sequence[Entry]) -> None:
+        """Of a step that is combined. The engine holds that state too, and these inputs' parents."""
 
     def on_state(self, record: Record) -> None:
         """The engine holds the state after this step."""
@@ -69,28 +73,34 @@ class Replayer:
             self.perform(work)
 
     def perform(self, work: Work) -> None:
-        engine, step = self.engine, work.step
-        record = decode_record(self.history.record(step))
-        workers = unpack(work.inputs)
-        if work.prove or workers:
-            inputs = _Inputs(engine, self.roster, step, Notes(self.history.lab(step)))
+        record, wanted = decode_record(self.history.record(work.step)), set(unpack(work.inputs))
+        if work.prove or wanted:
+            inputs = self._inputs(work.step)
             if work.prove:
                 self._prove(record, inputs)
-            wanted = set(workers)
             inputs.rebuild([entry for entry in record.entries if entry.worker in wanted])
         if work.advance:
-            self._advance(record, work, has_inputs=len(workers) == len(record.entries))
+            self._advance(record, work, has_inputs=len(wanted) == len(record.entries))
+        self._finish(record, work)
+
+    def _inputs(self, step: int, craft: Callable[[Seen], int] | None = None) -> "Inputs":
+        return Inputs(self.engine, self.roster, step, Notes(self.history.lab(step)), craft)
+
+    def _finish(self, record: Record, work: Work, is_watched: bool = True) -> None:
+        """All that follows the advance."""
+        engine, step = self.engine, work.step
+        if work.advance:
             engine.convicted = {*engine.convicted, *(conviction.worker for conviction in record.convictions)}
         if work.snapshot:
             version = self._kept(step, "snapshot", snapshot_version(self.history, step))
             engine.set_state(step, version.state)
             engine.convicted = version.standing.convicted
-        if work.advance or work.snapshot:
+        if (work.advance or work.snapshot) and is_watched:
             check_state(self.history, step, engine.state)
             if step > self._watched:
                 self._watched = step
                 self.on_state(record)
-        engine.admit(workers)
+        engine.admit(unpack(work.inputs))
         for worker, (place, digest) in work.stored.items():
             engine.set_parent(worker, self._kept(place, "stored input", self.history.input(place, digest)))
 
@@ -99,33 +109,42 @@ class Replayer:
         if stored is not None or not has_inputs:
             self.engine.advance(self._kept(record.step, "aggregate", stored))
             return
-        step = self.engine.next_step([entry.worker for entry in record.entries])
+        state = self._combine(record, self.engine.pieces_of([entry.worker for entry in record.entries]))
+        self.on_rebuilt(record, record.entries)
+        self.engine.apply(state)
+
+    def _combine(self, record: Record, pieces: Pieces, input_of: InputOf | None = None) -> Floats:
+        """The next state, before the optimizer's work."""
+        step = self.engine.step_on(pieces)
         with watched():
             combined = step.combine(self.engine.twins_in(record.entries))
-        state = self.engine.next_state(step, record.entries, combined)
+        state = self.engine.next_state(step, record.entries, combined, input_of)
         if hash_of(logged(state)) != record.outcome.aggregate:
             raise Damaged(record.step, "its inputs give another aggregate than the one in the record")
         self.on_combined(record, step, combined)
-        self.engine.apply(state)
+        return state
 
-    def _prove(self, record: Record, inputs: "_Inputs") -> None:
+    def _prove(self, record: Record, inputs: "Inputs") -> None:
         """Recompute what each convicted worker signed for. The statements' form is `chain`'s to check."""
-        about_inputs = [c for c in record.convictions if c.signed.statement.kind != "slice"]
-        statements = [conviction.signed.statement for conviction in about_inputs]
+        self._prove_inputs(record, [c for c in record.convictions if c.signed.statement.kind != "slice"])
+        for entries, convictions in seals_of(record):
+            inputs.rebuild(entries)
+            self._prove_slices(
+                record, convictions, self.engine.pieces_of([entry.worker for entry in entries])
+            )
+
+    def _prove_inputs(self, record: Record, convictions: Sequence[Conviction]) -> None:
+        statements = [conviction.signed.statement for conviction in convictions]
         orders = [self.engine.recheck(said.subject, reset=said.given == NOTHING) for said in statements]
-        for conviction, made in zip(about_inputs, self.engine.run(orders), strict=True):
+        for conviction, made in zip(convictions, self.engine.run(orders), strict=True):
             _check_truth(record, conviction, made.digest if made else NOTHING)
 
-        seals: dict[bytes, list[Conviction]] = {}
-        for conviction in record.convictions:
-            if conviction.signed.statement.kind == "slice":
-                seals.setdefault(contents_of(conviction.seal or record.entries), []).append(conviction)
-        for convictions in seals.values():
-            entries = convictions[0].seal or record.entries
-            inputs.rebuild(entries)
-            truths = hash_slices(self.engine.combine(entries))
-            for conviction in convictions:
-                _check_truth(record, conviction, truths[conviction.signed.statement.subject])
+    def _prove_slices(self, record: Record, convictions: Sequence[Conviction], pieces: Pieces) -> None:
+        """They are about one seal."""
+        twins = self.engine.twins_in(convictions[0].seal or record.entries)
+        truths = hash_slices(self.engine.step_on(pieces).combine(twins))
+        for conviction in convictions:
+            _check_truth(record, conviction, truths[conviction.signed.statement.subject])
 
     @staticmethod
     def _kept(step: int, what: str, data: T | None) -> T:
@@ -140,10 +159,14 @@ def _check_truth(record: Record, conviction: Conviction, truth: bytes) -> None:
         raise Damaged(record.step, f"recomputation shows that convicted worker {conviction.worker} {problem}")
 
 
-class _Inputs:
+class Inputs:
     """What lies in the workers' slots for one step."""
 
-    def __init__(self, engine: Engine, roster: Roster, step: int, notes: Notes) -> None:
+    def __init__(
+        self, engine: Engine, roster: Roster, step: int, notes: Notes, craft: Callable[[Seen], int] | None
+    ) -> None:
+        """`craft` gives the engine the vectors of a crafting that was made before."""
+        self._crafted_before = craft
         assert engine.step == step - 1
         self._engine, self._roster, self._step, self._notes = engine, roster, step, notes
         self._held: Collection[int] = engine.lab.held(step)
@@ -158,14 +181,14 @@ class _Inputs:
                 self._load(entry, data)
             else:
                 (held if entry.worker in self._held else plain).append(entry)
-        self._write_plain((entry.worker, entry.reset) for entry in plain)
+        self.write_plain((entry.worker, entry.reset) for entry in plain)
         for seen in dict.fromkeys(seen for entry in held for seen in self._notes.sights(entry.worker)):
             if pending := [entry for entry in self._wrong(held) if seen in self._notes.sights(entry.worker)]:
-                crafted = self._craft(seen) if seen else 0
+                crafted = (self._crafted_before or self._craft)(seen) if seen else 0
                 orders = [self._engine.order(e.worker, reset=e.reset, crafted=crafted) for e in pending]
                 self._made.update(zip((e.worker for e in pending), self._engine.run(orders), strict=True))
         # Crafting may have needed an honest input from before or after its parent was reset.
-        self._write_plain((e.worker, e.reset) for e in entries if e.worker in self._plain)
+        self.write_plain((e.worker, e.reset) for e in entries if e.worker in self._plain)
         for entry in self._wrong(entries):
             raise Irreproducible(
                 self._step, f"the input of worker {entry.worker} does not come out as it committed"
@@ -186,7 +209,7 @@ class _Inputs:
         self._made[entry.worker] = Made(*examine(self._engine.layout, slot)[1:], 0.0)
         self._plain.pop(entry.worker, None)
 
-    def _write_plain(self, wanted: Iterable[tuple[int, bool]]) -> None:
+    def write_plain(self, wanted: Iterable[tuple[int, bool]]) -> None:
         missing = {worker: reset for worker, reset in wanted if self._plain.get(worker) != reset}
         made = self._engine.run(
             [self._engine.order(worker, reset=reset) for worker, reset in missing.items()]
@@ -198,6 +221,6 @@ class _Inputs:
         engine, resets = self._engine, set(seen.resets)
         visible = self._roster.visible(self._step, seen.workers)
         drafts = set(engine.lab.drafts(self._step)).intersection(visible)
-        self._write_plain((worker, worker in resets) for worker in visible if worker not in drafts)
+        self.write_plain((worker, worker in resets) for worker in visible if worker not in drafts)
         engine.run([engine.order(worker, reset=worker in resets, draft=True) for worker in drafts])
         return engine.craft(visible, drafts)

@@ -106,6 +106,10 @@ class Layout:
         return self.extras_at + aligned(4 * (self._reported + self.slots * self.size))
 
     @property
+    def reports_end(self) -> int:
+        return self.extras_at + 4 * self._reported
+
+    @property
     def _reported(self) -> int:
         return self.statistics and 1 + self.statistics
 

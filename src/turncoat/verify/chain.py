@@ -1,7 +1,9 @@
 """What can be checked of a record without computing a gradient, given the standing before it."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from functools import cache, partial
 from itertools import pairwise
+from typing import NamedTuple
 
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.entries import Entry, contents_of
@@ -13,6 +15,11 @@ from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
 
 _KINDS = {"false_input": "input", "false_accusation": "audit", "cover_up": "audit", "false_slice": "slice"}
+
+
+class _Seal(NamedTuple):
+    contents: Callable[[], bytes]
+    problems: Callable[[], list[str]]
 
 
 def record_problems(
@@ -57,8 +64,14 @@ def record_problems(
     convicted = [conviction.worker for conviction in record.convictions]
     if convicted != sorted(set(record.caught).difference(before.convicted)):
         yield "the workers caught for the first time are not the ones convicted"
+    seals = {id(seal): seal for seal in (each.seal or record.entries for each in record.convictions)}
+    contents = cache(lambda key: contents_of(seals[key]))  # thousands may be about one seal
+    faults = cache(lambda key: [*_seal_problems(manifest, before, seals[key])])
+    digests = {entry.worker: entry.digest for entry in record.entries}
     for conviction in record.convictions:
-        for problem in _conviction_problems(manifest, before, record, conviction):
+        key = id(conviction.seal or record.entries)
+        seal = _Seal(partial(contents, key), partial(faults, key))
+        for problem in _conviction_problems(manifest, before, record.step, conviction, seal, digests):
             yield f"the conviction of worker {conviction.worker} {problem}"
 
 
@@ -99,26 +112,31 @@ def _seal_problems(manifest: Manifest, before: Standing, entries: Sequence[Entry
 
 
 def _conviction_problems(
-    manifest: Manifest, before: Standing, record: Record, conviction: Conviction
+    manifest: Manifest,
+    before: Standing,
+    step: int,
+    conviction: Conviction,
+    seal: _Seal,
+    admitted: Mapping[int, bytes],
 ) -> Iterator[str]:
     spec, statement = manifest.spec, conviction.signed.statement
     if not is_authentic(conviction.signed, manifest.public_keys):
         yield "rests on a statement that it did not sign"
     if statement.result == conviction.truth:
         yield "rests on a true statement"
-    if (statement.step, statement.basis) != (record.step, before.basis):
+    if (statement.step, statement.basis) != (step, before.basis):
         yield "rests on a statement about another step or model"
     subjects = slices_for(spec) if statement.kind == "slice" else spec.workers
     if statement.kind != _KINDS[conviction.reason] or not 0 <= statement.subject < subjects:
         yield "rests on a statement of another kind"
     elif statement.kind == "slice":
-        if statement.given != contents_of(conviction.seal or record.entries):
+        if statement.given != seal.contents():
             yield "rests on a statement about another seal"
         if conviction.seal:
-            yield from (f"has a faulty seal: {p}" for p in _seal_problems(manifest, before, conviction.seal))
+            yield from (f"has a faulty seal: {p}" for p in seal.problems())
     elif statement.given not in (NOTHING, before.parent(spec, statement.subject)):
         yield "rests on a statement about another parent"
-    elif statement.kind == "input" and spec.audit.expel:
-        admitted = {entry.worker: entry.digest for entry in record.entries}
-        if admitted.get(conviction.worker) == statement.result:
-            yield "did not keep its false input out"
+    elif (
+        statement.kind == "input" and spec.audit.expel and admitted.get(conviction.worker) == statement.result
+    ):
+        yield "did not keep its false input out"

@@ -8,7 +8,8 @@ import errno
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from turncoat.bundle.needs import GIB, engine_bytes
+from turncoat.bundle.disk import mark_bytes
+from turncoat.bundle.needs import GIB, PYTORCH_BYTES, SIMULATED_INPUTS_PER_WORKER, engine_bytes
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
 from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
 from turncoat.replay.variables import blaming_variables, refuse_other_variables
@@ -24,6 +25,7 @@ from turncoat.verify.stored_files import StoredFiles
 __all__ = ["CannotReproduce", "sample_steps", "verify"]
 
 MAX_PROBLEMS_SHOWN = 20
+ROOMY_SHARE = 0.8  # of the free memory, for a replay with all inputs at hand. By groups it is slower
 SAMPLE_STEPS = 4  # of each of the two cheap sorts
 
 
@@ -72,17 +74,24 @@ def sample_steps(spec: Spec, head: int) -> list[int]:
     return sorted({*spread, head})
 
 
-def check_room_to_replay(manifest: Manifest, cores: int) -> None:
-    """Refuse at once what would be killed later. The model's activations are not counted."""
-    needed, free = (
-        engine_bytes(manifest.spec, manifest.size, min(cores, manifest.spec.workers)),
-        free_memory_bytes(),
-    )
+def room_to_replay(manifest: Manifest, bundle: Path, cores: int) -> int:
+    """How many workers to take at a time, or 0 if all fit. The model's activations are not counted.
+
+    Refuses at once what would be killed later.
+    """
+    from turncoat.replay.by_groups import batch_for
+
+    spec, size, free = manifest.spec, manifest.size, free_memory_bytes()
+    needed = engine_bytes(spec, size, min(cores, spec.workers))
+    room = free - needed + SIMULATED_INPUTS_PER_WORKER * mark_bytes(spec, size) - PYTORCH_BYTES
+    if needed > ROOMY_SHARE * free and (batch := batch_for(manifest, bundle, max(0, room))):
+        return batch
     if needed > free:
         raise CannotReproduce(
             f"The files are sound, but recomputing a step takes {needed / GIB:,.1f} GiB of memory, "
             f"and {free / GIB:,.1f} GiB is free. Verify the run on a larger computer."
         )
+    return 0
 
 
 def _verify(run: Path, named: list[int] | None, cores: int) -> list[str]:
@@ -120,11 +129,13 @@ def _problems(run: Path, named: list[int] | None, cores: int) -> list[str]:
     elif failed_to_repeat(files.summary):
         tell(f"recomputing may give other values, because the run failed: {files.summary.reason}")
 
-    check_room_to_replay(files.manifest, cores)
     from turncoat.verify.recheck import recheck  # loads PyTorch
 
     with blaming_variables(run):
-        problems = recheck(files, sample_steps(files.manifest.spec, head) if named is None else named, cores)
+        batch = room_to_replay(files.manifest, files.bundle, cores)
+        problems = recheck(
+            files, sample_steps(files.manifest.spec, head) if named is None else named, cores, batch
+        )
     if problems:
         refuse_other_variables(run, problems[0])
     return problems

@@ -13,8 +13,10 @@ from turncoat.host.aggregation.step import Step, hash_slices
 from turncoat.lab.notes import Notes, suspected_in
 from turncoat.process.clean_process import tell, watched
 from turncoat.protocol.audit import NOT_REPEATABLE
+from turncoat.protocol.entries import Entry
 from turncoat.protocol.record import Record
 from turncoat.protocol.statements import hash_of, is_authentic
+from turncoat.replay.by_groups import ReplayerByGroups
 from turncoat.replay.engine import Engine
 from turncoat.replay.plan import Goals, Work
 from turncoat.replay.replayer import Replayer
@@ -26,13 +28,15 @@ from turncoat.verify.stored_files import StoredFiles
 PROGRESS_EVERY_S = 30.0
 
 
-def recheck(files: StoredFiles, named: Sequence[int], cores: int) -> list[str]:
+def recheck(files: StoredFiles, named: Sequence[int], cores: int, batch: int) -> list[str]:
+    """With the inputs of only a `batch` of workers in memory, unless that is 0."""
     manifest = files.manifest
     fork_starter()  # for the evaluators, which then need not import PyTorch
-    with Engine(manifest, files.bundle, min(cores, manifest.spec.workers)) as engine:
+    with Engine(manifest, files.bundle, min(cores, manifest.spec.workers), batch=batch) as engine:
         if hash_of(engine.state[1]) != manifest.model:
             return ["step 0: the initial model is not the one in the manifest"]
-        return _Recheck(engine, files, named, Rescoring(files, evaluators_for(files, cores))).run()
+        kind = _RecheckByGroups if batch else _Recheck
+        return kind(engine, files, named, Rescoring(files, evaluators_for(files, cores))).run()
 
 
 class _Recheck(Replayer):
@@ -64,16 +68,15 @@ class _Recheck(Replayer):
             self._problems.append(f"step {record.step}: its defense suspects others than its lab file says")
         if record.step not in self._named:
             return
-        self._check_audits(record)
-        self._check_owners(record, combined)
         workers = [entry.worker for entry in record.entries]
         honest = np.flatnonzero([worker in self.roster.honest for worker in workers])
         matched = f"step {record.step}: {len(workers)} inputs and their aggregate match bit for bit"
         if not len(honest):
             tell(f"{matched}; none is from an honest worker")
-            return
+            return self._check_owners(record, combined)
         with watched():
             deviation = from_honest_only(self.engine.defense, step.pieces, honest, step.start, combined)
+        self._check_owners(record, combined)
         bound = "no bound" if deviation.bound is None else f"bound {deviation.bound:.4g}"
         tell(f"{matched}; distance from the honest-only aggregate {deviation.distance:.4g}, {bound}")
         if over_bound(deviation.distance, deviation.bound):
@@ -94,8 +97,10 @@ class _Recheck(Replayer):
                     f"step {record.step}: owner {said.signer} did not sign slice {said.subject}"
                 )
 
-    def _check_audits(self, record: Record) -> None:
+    def on_rebuilt(self, record: Record, entries: Sequence[Entry]) -> None:
         """No false input may have passed an audit that a referee or an honest peer had to make."""
+        if record.step not in self._named:
+            return
         draw, honest = record.draw, self.roster.honest
         audited = {
             *draw.spot,
@@ -105,7 +110,7 @@ class _Recheck(Replayer):
         excused = honest if self.engine.spec.audit.expel else honest.union(record.caught)
         suspects = [
             entry
-            for entry in record.entries
+            for entry in entries
             if (record.escalated or entry.worker in audited) and entry.worker not in excused
         ]
         truths = self.engine.run([self.engine.recheck(entry.worker, reset=entry.reset) for entry in suspects])
@@ -114,3 +119,7 @@ class _Recheck(Replayer):
                 self._problems.append(
                     f"step {record.step}: the false input of worker {entry.worker} passed its audit"
                 )
+
+
+class _RecheckByGroups(_Recheck, ReplayerByGroups):
+    pass

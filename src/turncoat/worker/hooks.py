@@ -107,6 +107,10 @@ class Seen:
     workers: tuple[int, ...]  # ascending; drafts included
     resets: tuple[int, ...]  # those among them whose parent was reset
 
+    def __hash__(self) -> int:
+        """Thousands of workers share one, which names thousands."""
+        return hash((len(self.workers), self.resets))
+
 
 @dataclass(frozen=True)
 class Before:

@@ -194,13 +194,21 @@ class Runner:
         spec, members = self._services.manifest.spec, {member.machine for member in begin.members}
         expelled = version.standing.expelled(spec)
         placed = set[int]().union(*(begin.workers_on.get(machine, ()) for machine in members))
-        return placed - expelled - undrawn(spec, self._services.lab.first, version.standing.step + 1, expelled)
+        return (
+            placed - expelled - undrawn(spec, self._services.lab.first, version.standing.step + 1, expelled)
+        )
 
     def _due_here(self, begin: Begin, version: Version) -> list[int]:
         """Those of them who are here, and not held back."""
         spec, step = self._services.manifest.spec, version.standing.step + 1
         here, expelled = set(begin.workers_on.get(self._machine, ())), version.standing.expelled(spec)
-        return sorted(here.difference(expelled, undrawn(spec, self._services.lab.first, step, expelled), self._services.lab.held(step)))
+        return sorted(
+            here.difference(
+                expelled,
+                undrawn(spec, self._services.lab.first, step, expelled),
+                self._services.lab.held(step),
+            )
+        )
 
     def _likely_lineup(self, begin: Begin, version: Version, seal: Seal) -> Lineup | None:
         """None if the lab may not be shown a guess."""
@@ -218,7 +226,9 @@ class Runner:
             present, lineup = self._present(begin, version), None
             held = present.intersection(lab.held(step))
             if lab.may_craft_in_vain or not held:
-                likely = undrawn(spec, self._services.lab.first, seal.step, set(expelled)).union(seal.entries.ids)
+                likely = undrawn(spec, self._services.lab.first, seal.step, set(expelled)).union(
+                    seal.entries.ids
+                )
                 lineup = self._lineup_of(begin, step, sorted(present & likely - held), held or None)
             self._lineup = key, lineup
         return self._lineup[1]
