@@ -95,7 +95,8 @@ def _commit(engine, store, standing, sending, late=None, reset=None, unseen=None
         entries.append(Entry(worker, digest, signature, results[worker].norm, worker == reset))
     case, workers = Case(spec, standing), [entry.worker for entry in entries]
     case.seal(entries)
-    aggregate = engine.combine(entries).aggregate
+    aggregate = (combined := (made := engine.next_step(workers)).combine(engine.twins_in(entries))).aggregate
+    notes.append(made.note([], combined))
     engine.advance(aggregate)
     engine.admit(workers)
 

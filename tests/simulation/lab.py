@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from tests.simulation.arithmetic import VECTORS
+from turncoat.protocol.participation import nobody
 
 
 class Traits(NamedTuple):
@@ -22,6 +23,9 @@ class Lab:
         self._scenario, traits, setting = scenario, scenario.traits, scenario.setting
         self.may_craft_in_vain, self.learns = traits.may_craft_in_vain, traits.learns
         self.reads_convictions = traits.learns or (setting.heeds_convictions and not setting.spec.audit.expel)
+
+    def first(self, step):
+        return nobody(step)
 
     def plugins(self):
         return []

@@ -58,7 +58,7 @@ class _Recheck(Replayer):
             count = len(files.convicting)
             tell(f"convictions: all proved again, in {count} step{'' if count == 1 else 's'}")
         tell(f"evaluations: {self._rescoring.count} repeated")
-        return self._problems
+        return list(dict.fromkeys(self._problems))
 
     def on_plan(self, plan: Sequence[Work]) -> None:
         tell(f"replaying {len(plan)} steps")
