@@ -54,6 +54,7 @@ SMALL = [
     job(13, "signguard", named("ipm", factor="tuned")),
     # No step has its quorum without all who answer, so nobody can be late.
     job(7, "caf", named("silent", ids=[0, 3]), named("withhold", ids=[6]), steps=2, late="drop"),
+    job(13, named("mean", weights="examples"), named("dba", size=1), "neurotoxin", steps=3),
 ]
 LARGE = [
     job(127, "mean", named("min_sum", direction="sign"), path="sums", precision="grid"),

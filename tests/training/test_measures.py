@@ -21,7 +21,6 @@ from turncoat.report.compare import MEASURES
 from turncoat.report.contents import gather
 from turncoat.report.curves import NAMES
 from turncoat.results.files import TAKEN_NAMES
-from turncoat.spec.seeds import derive
 from turncoat.training.data.shards import Shards
 from turncoat.training.stored import read_description
 from turncoat.training.task import Task
@@ -231,7 +230,7 @@ def test_a_hugging_face_model_on_a_token_file_has_its_own_loss_and_gradient(tmp_
     assert run.summary.metrics["perplexity"] < run.metrics.perplexity[1]
     model.load_state_dict(run.state_dict(0))
     batch = Shards(bundle := run.folder / "bundle", told := read_description(bundle), None)
-    batch.draw(0, derive(told.data_seed, "batch", 1, 0), room := batch.room(told.batch))
+    batch.draw(1, 0, 0, room := batch.room(told.batch))
     gradient = torch.autograd.grad(loss(*map(torch.from_numpy, (room.x, room.y))), [*model.parameters()])
     torch.testing.assert_close(run.inputs(1, [0])[0] / (1 - 0.9), parameters_to_vector(gradient))
 
