@@ -18,6 +18,7 @@ from pathlib import Path
 import psutil
 from fault_bench import Bench
 from faults_lying import flood, flood_in_turns, liars, silence
+from faults_moves import moves
 from faults_slow import busy_loops, long_calm, throttled_machine
 from faults_stopped import kills, lost_leader, lost_machine, paused_in_turns, paused_worker
 
@@ -25,7 +26,7 @@ RECORDS = Path(__file__).parents[1] / "build" / "fault-records"
 SCENARIOS = {
     each.__name__: each
     for each in (paused_worker, paused_in_turns, lost_machine, flood, flood_in_turns, silence, liars, kills)
-} | {each.__name__: each for each in (throttled_machine, busy_loops, long_calm, lost_leader)}
+} | {each.__name__: each for each in (throttled_machine, busy_loops, long_calm, lost_leader, moves)}
 
 
 def print_other_load() -> None:

@@ -20,13 +20,13 @@ LONG_STEPS, LONG_HONEST_SHARE = 5000, 0.999
 
 
 @contextmanager
-def throttled(run: WatchedRun, machine: int) -> Iterator[None]:
+def throttled(run: WatchedRun, machine: int, share: float = THROTTLE_SHARE) -> Iterator[None]:
     def throttle() -> None:
         while not over.is_set():
             run.signal(victims, signal.SIGSTOP)
-            time.sleep(THROTTLE_PERIOD_S * (1 - THROTTLE_SHARE))
+            time.sleep(THROTTLE_PERIOD_S * (1 - share))
             run.signal(victims, signal.SIGCONT)
-            time.sleep(THROTTLE_PERIOD_S * THROTTLE_SHARE)
+            time.sleep(THROTTLE_PERIOD_S * share)
 
     over, victims = threading.Event(), run.machine(machine)
     thread = threading.Thread(target=throttle)

@@ -92,6 +92,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [many-machines](many-machines.md) | What grew with the square of the machines, and what do 64 and 128 real ones show? |
 | [where-the-time-goes](where-the-time-goes.md) | What does the main job wait for on 16 machines, beside their limit? |
 | [every-input](every-input.md) | Why does a sound cluster leave honest inputs out? |
+| [planned-moves](planned-moves.md) | How can workers and machines come and go without stalling a step? |
 | [last-step-packing](last-step-packing.md) | What can the rounds between computers be spared? |
 | [mesh](mesh.md) | How do frames move between hosts, without a thread for each peer? |
 | [packet-loss](packet-loss.md) | How does a step keep its speed when every link loses packets? |

@@ -1,6 +1,7 @@
 """The rolling copy of parents, and what hosts and keepers keep for a replay from it."""
 
 import operator
+from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -128,6 +129,15 @@ def test_a_mark_is_stored_a_little_at_a_time_and_whole():
     assert sorted(each for due in stored.values() for each in due) == standing_at(200).parents
     assert [step for step, due in stored.items() if due] == list(range(201, 201 + SPREAD_STEPS))
     assert max(map(len, stored.values())) == 3
+
+
+@pytest.mark.parametrize("machines", [9, 16, 17, 64])
+def test_no_third_of_the_machines_in_a_row_has_both_a_worker_and_its_copy(tmp_path, machines):
+    rolling, others = RollingCopy(SPEC, 0, None, CopyFolder(tmp_path), None, None), range(1, machines)
+    for worker in range(32):
+        holders = [rolling._holder(others, period, worker) for period in range(machines)]
+        assert all(min(each, machines - each) >= machines // 3 for each in holders)
+        assert all(one != other for one, other in pairwise(holders))
 
 
 def test_a_holder_gets_time_for_a_large_model_and_for_the_bytes_that_it_syncs(monkeypatch):

@@ -83,4 +83,4 @@ def test_after_an_error_of_its_disk_a_host_starts_only_once_that_works(tmp_path,
     monkeypatch.setattr("turncoat.launch.machine.require_working", refuse)
     machine._on_host_exit("run", exit_code(full))
     with pytest.raises(OSError, match="still full"):
-        machine._prepare_host("run", lambda: None, False, 0, [])
+        machine._prepare_host("run", lambda: None, False, 0)

@@ -103,7 +103,7 @@ def test_a_leaving_host_stays_until_its_copies_are_outdated_or_it_dies(without_3
     assert changes_to(job, without_3, is_up, step) == [{"leaving": ()}] * goes
 
 
-def test_hosts_restart_when_a_jobs_last_machine_begins_to_leave(without_3, tmp_path):
+def test_hosts_are_told_and_go_on_when_a_jobs_last_machine_begins_to_leave(without_3, tmp_path):
     jobs = [replace(RUNNING, machines=(0, 1, 2, 3))]
     machine = Mock(index=0, folder=tmp_path)
     machine.host_state = lambda _: "running" if machine.start_host.called else "absent"
@@ -112,7 +112,9 @@ def test_hosts_restart_when_a_jobs_last_machine_begins_to_leave(without_3, tmp_p
     assert machine.start_host.called and not machine.stop_host.called
     jobs[0] = replace(RUNNING, machines=(0, 1, 2), leaving=(3,))
     hosts.tick()
-    machine.stop_host.assert_called_once_with(RUNNING.run)
+    run, lineup = eventually(lambda: machine.change_lineup.call_args).args
+    assert (run, lineup.machines, lineup.leaving) == (RUNNING.run, (0, 1, 2, 3), (3,))
+    assert not machine.stop_host.called
 
 
 @pytest.mark.cluster
@@ -213,6 +215,33 @@ def test_machines_come_and_go_under_a_job_that_keeps_its_bits(tmp_path):
         last = read_steps(fetched := lab.admin.fetch(job, tmp_path / "out"))[-1]
         assert Run(fetched).verify([last.step]) and {line.inputs for line in read_steps(fetched)} == {6}
         assert (lab.out / "cluster.toml").read_bytes() == before
+
+
+@pytest.mark.cluster
+def test_a_removal_and_its_spare_restart_no_other_host_and_change_no_bit(tmp_path):
+    def hosts():
+        listed = (read_processes(folder) for folder in lab.out.glob("machines/*/runs/*"))
+        return {each.machine: each.pid for entries in listed for each in entries if each.role == "host"}
+
+    def workers_on(machine):
+        folders = lab.out.glob(f"machines/{machine}/runs/*")
+        return sum(each.role == "worker" for folder in folders for each in read_processes(folder))
+
+    with lasting_cluster(tmp_path, "--machines", "5") as lab:
+        sets = ["optimizer.worker_momentum=0.9"]
+        [job] = lab.admin.submit(lab.spec, [ENDLESS, *sets], machines=4)
+        machines = lab.await_job(job, lambda job: job.step > 3).machines
+        [spare], removed = {*range(5)}.difference(machines), max(machines)
+        staying = eventually(lambda: len(found := hosts()) == 4 and found)
+        del staying[removed]
+        lab.admin.remove_machine(removed)
+        eventually(lambda: removed not in hosts() and workers_on(spare))
+        step = lab.await_job(job, lambda job: spare in job.machines).step
+        lab.await_job(job, lambda job: job.step > step + 3)
+        assert staying.items() < hosts().items()
+        lab.admin.cancel(job)
+        last = read_steps(lab.admin.fetch(job, tmp_path / "out"))[-1]
+    assert last.model_hash == lab.simulated_hash(*(f"--set={each}" for each in (*sets, f"steps={last.step}")))
 
 
 def signal_all(processes, number):

@@ -160,7 +160,7 @@ def test_a_jobs_reason_names_its_own_failing_host_and_no_other_jobs(cluster):
 def test_a_node_hosts_a_job_on_an_added_machine_only_in_its_place_and_with_the_new_file(tmp_path, placed):
     def started():
         hosts.tick()
-        return [call.args[3] for call in machine.start_host.call_args_list]
+        return [call.args[3].machines for call in machine.start_host.call_args_list]
 
     cluster, job = (
         load_cluster(write_local_cluster(tmp_path / "before", 3)),

@@ -130,6 +130,7 @@ class Lane:
         if (
             not receiver
             or receiver.process.pauses
+            or (world.lineups and self._sender.machine not in receiver.links)
             or not world.network.passes(self._sender.machine, self._target)
         ):
             self._connect_later()

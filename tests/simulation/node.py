@@ -26,6 +26,7 @@ from turncoat.protocol.messages import Message, Ping, Probe, Trial, Vitals
 from turncoat.protocol.placement import linked_machines
 from turncoat.protocol.ports import Readings
 from turncoat.protocol.statements import NOTHING
+from turncoat.protocol.timing import Timing
 
 REPLAY_SUCCESS = 0.9
 
@@ -37,8 +38,8 @@ class Node:
         self._world, self.machine, self.inputs = world, machine, inputs
         scenario, random = world.scenario, world.random
         self.process = Process(world.clock, random)
-        peers = [other for other in linked_machines(scenario.setting) if other != machine]
-        self.links = {peer: [Lane(world, self, peer, kind) for kind in (CONTROL, BULK)] for peer in peers}
+        self.links, setting = {}, world.lineups.get(machine, scenario.setting)
+        self._link(setting)
         self._host_workers = host_workers = Workers(world, self)
         self._ledger_calls = ledger_calls = LedgerCalls(world, self)
         self.cancel_inputs = host_workers.cancel_inputs
@@ -52,18 +53,24 @@ class Node:
 
         self._dismissals = 0
         self._requests = []
-        self._borrowed = set()
+        self._borrowed, self.followed = set(), set()  # the last are workers whose parents are up to date here
         self._lent, self._borrowers = {}, {}  # by ticket and worker
         self._handouts, self._handed_out = {}, {}  # by ticket, and those of the seal that is being checked
         self.runner = self._new_runner()
 
-        self.agent = Agent(scenario.setting, scenario.timing, self, machine, random.getrandbits(56))
+        self.agent = Agent(setting, scenario.timing, self, machine, random.getrandbits(56))
         self.process.later(random.uniform(0.05, 0.4), self.agent.on_workers_started)
         self.process.later(random.uniform(0, scenario.tick_s), self._tick, source="tick")
         ledger_calls.watch()
-        if scenario.setting.keeps_models and world.records:
-            self.agent.is_fetching_parents = True
-            self.process.later(random.uniform(0.05, 0.6), self._on_parents_fetched)
+
+    def _link(self, setting):
+        for peer in linked_machines(setting):
+            if peer != self.machine and peer not in self.links:
+                self.links[peer] = [Lane(self._world, self, peer, kind) for kind in (CONTROL, BULK)]
+
+    def on_lineup(self, setting):
+        self._link(setting)
+        self.agent.on_lineup(setting)
 
     def _new_runner(self):
         world, lab = self._world, Lab(self._world.scenario)
@@ -84,9 +91,6 @@ class Node:
             may_work=lambda: True,
             agent=lambda: self.agent,
         )
-
-    def _on_parents_fetched(self):
-        self.agent.is_fetching_parents = False
 
     def now(self):
         return self._world.clock.now
@@ -173,6 +177,38 @@ class Node:
         self._host_workers.place(workers)
         self._world.ordered.on_placed(self, workers)
 
+    def stand_by(self, sources):
+        def is_at_hand(worker):
+            standing, nodes = (
+                self._world.versions[-1].standing,
+                (self, self._world.nodes.get(sources[worker])),
+            )
+            parent, is_expelled = standing.parents[worker], worker in standing.expelled(self._world.spec)
+            return (
+                parent == NOTHING
+                or is_expelled
+                or any(node and node.has_input(worker, parent) for node in nodes)
+            )
+
+        def finish():
+            if sources is not self._sources:
+                return
+            if not all(map(is_at_hand, sources)):
+                self.process.later(Timing.vitals_s, finish)
+            else:
+                self.followed.update(sources)
+                self.agent.standing_by.on_ready(sources)
+
+        self._sources = sources
+        self._host_workers.fork_ahead(sources)
+        self.followed &= {*sources, *self.agent.host.workers}
+        if sources and self.followed >= {*sources}:
+            self.process.later(0, finish)
+        elif sources and self._world.scenario.setting.keeps_models:
+            self.process.later(self._world.random.uniform(0.05, 0.6), finish)
+        elif sources:
+            self.work(3, finish)
+
     def tell_workers(self, moved_at):
         self._world.ordered.on_told(self, moved_at)
 
@@ -192,9 +228,10 @@ class Node:
                     self.inputs.add(worker, sent_step(worker), standing.parents[worker])
             else:
                 self._world.failed_replays += 1
+            self.followed.difference_update(workers)
             self.agent.host.on_parents_recovered(workers)
 
-        self.work(3, finish)
+        self.work(1 if self.followed.issuperset(workers) else 3, finish)
 
     def copy_parents(self, begin, version, replay_from):
         pass
@@ -217,6 +254,9 @@ class Node:
 
     def is_at_work_on_seal(self, workers):
         return False
+
+    def is_combining(self):
+        return self._threads.working > 0
 
     def wind_up(self, begin, standing):
         return ""

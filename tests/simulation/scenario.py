@@ -49,7 +49,7 @@ class HastyTiming(OddTiming):
     vitals_s = 0.1
     slow_s = 0.15
     hopeless_s = 0.3
-    probation_s = 1.0
+    probation_s = absence_s = 1.0
     most_probation_s = 4.0
 
 

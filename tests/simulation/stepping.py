@@ -43,6 +43,7 @@ class Threads:
 
     def __init__(self, node):
         self._node, self._waiting, self.pool = node, [], self
+        self.working = 0
 
     def submit(self, call, *args):
         self._node.work(0.01, call, *args)
@@ -62,7 +63,12 @@ class Threads:
         if size is None:
             self._waiting.append(thread)
         else:
-            self._node.work(size, self.run, thread)
+            self.working += 1
+            self._node.work(size, self._go_on, thread)
+
+    def _go_on(self, thread):
+        self.working -= 1
+        self.run(thread)
 
     def wake(self):
         threads, self._waiting = self._waiting, []

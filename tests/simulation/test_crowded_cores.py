@@ -135,3 +135,22 @@ def test_a_stall_that_lasts_still_gives_all_work_back(monkeypatch):
     assert named(world) == [(victim, "workers")]
     world.clock.run_for(commits[-1] + 31.0 - world.clock.now)
     assert named(world) == []
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_link_that_keeps_dropping_out_is_named_on_crowded_cores_too(seed):
+    world, _, commits = settled(3, seed)
+    courses = [world.faults.stutter(machine, (0.15, 0.2), (0.4, 0.45)) for machine in range(3)]
+    for course in courses:
+        next(course)
+    world.clock.run_for(15.0)
+    victim = (world.ledger.lead.leader + 1) % 3
+    pairs = [pair for other in {0, 1, 2} - {victim} for pair in ((victim, other), (other, victim))]
+    for outage in range(10):
+        if outage == 6:
+            steps = len(commits)
+        world.network.cut(pairs)
+        world.clock.run_for(2.0)
+        world.network.heal(pairs)
+        world.clock.run_for(1.0)
+    assert named(world) == [(victim, "workers")] and len(commits) > steps + 10

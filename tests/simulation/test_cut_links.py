@@ -24,10 +24,7 @@ def world_of(keepers, commits, **storage):
 
     spec = Spec(workers=WORKERS, steps=1000, audit=AuditSpec(peers=4, spot=2), storage=StorageSpec(**storage))
     setting = Setting(spec, WORKERS, [1] * (keepers + 4), range(keepers), range(keepers, keepers + 4))
-    world = World(Scenario(0, setting, Timing(), {}, [], Timing.tick_s, 0.04, 0.001, 0.003), note)
-    for keeper in range(keepers):  # its host only
-        world.take_down(keeper, 0, saves_inputs=False)
-    return world
+    return World(Scenario(0, setting, Timing(), {}, [], Timing.tick_s, 0.04, 0.001, 0.003), note)
 
 
 def longest_gap_s(world, commits, machine, keepers, seconds):
@@ -76,7 +73,7 @@ def test_nothing_is_sent_to_a_leader_whose_place_a_spare_has_taken():
     world = world_of(3, [])
     world.ledger.lead = replace(world.ledger.lead, epoch=1, leader=0)
     take_over, world.ledger.take_over = world.ledger.take_over, lambda *_: False
-    world.clock.run_for(2 * Timing.probation_s)
+    world.clock.run_for(2 * Timing.absence_s)
     world.nodes[3].agent.on_failure(Status("failed", "the model raised"))
     world.ledger.take_over = take_over
     world.clock.run_for(3)

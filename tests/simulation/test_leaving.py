@@ -36,7 +36,7 @@ def with_a_spare(stripes, steps, faults=(), seed=0):
 
 
 def test_a_leaver_for_whom_there_is_no_stripe_is_still_asked_for_parents():
-    (world := World(with_a_spare(4, 1000))).clock.run_for(Timing.probation_s + 2)
+    (world := World(with_a_spare(4, 1000))).clock.run_for(Timing.absence_s + 2)
     agent = world.nodes[0].agent
     assert world.ledger.lead.step > 50 and 4 in agent.donors(-1)
     assert [member.machine for member in agent.host.begin.members] == [0, 1, 2, 3]

@@ -6,7 +6,6 @@ import pytest
 
 from tests.simulation.faults import Fault
 from tests.simulation.node import Node
-from tests.simulation.promises import Breach
 from tests.simulation.scenario import MOVING_SEEDS, Scenario, make_scenario
 from tests.simulation.test_slow_machines import FAULT_STEP, KEEPER, PLAIN, Watched
 from tests.simulation.world import simulate
@@ -52,12 +51,11 @@ def test_workers_are_out_only_while_their_parents_are_replayed(monkeypatch, seed
     assert len(set(last_begin(world).placement)) == 8
 
 
-def test_a_host_that_never_ends_its_fetching_fails_the_checker_of_live(monkeypatch):
-    faults = [Fault("black_out", 4, "Seal", 0, 0.5)]
-    run(faults, 8)
-    monkeypatch.setattr(Node, "_on_parents_fetched", lambda _: None)
-    with pytest.raises(Breach, match="Live"):
-        run(faults, 8)
+def test_a_host_that_never_ends_its_fetching_holds_up_no_restart_and_gets_its_workers_anyway(monkeypatch):
+    monkeypatch.setattr(Node, "stand_by", lambda *_: None)
+    run([Fault("black_out", 4, "Seal", 0, 0.5)], 8)
+    world, _ = run([Fault("lose_power", 8, "Seal", 0, 2.0, 6)], 220)
+    assert 6 in last_begin(world).placement
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 0.3, 0.6, 0.9])

@@ -11,6 +11,7 @@ import pytest
 
 from tests.simulation import ledger_calls
 from tests.simulation.faults import LASTING, Fault, Faults
+from tests.simulation.lab import Traits
 from tests.simulation.ledger import Ledger
 from tests.simulation.network import UNACKNOWLEDGED_S
 from tests.simulation.node import Node
@@ -238,7 +239,10 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
     monkeypatch.setattr(Node, "recover_parents", recover_parents)
     monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", success)  # of those that are not planted
     fault = Fault("lose_power", FAULT_STEP, "Seal", 0, Timing.away_s + 2, 5)
-    world, events = run(seed, 150 + 80 * failures + 120 * (success < 1), [fault])
+    world, events = run(seed, steps := 150 + 80 * failures + 120 * (success < 1), [fault])
+    if world.failed_replays > 2:  # the same run, with the steps that so many take
+        tries.clear()
+        world, events = run(seed, steps + 80 * world.failed_replays, [fault])
     short = [
         time for time, record in zip(commit_times(events), world.records, strict=True) if record.left_out
     ]
@@ -328,3 +332,11 @@ def test_a_seal_is_not_given_up_while_a_plug_in_works_on_it(monkeypatch):
     setting = Setting(Spec(workers=4, steps=1), 4, [1] * 3, [0, 1, 2])
     world = simulate(Scenario(0, setting, Timing(), {}, [], 0.1, 0.04, 0.001, 0.003))
     assert world.nodes[0].agent.host.begin.attempt == (1, 1)
+
+
+def test_a_seal_whose_thread_is_only_slow_is_not_made_again():
+    setting = Setting(Spec(workers=4, steps=2, audit=AuditSpec(peers=1, spot=1)), 4, [1] * 3, [0, 1, 2])
+    traits = Traits(starved=3 * Timing().stuck_s / 0.04)
+    world = World(Scenario(0, setting, Timing(), {}, [], 0.05, 0.04, 0.001, 0.003, traits))
+    world.clock.run_for(5 * Timing().stuck_s)
+    assert world.records and world.nodes[0].agent.host.begin.attempt == (1, 1)

@@ -66,7 +66,7 @@ class Workers:
 
     def __init__(self, world, node):
         self._world, self._node, self._habits = world, node, world.scenario.habits
-        self._started_at = {}  # of each worker placed here
+        self._started_at, self._forked_at = {}, {}  # of each worker placed here, and of those to come
         self._asked = {}  # each worker's live request for an input
         self.held, self._early = {}, None
         self.patience_s = 0.0
@@ -74,7 +74,12 @@ class Workers:
 
     def place(self, workers):
         soon = self._world.clock.now + START_S * self._world.random.random()
-        self._started_at = {worker: self._started_at.get(worker, soon) for worker in sorted(workers)}
+        started_at = self._forked_at | self._started_at
+        self._started_at = {worker: started_at.get(worker, soon) for worker in sorted(workers)}
+
+    def fork_ahead(self, workers):
+        soon = self._world.clock.now + START_S * self._world.random.random()
+        self._forked_at = {worker: self._forked_at.get(worker, soon) for worker in workers}
 
     def ask_inputs(self, version, parents, patience_s):
         self.patience_s, standing = patience_s, version.standing

@@ -28,6 +28,7 @@ class World:
         self.network, self.ledger, self.faults = Network(self), Ledger(self), Faults(self)
         machines = range(len(scenario.setting.capacities))
         self.nodes = {}  # of the machines whose host is running
+        self.lineups = {}  # by machine, the latest change of the setting that its node has heard of
         self.slowness = dict.fromkeys(machines, 1)
         self.disk_slowness = dict.fromkeys(machines, 1)
         self.stopped_workers, self.stopped_referees = Counter(), Counter()
@@ -40,6 +41,7 @@ class World:
         self.durable, self.ordered, self.fair = Durable(self), Ordered(self), Fair(self)
         self.recomputable, self.live = Recomputable(self), Live(self)
         for machine in machines:
+            self._down[machine] += machine not in (scenario.setting.machines or machines)
             self._start(machine)
 
     def run(self):
@@ -70,6 +72,23 @@ class World:
     def bring_up(self, machine):
         self._down[machine] -= 1
         self.clock.after(RESTART_S, self._start, machine)
+
+    def change_lineup(self, machines, leaving=(), within_s=0.5):
+        """Each node hears of it at its own time."""
+        machines = (*machines, *leaving)
+        self._lineup = dataclasses.replace(self.scenario.setting, machines=machines, leaving=leaving)
+        for machine in range(len(self._lineup.capacities)):
+            self.clock.after(within_s * self.random.random(), self._hear_lineup, machine)
+
+    def _hear_lineup(self, machine):
+        before, setting = self.lineups.get(machine, self.scenario.setting), self._lineup
+        self.lineups[machine] = setting
+        if machine in before.machines and machine not in setting.machines:
+            self.take_down(machine, 0, saves_inputs=False)
+        elif machine in setting.machines and machine not in before.machines:
+            self.bring_up(machine)
+        elif node := self.nodes.get(machine):
+            node.process.post("lineup", node.on_lineup, setting)
 
     def _start(self, machine):
         if not self._down[machine] and machine not in self.nodes:

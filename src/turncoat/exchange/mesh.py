@@ -15,7 +15,7 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from itertools import chain
 from random import SystemRandom
 from typing import Any, NamedTuple, Protocol
@@ -35,6 +35,7 @@ LOSSY_SHARE, LOSS_MEMORY = 0.001, 0.9  # of the segments; the weight that each c
 CONNECT_S = 0.5
 CALLS = 3  # that may time out for each connection, once the peer has answered another
 RECONNECT_S = 0.2
+LATER_PEERS = 64  # that may be added to the first
 FEW_MISSING = 8  # peers; with more, each is called less often
 UNACKNOWLEDGED_MS = 3000  # after a partition a fresh connection is quicker than TCP's backoff
 UNSENT_BYTES = 1 << 19  # in the kernel, all of which the other twin may have to repeat
@@ -87,12 +88,12 @@ class Mesh:
     def __init__(self, cluster: Cluster, run: str, machine: int, peers: Sequence[int]) -> None:
         self._cluster, self._run, self._machine = cluster, run, machine
         self._first_lanes = {peer: rank * LANES_PER_PEER for rank, peer in enumerate(peers)}
-        threads = min(MAX_LARGE_THREADS, 2 * len(peers), round(cluster.machines[machine].cores))
-        self._lanes = _lanes.start(len(peers), max(2, threads))
+        self._peers, self._most_peers = set(peers), len(peers) + LATER_PEERS * bool(peers)
+        threads = min(MAX_LARGE_THREADS, round(cluster.machines[machine].cores))
+        self._lanes = _lanes.start(self._most_peers, max(2, threads))
         _lanes.set_patience(self._lanes, PATIENCE_US)
         self._excess_losses = 0.0
         self.bytes_sent = 0
-        self.is_on_one_computer = len({cluster.machines[each].address for each in (machine, *peers)}) == 1
         self._ports: dict[int, int] = {}
         self._has_called = {peer: threading.Event() for peer in peers}
         self._connections: dict[int, list[int]] = {}  # of the lanes to each peer that is linked
@@ -112,6 +113,23 @@ class Mesh:
         start_thread("accept", self._accept)
         for peer in self._first_lanes:
             start_thread("link", self._link, peer)
+
+    @property
+    def is_on_one_computer(self) -> bool:
+        return len({self._cluster.machines[each].address for each in (self._machine, *self._peers)}) == 1
+
+    def has_room_for(self, peers: Collection[int]) -> bool:
+        return len(self._first_lanes.keys() | peers) <= self._most_peers
+
+    def link_with(self, peers: Collection[int]) -> None:
+        """Any other keeps its lanes while they last, and is not called again."""
+        self._peers = set(peers)
+        for peer in peers:
+            if peer not in self._first_lanes:
+                self._has_called[peer] = threading.Event()
+                self._first_lanes[peer] = len(self._first_lanes) * LANES_PER_PEER
+                start_thread("link", self._link, peer)
+            self._has_called[peer].set()
 
     def directory(self, peers: Sequence[int]) -> Directory:
         """Of this host and these peers."""
@@ -175,6 +193,9 @@ class Mesh:
         located = self._locate(peer) if peer in self._ports else None
         while True:
             self._has_called[peer].clear()
+            if peer not in self._peers:
+                self._has_called[peer].wait()
+                continue
             if (port := self._locate(peer)) is not None and port != located:
                 self._ports[peer] = located = port
             if peer in self._ports:
@@ -189,7 +210,7 @@ class Mesh:
                         self._connections[peer] = [self._attach(peer, *each) for each in lanes.items()]
                         self._receiver.on_link(peer, True)
                     return
-            missing = len(self._first_lanes) - len(self._connections) if peer in self._ports else 0
+            missing = len(self._peers) - len(self._connections) if peer in self._ports else 0
             self._has_called[peer].wait(
                 RECONNECT_S * SystemRandom().uniform(1, max(1, missing / FEW_MISSING))
             )
@@ -212,7 +233,7 @@ class Mesh:
             if kind == BACKGROUND:
                 channel.put_in_background()
             # Among more machines, a lane that keeps choking is what gets its link named and relieved.
-            is_large = kind == BACKGROUND and len(self._first_lanes) == 1
+            is_large = kind == BACKGROUND and len(self._peers) == 1
             channel.send(_GREETING.pack(self._machine, self.port, kind, name), WELCOME * is_large)
             channel.receive()  # so that the peer's channel reads nothing that is meant for its lane
             unless_greeted.pop_all()

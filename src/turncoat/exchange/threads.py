@@ -1,8 +1,10 @@
 """How work leaves the event loop's thread and comes back. The state machines run only on that thread."""
 
 import asyncio
+import contextlib
 import queue
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -12,14 +14,15 @@ from turncoat.process.exits import crash
 T = TypeVar("T")
 
 
-def start_thread(name: str, work: Callable[..., object], *args: Any) -> None:
+def start_thread(name: str, work: Callable[..., object], *args: Any) -> threading.Thread:
     def guarded() -> None:
         try:
             work(*args)
         except Exception as error:
             crash(error)
 
-    threading.Thread(target=guarded, name=name, daemon=True).start()
+    (thread := threading.Thread(target=guarded, name=name, daemon=True)).start()
+    return thread
 
 
 class Inbox:
@@ -66,8 +69,14 @@ class ThreadPool:
 
     def __init__(self, name: str, threads: int) -> None:
         self._jobs: queue.SimpleQueue[tuple[Callable[..., object], tuple[Any, ...]]] = queue.SimpleQueue()
-        for _ in range(threads):
-            start_thread(name, self._serve)
+        self._threads = [start_thread(name, self._serve) for _ in range(threads)]
+        self._used_s = 0.0
+
+    def has_run(self) -> bool:
+        """Whether any of its threads has had a core since the last call."""
+        clocks = (time.pthread_getcpuclockid(thread.ident or 0) for thread in self._threads)
+        before_s, self._used_s = self._used_s, sum(map(time.clock_gettime, clocks))
+        return self._used_s > before_s
 
     def submit(self, work: Callable[..., object], *args: Any) -> None:
         self._jobs.put((work, args))
@@ -83,16 +92,24 @@ class Latest:
     """A thread for which a newer job replaces one that has not started."""
 
     def __init__(self, name: str) -> None:
-        self._next: deque[Callable[[], object]] = deque(maxlen=1)
+        self._next: deque[tuple[Callable[[], object], Callable[[], object]]] = deque(maxlen=1)
         self._wake = threading.Event()
         start_thread(name, self._serve)
 
-    def submit(self, work: Callable[[], object]) -> None:
-        self._next.append(work)
+    def submit(self, work: Callable[[], object], if_replaced: Callable[[], object] = lambda: None) -> None:
+        with contextlib.suppress(IndexError):
+            self._next.popleft()[1]()
+        self._next.append((work, if_replaced))
         self._wake.set()
 
     def _serve(self) -> None:
         while self._wake.wait():
             self._wake.clear()
-            while self._next:
-                self._next.popleft()()
+            while work := self._take():
+                work()
+                del work  # it may hold blocks of the arena
+
+    def _take(self) -> Callable[[], object] | None:
+        with contextlib.suppress(IndexError):
+            return self._next.popleft()[0]
+        return None

@@ -187,7 +187,9 @@ class LedgerCalls:
                 self._inbox.post(then, None, str(error))
 
         self._wanted[keeper] = version.standing.step, propose
-        self._uploads[keeper].submit(work)
+        self._uploads[keeper].submit(
+            work, partial(self._inbox.post, then, None, f"keeper {keeper} is behind")
+        )
 
     def _awaits_scorer(self, step: int) -> bool:
         last = partial(last_allowed, self._spec.storage, self._step_bytes)

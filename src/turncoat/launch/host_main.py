@@ -34,8 +34,6 @@ def main() -> None:
     for name in ("bundle", "folder"):
         parser.add_argument(f"--{name}", type=Path, required=True)
     parser.add_argument("--machine", type=int, required=True)
-    parser.add_argument("--machines", type=json.loads, default=[], help="all of the run's, as a JSON list")
-    parser.add_argument("--leaving", type=json.loads, default=[], help="those that are home to no worker")
     parser.add_argument("--cores", type=float)
     parser.add_argument("--home", type=json.loads, default=[], help="processors for the host itself")
     parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/copies/left_parents.py")
@@ -60,8 +58,9 @@ def _serve(arguments: argparse.Namespace) -> None:
     briefing = take_handed(Briefing)
     cluster, manifest = briefing.permit.cluster(), briefing.manifest
     hold_manifest(bundle, (manifest, briefing.genesis))
-    of_job = [each for each in arguments.machines if each not in arguments.leaving]  # only a job is placed
-    making_steps(bundle, folder if arguments.machines else cluster.path.parent)
+    machines, leaving = briefing.lineup.machines, briefing.lineup.leaving
+    of_job = [each for each in machines if each not in leaving]  # only a job is placed
+    making_steps(bundle, folder if machines else cluster.path.parent)
     make_usual(floats_of_steps(manifest, bundle))
     available = usable_cores()
     cores = max(1, min(available, round(arguments.cores or cluster.machines[machine].cores)))
@@ -78,13 +77,11 @@ def _serve(arguments: argparse.Namespace) -> None:
 
     code = tuple(name for name in manifest.files if not name.startswith(ARRAYS))
     check_code = partial(check_arrays, bundle, manifest, code)
-    hosts = arguments.machines or cluster.hosts
+    hosts = machines or cluster.hosts
     where = cluster, machine, hosts, bundle, disk, folder, cores, arguments.home
     disks = [disk_of(cluster.path, keeper) for keeper in cluster.keepers if keeper not in cluster.hosts]
     parts = briefing.worker_keys, lab, faults.at, fork_server, replay, check_code
-    serve(
-        Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_parents else (), arguments.leaving)
-    )
+    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_parents else (), leaving))
 
 
 if __name__ == "__main__":

@@ -26,12 +26,13 @@ from turncoat.faults.script import STRIKES_FILE, Strike
 from turncoat.faults.strikes import Strikes
 from turncoat.host.health.crash_loop import CRASH_FILE, ENDED, FAILED_HERE, TURNED_AWAY
 from turncoat.host.health.troubles import read_trouble
+from turncoat.host.lineup import FILE_NAME as LINEUP_FILE
+from turncoat.host.lineup import Lineup, write_lineup
 from turncoat.launch.briefing import brief
 from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
 from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file, watch_rules
 from turncoat.launch.standby import Standby
-from turncoat.ledger.cluster import Machine as Listed
 from turncoat.ledger.cluster import load_cluster
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.trust.permit import permit_for
@@ -73,6 +74,7 @@ class SupervisedHost:
     outcome: Literal["ended", "refused"] | None = None
     refusal: str = ""
     is_unsuited: bool = False
+    lineup: Lineup = field(default_factory=Lineup)
     standby: Standby | None = None
     pause_s: float = math.inf  # after which it is replaced
     paused: Stopwatch | None = None
@@ -128,20 +130,18 @@ class Machine:
         run_id: str,
         bundle: Path,
         cores: int | None = None,
-        machines: Sequence[int] = (),
+        lineup: Lineup | None = None,
         home: Sequence[int] = (),
         check: Callable[[], None] = lambda: None,
         edition: int = EDITION,
         standby: Standby | None = None,
         pause_s: float = math.inf,
-        listed: Sequence[Listed] = (),
-        leaving: Sequence[int] = (),
     ) -> None:
-        """Does nothing unless the host is absent or stopped. Without `machines` the run has them all.
+        """Does nothing unless the host is absent or stopped. Without a `lineup` the run has all machines.
 
         The host keeps to the processors of its `home`, if it has one, and its workers do not. `check`
         makes the bundle sound before each start, or raises OSError. `edition` is a job's. A host that
-        stays paused for `pause_s` is replaced. `listed` may have machines that the cluster file lacks.
+        stays paused for `pause_s` is replaced.
         """
         with self._lock:
             if self.host_state(run_id) not in ("absent", "stopped"):
@@ -153,21 +153,33 @@ class Machine:
                 bundle=folder / "bundle",
                 folder=folder,
                 cores=cores,
-                machines=list(machines),
-                leaving=list(leaving),
                 home=list(home),
                 shelf=standby and standby.shelf,
             )
-            is_job = bool(machines)  # only the queue places a run
-            prepare = partial(self._prepare_host, run_id, check, is_job, edition, listed)
+            is_job = lineup is not None  # only the queue places a run
+            prepare = partial(self._prepare_host, run_id, check, is_job, edition)
             exited = partial(self._on_host_exit, run_id)
             unstarted = partial(self._on_unstarted, run_id, is_job)
             child = Supervised(command, folder / "host.log", prepare, exited, self._cpus, True, unstarted)
             strikes = Strikes(folder, (lambda: child.pid) if is_job else None)
             self._hosts[run_id] = SupervisedHost(
-                folder, bundle.resolve(), child, strikes, standby=standby, pause_s=pause_s
+                folder,
+                bundle.resolve(),
+                child,
+                strikes,
+                lineup=lineup or Lineup(),
+                standby=standby,
+                pause_s=pause_s,
             )
             child.start()
+
+    def change_lineup(self, run_id: str, lineup: Lineup) -> None:
+        """The host goes on with these machines. If its disk fails, it stops, and must be started again."""
+        (host := self._hosts[run_id]).lineup = lineup
+        try:
+            write_lineup(host.folder, lineup)
+        except OSError:
+            self.stop_host(run_id)
 
     def stop_host(self, run_id: str, grace_s: float = HOST_GRACE_S) -> None:
         """Ask the host to save its parents and end. Does not wait."""
@@ -296,9 +308,7 @@ class Machine:
         )
         return [*keeper, *(("host", host.child, host.folder) for host in self._hosts.copy().values())]
 
-    def _prepare_host(
-        self, run_id: str, check: Callable[[], None], is_job: bool, edition: int, listed: Sequence[Listed]
-    ) -> StartTerms:
+    def _prepare_host(self, run_id: str, check: Callable[[], None], is_job: bool, edition: int) -> StartTerms:
         host, cluster_file, sandbox = self._hosts[run_id], self._cluster_file, None
         self._mark_disk()
         if host.crashes or host.met_error:  # or it would join its run, and leave it again
@@ -308,15 +318,17 @@ class Machine:
             manifest, genesis = read_manifest(host.bundle)
             linked = TRAINING_SET if manifest.spec.data.name == "tokens" else ""
             copy_bundle(host.bundle, host.folder / "bundle", linked)
-            (host.folder / REFUSAL_FILE).unlink(missing_ok=True)
+            for name in REFUSAL_FILE, LINEUP_FILE:
+                (host.folder / name).unlink(missing_ok=True)
             if is_job:
                 cluster_file = show_cluster_file(self._cluster_file, self.folder)
                 blobs = [(host.bundle / linked).resolve()] if linked else []
                 sandbox = for_a_job(self._cluster_link, self.folder, host.folder, edition, blobs)
             cluster = load_cluster(self._cluster_file)
-            cluster.take_in(listed)
+            cluster.take_in((lineup := host.lineup).listed)
             relay = relay_for(manifest.spec, self._cluster_file, self.folder) if is_job else ""
-            briefing = brief(cluster, permit_for(cluster, run_id, cluster_file, relay), manifest, genesis)
+            permit = permit_for(cluster, run_id, cluster_file, relay)
+            briefing = brief(cluster, permit, manifest, genesis, lineup)
         except (ClusterError, FormatError) as error:
             raise OSError(str(error)) from error
         terms = StartTerms(

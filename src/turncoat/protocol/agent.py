@@ -23,6 +23,7 @@ from turncoat.protocol.messages import (
     Found,
     Message,
     Ping,
+    Prepare,
     Preview,
     Probe,
     Propose,
@@ -38,6 +39,7 @@ from turncoat.protocol.messages import (
 from turncoat.protocol.pinging import FEW, Pinging
 from turncoat.protocol.placement import linked_machines, working_machines
 from turncoat.protocol.ports import Ports, Setting
+from turncoat.protocol.preparing import StandingBy
 from turncoat.protocol.seal_relay import SealRelay
 from turncoat.protocol.succession import Succession, has_proposal
 from turncoat.protocol.timing import Timing
@@ -54,11 +56,12 @@ class Agent:
         self._machine, self._boot = machine, boot
         self._machines, linked = working_machines(setting), linked_machines(setting)
         self._peers = set(linked) - {machine}
+        self._known = {machine, *linked}  # at any time
         self.host = Host(setting, ports, machine, boot)
         self.relay = SealRelay(setting, ports, self.host)
         self.leader: Leader | None = None
         self._succession: Succession | None = None  # between an election and its `leader`
-        self.is_fetching_parents = False  # of its workers, who run elsewhere meanwhile
+        self.standing_by = StandingBy(timing, ports)
         self.lead: Lead | None = None  # the latest read of etcd
         self._contacts = Contacts(machine, linked, timing)
         self._monitor = Monitor(timing, ports, machine, self._machines)
@@ -83,12 +86,7 @@ class Agent:
 
     @property
     def ready(self) -> bool:
-        """Whether this host could join an attempt."""
-        return self.is_set and not (self.is_fetching_parents and self.host.begin is None)
-
-    @property
-    def is_set(self) -> bool:
-        """Whether its workers run, it reads etcd, and it has caught up."""
+        """Whether this host could join an attempt: its workers run, it reads etcd, and it has caught up."""
         oldest = self._ports.now() - self._timing.blind_s - self.grace_s
         caught_up = any(time > oldest and self.host.step >= step for time, step in self._reads)
         return self._workers_started and caught_up and self._machine in self._machines
@@ -124,6 +122,21 @@ class Agent:
     def on_workers_started(self) -> None:
         self._workers_started = True
 
+    def on_lineup(self, setting: Setting) -> None:
+        """The run has other machines. Hosts hear of that one by one, and the leader's lineup counts."""
+        now, machine, timing = self._ports.now(), self._machine, self._timing
+        self._setting, self._machines, linked = setting, working_machines(setting), linked_machines(setting)
+        self._peers, self._known = set(linked) - {machine}, self._known.union(linked)
+        self._present_at.update({other: now for other in self._machines if other not in self._present_at})
+        self._contacts.on_lineup(linked)
+        self._monitor = Monitor(timing, self._ports, machine, self._machines)
+        self._pinging = Pinging(machine, linked, timing, now)
+        self.host.on_lineup(setting)
+        if machine not in self._machines:
+            self.leader = self._succession = None
+        elif self.leader:
+            self.leader.on_lineup(setting)
+
     def on_failure(self, status: Status) -> None:
         """The run's own code failed here. The leader, whoever that is by then, is told until it ends."""
         self._failure = self._failure or status
@@ -143,6 +156,7 @@ class Agent:
         if (lead := self.lead) and lead.leader is not None and self._contacts.is_lost(lead.leader, now):
             self._take_over(lead, now)
         self.host.on_tick()
+        self.standing_by.on_tick(now, self.grace_s)
         if self._machine in self._machines:
             self._monitor.on_tick(gap_s, self.lead, self._contacts.hears, self.host.begin is not None)
         if self._succession and self._succession.is_overdue:
@@ -179,6 +193,8 @@ class Agent:
             case Vitals():
                 if self.leader:
                     self.leader.on_vitals(machine, message)
+            case Prepare():
+                self.standing_by.on_prepare(machine, message)
             case Begin():
                 self._on_begin(machine, message)
             case Preview():
@@ -213,10 +229,15 @@ class Agent:
         self._see_epoch(begin.attempt.epoch)
         if begin.attempt.epoch < self._epoch:
             return
+        if not self._known.issuperset(member.machine for member in begin.members):
+            self._broken = begin.attempt
+            return
         self._took_part, self._placement = True, begin.placement
         pings = self._contacts.pings
         self._last_words = {m: pings[m] for m in pings.keys() & pings[leader].deaf} if leader in pings else {}
         self.host.on_begin(leader, begin)
+        if self.host.begin:
+            self.standing_by.on_placed(self.host.workers)
         unheard = self._contacts.unheard(self._ports.now())
         if any(member.machine in unheard for member in begin.members):
             self._broken = begin.attempt  # what is sent to a member while its link is down is lost
@@ -252,7 +273,7 @@ class Agent:
 
     def on_took_over(self, seen: Lead, won: bool) -> None:
         self._taking_over = False
-        if won and seen.epoch + 1 >= self._epoch:
+        if won and seen.epoch + 1 >= self._epoch and self._machine in self._machines:
             self._epoch = seen.epoch + 1
             self._succeed(seen)
 

@@ -52,6 +52,15 @@ class Contacts:
     def is_crowded(self) -> bool:
         return self._crowding.holds_up(self.machine)
 
+    @property
+    def listed(self) -> dict[int, Ping]:
+        """The pings of the machines that the run has now."""
+        return {machine: self.pings[machine] for machine in self._machines if machine in self.pings}
+
+    def on_lineup(self, machines: Sequence[int]) -> None:
+        self._machines, self._slack_s = machines, slack_s(len(machines), self._timing)
+        self._crowding.on_lineup(machines)
+
     def on_ping(self, machine: int, ping: Ping, now: float) -> None:
         if self.pings.get(machine, ping).boot != ping.boot:
             self._young_until[machine] = now + YOUNG_S
@@ -157,6 +166,10 @@ class Contacts:
         theirs, mine = self.pings[machine], self.pings[self.machine]
         return theirs.leading or (mine.leading and theirs.epoch >= mine.epoch)
 
+    def is_dead(self, machine: int) -> bool:
+        """Whether not even its kernel answers, which no wait for a core explains."""
+        return machine in self._dead
+
     def is_ready(self) -> bool:
         return self.pings[self.machine].ready
 
@@ -176,7 +189,7 @@ class Contacts:
         """For the leader: whose pings are overdue or do not get through, even if they count as heard."""
         since = now - self._timing.dead_s * self._timing.scale - self.grace_s
         late = {m for m, time in self._heard_at.items() if time < since and self._pings_often(m)}
-        return late.union(m for m in self.pings if not self._talks_with(m, now))
+        return {m for m in self.listed if m in late or not self._talks_with(m, now)}
 
     def _talks_with(self, machine: int, now: float) -> bool:
         return self.hears(machine, now) and self.machine not in self.pings[machine].deaf

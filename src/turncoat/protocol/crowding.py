@@ -21,6 +21,9 @@ class Crowding:
         self._since_s = 0.0  # the grace was last set
         self.grace_s = 0.0
 
+    def on_lineup(self, machines: Sequence[int]) -> None:
+        self._lately_s = {machine: self._lately_s.get(machine, 0.0) for machine in machines}
+
     def on_told(self, machine: int, still_s: float) -> None:
         more_s, self._told_s[machine] = still_s - self._told_s.get(machine, still_s), still_s
         if more_s > 0 and machine in self._lately_s:

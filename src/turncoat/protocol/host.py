@@ -83,6 +83,10 @@ class Host:
         return self.version.standing.step if self.version else -1
 
     @property
+    def workers(self) -> Collection[int]:
+        return self._workers
+
+    @property
     def host_seal(self) -> HostSeal | None:
         """That of the next step to be committed."""
         return self._seals[0] if self._seals else None
@@ -109,6 +113,9 @@ class Host:
             workers - len(expelled) - len(absent - expelled) >= quorum(self._spec.drawn)
             and 2 * len(absent) <= workers
         )
+
+    def on_lineup(self, setting: Setting) -> None:
+        self._setting = setting
 
     def on_tick(self) -> None:
         self._report()

@@ -24,7 +24,18 @@ from turncoat.protocol.attendance import Attendance
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.draw import owned_slices, redone_slices
 from turncoat.protocol.lead import Status
-from turncoat.protocol.messages import AtWork, Begin, Fail, Heard, Message, Propose, Report, Seal, Stored
+from turncoat.protocol.messages import (
+    AtWork,
+    Begin,
+    Combining,
+    Fail,
+    Heard,
+    Message,
+    Propose,
+    Report,
+    Seal,
+    Stored,
+)
 from turncoat.protocol.placement import assign_owners, ownerless_runs
 from turncoat.protocol.ports import Built, Ports, Setting, Version
 from turncoat.protocol.record import pack_owned
@@ -110,6 +121,8 @@ class HostSeal:
             self._remind_at = now + Timing.stall_s / 2
             if self._winding_up or self._is_at_work():
                 self._tell(AtWork(self.ticket, self._winding_up))
+            elif self._note is None and self._ports.is_combining():
+                self._tell(Combining(self.ticket))
         if now >= self._deadline and not self._is_at_work():
             self._deadline = math.inf
             for worker in sorted(self._unheard):

@@ -31,11 +31,13 @@ from turncoat.protocol.messages import (
     Attempt,
     AtWork,
     Begin,
+    Combining,
     Committed,
     Fail,
     Found,
     Heard,
     Message,
+    Prepared,
     Preview,
     Recompute,
     Recomputed,
@@ -194,7 +196,7 @@ class Leader:
             reason, found = f"step {self._head + 1}: {self._why()}", stalls.convictions(case)
             is_blocked = sealed is not None and (self._acks is not None or sealed.is_refused())
             self._status = Status(state, reason, lacking, convictions=found, cannot_commit=is_blocked)
-        relief_s = self._timing.probation_s + RELIEF_GRACES * self._contacts.grace_s
+        relief_s = self._timing.absence_s + RELIEF_GRACES * self._contacts.grace_s
         if now - self._progress_at > max(relief_s, SLOW_STEPS * self._step_s):
             self._relief.forgive()
         self._ports.beat(self.epoch, replace(self._status, slow=() if self._ending else self._relief.slow))
@@ -238,8 +240,11 @@ class Leader:
             self._end(Status("diverged" if isinstance(error, Diverged) else "failed", str(error)))
         self._advance()
 
+    def on_lineup(self, setting: Setting) -> None:
+        self._membership.on_lineup(setting)
+
     def on_vitals(self, machine: int, vitals: Vitals) -> None:
-        self._membership.on_vitals(machine, vitals, self._progress_at)
+        self._membership.on_vitals(machine, vitals)
 
     def _dispatch(self, attempt: Attempt, machine: int, message: ToLeader | Found) -> None:
         leader_seal, case = self._leader_seal, self._case
@@ -256,11 +261,15 @@ class Leader:
             case AtWork() if leader_seal and message.ticket == leader_seal.ticket:
                 leader_seal.at_work[machine] = message.winding_up
                 self._on_work(self._ports.now())
+            case Combining() if leader_seal and message.ticket == leader_seal.ticket:
+                self._ticket_at = self._ports.now()
             case Heard() if leader_seal and case and message.ticket == leader_seal.ticket:
                 for auditor, signed in message.answers:
                     case.on_peer(auditor, signed)
             case Report() if leader_seal and case and message.ticket == leader_seal.ticket:
                 self._on_report(leader_seal, case, machine, message)
+            case Prepared():
+                self._membership.preparations.on_prepared(machine, message)
             case Stored():
                 self._on_stored(machine, message)
 
@@ -315,7 +324,7 @@ class Leader:
             return
         done = self._proposals.popleft()
         assert done.record_hash
-        self._membership.moves.on_committed(done.case.entries, now)
+        self._membership.on_committed(done.case.entries, now)
         self._head, self._head_hash = self._head + 1, done.record_hash
         self._tell_members(Committed(self._head, self._head_hash))
         self._acks, self._examined, self._found = None, False, []
@@ -332,7 +341,7 @@ class Leader:
         elif done.ends_attempt:
             self._start_anew()
         else:
-            self._review(admit=True)
+            self._review(admit=self._leader_seal is None)  # a step that is sealed is not made again
         self._advance()
 
     def _end(self, status: Status) -> None:

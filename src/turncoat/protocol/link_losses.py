@@ -21,6 +21,7 @@ Counts = tuple[int, int]  # segments sent, and repeats among them
 class Lossy(NamedTuple):
     share: float
     usual: float
+    ago_s: float = 0.0  # that it last lost any
 
 
 def _share(counts: Collection[Counts]) -> float:
@@ -30,7 +31,7 @@ def _share(counts: Collection[Counts]) -> float:
 
 class LinkLosses:
     def __init__(self, timing: Timing) -> None:
-        self._fresh_s = 2 * timing.vitals_s
+        self._report_s, self._fresh_s = timing.vitals_s, 2 * timing.vitals_s
         self._sent_to: dict[int, dict[int, tuple[float, Counts]]] = defaultdict(dict)  # by receiver, sender
         self._shares: dict[int, deque[float]] = defaultdict(lambda: deque([0.0] * REPORTS, REPORTS))
         self._lasting: dict[int, float] = {}  # the share that several recent reports have reached
@@ -51,4 +52,5 @@ class LinkLosses:
         if not is_named and max(list(self._shares[machine])[-LATEST_REPORTS:]) < LEAST_SHARE:
             return None
         usual = statistics.median_low([each for m, each in self._lasting.items() if m != machine] or [1.0])
-        return Lossy(share, usual) if share > FACTOR * usual else None
+        reports = next(i for i, each in enumerate(reversed(self._shares[machine])) if each >= LEAST_SHARE)
+        return Lossy(share, usual, reports * self._report_s) if share > FACTOR * usual else None

@@ -31,6 +31,7 @@ class _Link:
     counts_from: float = math.inf
     stills_s: deque[float] = field(default_factory=lambda: deque([0.0], LOOKS_BACK))  # of both ends
     lost_at: float | None = None  # while an outage lasts
+    was_dead: bool = False  # in that outage
     missed_at: float = -math.inf
     outages_at: list[float] = field(default_factory=list)
     regained_at: float = -math.inf
@@ -53,19 +54,20 @@ class LinkOutages:
 
     def look(self, members: Collection[int], benched: set[int], now: float) -> Iterator[Flapping]:
         """Those that have just ended one outage too many, or are `benched` and still miss a member."""
-        contacts, before = self._contacts, self._members
+        contacts, before, pings = self._contacts, self._members, self._contacts.listed
         self._members, self._looked_at = members, now
         missing = contacts.out_of_touch(now)
-        is_own_fault = 2 * len(missing) >= len(contacts.pings)
+        is_own_fault = 2 * len(missing) >= len(pings)
         if left := set(before).difference(members):
             missing |= left & contacts.conflicts(set(before) - missing).keys()
-        benched = benched & contacts.pings.keys()  # the leader before may have benched one that has gone
+        benched = benched & pings.keys()  # the leader before may have benched one that has gone
         at_odds = benched and benched & contacts.conflicts(benched.union(members) - missing).keys()
-        for machine, ping in contacts.pings.items():
+        for machine, ping in pings.items():
             link, still_s = self._links[machine], ping.still_s + contacts.still_s
             is_over = link.was_back_unseen(contacts.regained_at.get(machine, -math.inf))
             if (machine in missing and not is_over) or is_own_fault:
                 link.lost_at, link.missed_at = link.lost_at or now, now
+                link.was_dead |= contacts.is_dead(machine)
                 link.boot = None if is_own_fault else link.boot
             elif is_over or now - link.missed_at >= OVER_S:
                 is_news = self._on_touch(link, ping.boot, still_s, now) or machine in at_odds
@@ -76,6 +78,7 @@ class LinkOutages:
         """Whether that ends an outage which no restart or pause explains."""
         lost_at, link.lost_at = link.lost_at, None
         paused_s = still_s - link.stills_s[0]
+        paused_s, link.was_dead = paused_s / (1 + link.was_dead), False  # only a frozen machine excuses that
         link.stills_s.append(still_s)
         if boot != link.boot or (lost_at and 2 * paused_s > link.missed_at - lost_at + Timing.dead_s):
             link.boot, link.counts_from = boot, now + SETTLING_S

@@ -70,6 +70,9 @@ class LinkTrials:
         self._fresh_s = FRESH_REPORTS * timing.vitals_s
         self._links = {machine: _Link() for machine in machines}
 
+    def on_lineup(self, machines: Iterable[int]) -> None:
+        self._links = {machine: self._links.get(machine) or _Link() for machine in machines}
+
     @property
     def suspects(self) -> list[int]:
         return [machine for machine, link in self._links.items() if link.is_on_trial]

@@ -1,10 +1,17 @@
-"""The leader's choice of who takes part in an attempt, with which stripes and which workers."""
+"""The leader's choice of who takes part in an attempt, with which stripes and which workers.
+
+A fault changes that at once. Any other change waits while steps go on: until the hosts stand by for the
+workers who are to move, and then until the steps that are sealed have been committed. Machines that a
+job takes on join together, and only then do the workers get their new homes.
+"""
 
 import math
-from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import replace
 
 from turncoat.protocol.contacts import Contacts
+from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.host import Host
 from turncoat.protocol.lead import Lead
 from turncoat.protocol.link_outages import LinkOutages
@@ -12,11 +19,14 @@ from turncoat.protocol.messages import Attempt, Begin, Trial, Vitals
 from turncoat.protocol.moves import Moves
 from turncoat.protocol.placement import assign_stripes, place_workers, working_machines
 from turncoat.protocol.ports import Ports, Setting
+from turncoat.protocol.preparing import Movers, Preparations
 from turncoat.protocol.record import quorum
 from turncoat.protocol.relief import Relief
 from turncoat.protocol.timing import Timing
 
 Boots = Mapping[int, int]  # by machine
+
+HELD_UP_STEPS = 3  # without a commit, after which no change waits
 
 
 class Membership:
@@ -40,31 +50,47 @@ class Membership:
         self.begin: Begin | None = None
         self.relief = Relief(setting, timing, seen.status.slow, ports.now())
         self.moves = Moves(timing, contacts.pings)
+        self.preparations = Preparations(timing, ports)
+        self._homed: Setting  # which the workers' homes follow. After a change, the one before for a while
+        self._homes: list[int]
+        self._rehome()
+        self._running = Counter(placement or self._homes)
+        self._joiners: set[int] = set()  # that were taken on, until all are ready or have had their time
+        self._mustered_by = -math.inf
+        self._replayed: set[int] = set()  # workers who have lost their host since the last commit
+        self._recalled: set[int] = set()  # likewise, machines that were relieved and are needed
+        self._planned: dict[tuple[frozenset[int], ...], Movers] = {}  # since the last commit
         self._outages = LinkOutages(timing, contacts)
         self._spared: set[int] = set()  # the members whose stripes this attempt has taken
-        self._enough_at = ports.now()
+        self._enough_at = self._committed_at = ports.now()
         self._keepers_serve_until = -math.inf  # a replay
 
     @property
     def members(self) -> dict[int, int]:
         return {member.machine: member.boot for member in self.begin.members} if self.begin else {}
 
+    @property
+    def _placed(self) -> Sequence[int]:
+        return self.begin.placement if self.begin else self._placement
+
     def has_enough_workers(self) -> bool:
         assert self.begin
         return self._host.has_enough_workers(self.begin)
 
     def able(self, admit: bool, keep: bool = True) -> dict[int, int]:
-        """The hosts that can work together. Unless they may `keep` their places, members count as newcomers.
-
-        A newcomer that seems slow, or whose workers are just moving, stays out unless it is needed.
-        """
-        now, benched, staying = self._ports.now(), self._benched, self._keeping_up() if keep else {}
-        waiting = (self.relief.ailing() | self.moves.too_early(now)) - {*staying, self._contacts.machine}
-        if waiting and self.begin and self.has_enough_workers():
-            benched |= waiting
-        staying = {machine: boot for machine, boot in staying.items() if machine not in benched}
-        boots = self._contacts.connected(staying, now, admit, self.relief.suspicion)
-        return {machine: boot for machine, boot in boots.items() if machine not in benched}
+        """The hosts to work together next. Unless they may `keep` their places, members are newcomers."""
+        boots = self._connected(admit, keep, self._benched | self._joiners)
+        if self._benched and boots != self.members:
+            self._recall_if_needed(boots)
+        if not self._recalled <= self.members.keys():
+            return self._connected(True, keep, self._benched | self._joiners)
+        if boots == self.members or not (keep and self._may_wait()):
+            return boots
+        if admit and self.preparations.are_over(self._movers(boots), self._ports.now()):
+            return boots
+        lingering = self.members.keys() - self._unfit_to_send
+        unprepared = boots.keys() - self.members.keys() - self._running.keys()
+        return self._connected(admit, keep, self._benched - lingering | unprepared | self._joiners)
 
     def needs_attempt(self, boots: Boots, may_move: bool) -> bool:
         """Whether the members are not these, one has lost a message, or stripes or workers are to move."""
@@ -73,19 +99,107 @@ class Membership:
             return True
         if not may_move:
             return False
-        gone = self._gone(boots)
-        return self._spared != self.relief.without("stripes") or bool(gone and gone & set(begin.placement))
+        if self._may_rehome(boots) and self._movers(boots):
+            return True
+        return self._spared != self._sparing(boots) or not self._gone(boots).isdisjoint(self._running)
+
+    def on_lineup(self, setting: Setting) -> None:
+        now, machines, homed = self._ports.now(), working_machines(setting), self._homed
+        joiners = {m for m in machines if m in self._joiners or m not in working_machines(self._setting)}
+        self._joiners = joiners if self._running.keys().isdisjoint(setting.leaving) else set()
+        self._homed = replace(setting, machines=working_machines(homed), leaving=homed.leaving)
+        self._setting, self._mustered_by, self._planned = setting, now + self._timing.muster_s, {}
+        self.relief.on_lineup(machines, now)
+
+    def _rehome(self) -> None:
+        self._homed, self._homes = self._setting, place_workers(self._setting)
+        self._own = Counter(self._homes)
+
+    def _may_rehome(self, boots: Boots) -> bool:
+        if self._homed is self._setting or self._joiners:
+            return False
+        return not self._may_wait() or self.preparations.are_over(self._movers(boots), self._ports.now())
+
+    def _connected(self, admit: bool, keep: bool, barred: set[int]) -> dict[int, int]:
+        """A newcomer that seems slow, or whose workers are just moving, stays out unless it is needed."""
+        now, staying = self._ports.now(), self._keeping_up() if keep else {}
+        waiting = (self.relief.ailing() | self.moves.too_early(now)) - {
+            *staying,
+            *self._recalled,
+            self._contacts.machine,
+        }
+        if waiting and self.begin and self.has_enough_workers():
+            barred = barred | waiting
+        staying = {machine: boot for machine, boot in staying.items() if machine not in barred}
+        boots = self._contacts.connected(staying, now, admit, self.relief.suspicion)
+        return {machine: boot for machine, boot in boots.items() if machine not in barred}
+
+    def _recall_if_needed(self, boots: Boots) -> None:
+        """If the next step would have to await a replay, the machines that are in reserve step in."""
+        if reserves := self._reserves():
+            spec, there = self._setting.spec, self._givers().union(boots)
+            lost = {w for w, machine in enumerate(self._placed) if machine not in there} | self._replayed
+            if spec.workers - len(lost) < quorum(spec.drawn):
+                self._recalled = set(reserves)
+                self.relief.forgive(reserves)
+
+    def _may_wait(self) -> bool:
+        limit_s = max(self._timing.stall_s * self._timing.scale, HELD_UP_STEPS * self._step_s())
+        goes_on = self._ports.now() - self._committed_at < limit_s
+        return goes_on and self.begin is not None and self.has_enough_workers()
+
+    def _movers(self, boots: Boots) -> Movers:
+        """Those whom an attempt of these hosts would take off one that can send their parents."""
+        if not self.begin:
+            return {}
+        key = gone, takers, givers = frozenset(self._gone(boots)), frozenset(boots), frozenset(self._givers())
+        if key not in self._planned:
+            before, setting = self.begin.placement, self._homed if self._joiners else self._setting
+            placement = place_workers(setting, list(boots), gone, before)
+            self._planned[key] = _moves_between(before, placement, givers, takers)
+        return self._planned[key]
+
+    def _reserves(self) -> Movers:
+        """A machine that is relieved keeps its workers' parents up to date, so that it could step in."""
+        idle = self._benched - self._unfit_to_send - self.members.keys()
+        if not (idle and self.begin and self._setting.keeps_models):
+            return {}
+        if (key := (frozenset(idle),)) not in self._planned:
+            self._planned[key] = _moves_between(self.begin.placement, self._homes, self.members, idle)
+        return self._planned[key]
+
+    def _givers(self) -> set[int]:
+        contacts, now = self._contacts, self._ports.now()
+        heard = {m: ping.boot for m, ping in contacts.pings.items() if contacts.hears(m, now)}
+        return {
+            m for m, boot in (self.members or heard).items() if heard.get(m) == boot
+        } - self._unfit_to_send
+
+    @property
+    def _unfit_to_send(self) -> set[int]:
+        return {slow.machine for slow in self.relief.slow if slow.part != "processor"}
+
+    def _sparing(self, boots: Boots) -> set[int]:
+        return {slow.machine for slow in self.relief.slow if slow.taken != "nothing"} & boots.keys()
 
     def start(self, boots: Boots, step: int, record_hash: bytes, topped_up: int) -> None:
         """Begin an attempt on top of this step, and tell all who are heard."""
         attempt = Attempt(self._epoch, self.begin.attempt.number + 1 if self.begin else 1)
-        before = self.begin.placement if self.begin else self._placement
+        before = self._placed
+        if self._may_rehome(boots):
+            self._rehome()
         gone = self._gone(boots)
-        placement = place_workers(self._setting, list(boots), gone, before)
+        placement = place_workers(self._homed, [m for m in boots if m not in self._recalled], gone, before)
+        self.moves.recovering.intersection_update(boots.keys() | self._givers())
         self.moves.on_gone(gone, before, self._ports.now())
-        own, run = Counter(place_workers(self._setting)), Counter(placement)
+        if placement != before:
+            self.preparations.on_moved()
+            givers = self._givers()
+            self._replayed |= {w for w, was in enumerate(before) if was not in givers and was != placement[w]}
+        own, run = self._own, Counter(placement)
+        self._running, self._planned = run, {}
         self.relief.burdens = {machine: run[machine] / max(1, own[machine]) for machine in run - own}
-        self._spared = self.relief.without("stripes")
+        self._spared = self._sparing(boots)
         members = assign_stripes(self._setting, boots, self._spared)
         self.begin = Begin(
             attempt,
@@ -113,12 +227,7 @@ class Membership:
 
     def _handed_over(self, before: Sequence[int], placement: Sequence[int]) -> list[int]:
         """A step waits for a transfer, but neither for a replay nor for a slow link or disk."""
-        contacts, now = self._contacts, self._ports.now()
-        heard = {m: ping.boot for m, ping in contacts.pings.items() if contacts.hears(m, now)}
-        able = {m for m, boot in (self.members or heard).items() if heard.get(m) == boot}
-        able -= self.moves.recovering | {
-            slow.machine for slow in self.relief.slow if slow.part != "processor"
-        }
+        able = self._givers() - self.moves.recovering
         moved = [worker for worker, was in enumerate(before) if was != placement[worker]]
         replaying = {placement[w] for w in moved if before[w] not in able}  # each gets all of its at once
         return [worker for worker in moved if placement[worker] not in replaying]
@@ -128,17 +237,31 @@ class Membership:
         now, absent = self._ports.now(), self._absent(self.members)
         if not absent or self.has_enough_workers() or not self._another_may_do_better(absent):
             self._enough_at = now
-        return now - self._enough_at > self._timing.resign_s
+        return now - self._enough_at > self._timing.resign_s + self._contacts.grace_s
 
     def on_tick(self, now: float) -> None:
         if self._outages.is_due(now):
             for flapping in self._outages.look(self.members, self._benched, now):
                 if flapping.machine in working_machines(self._setting):
                     self.relief.on_flapping(*flapping, now)
+            self._prepare(now)
 
-    def on_vitals(self, machine: int, vitals: Vitals, committed_at: float) -> None:
+    def _prepare(self, now: float) -> None:
+        if self._joiners:
+            are_ready = self._joiners <= self._connected(True, True, set()).keys()
+            if are_ready or now > self._mustered_by or not self._may_wait():
+                self._joiners, self._planned = set(), {}
+        if self.begin and (self._benched or self._own != self._running or self._homed is not self._setting):
+            movers = self._movers(self._connected(True, True, self._benched | self._joiners))
+            self.preparations.ask(movers, self._reserves(), now)
+
+    def on_committed(self, entries: EntryTable, now: float) -> None:
+        self._committed_at, self._planned, self._replayed, self._recalled = now, {}, set(), set()
+        self.moves.on_committed(entries, now)
+
+    def on_vitals(self, machine: int, vitals: Vitals) -> None:
         now, step_s = self._ports.now(), self._step_s()
-        wait_s = max(step_s, now - committed_at) if machine in self.members else None
+        wait_s = max(step_s, now - self._committed_at) if machine in self.members else None
         if vitals.reads_history:
             self._keepers_serve_until = now + 2 * self._timing.vitals_s
         serves = machine in self._setting.keepers and now < self._keepers_serve_until
@@ -174,16 +297,19 @@ class Membership:
     def _gone(self, boots: Boots) -> set[int]:
         """The machines whose workers are to run elsewhere."""
         since, absent = self._ports.now() - self._timing.away_s, self._absent(boots)
-        gone = self._benched.union(m for m in absent if self._present_at[m] <= since)
-        return gone | self._gone_at_once(absent) if absent and self._setting.keeps_models else gone
+        gone = {m for m in absent if self._present_at[m] <= since or m not in self._running}
+        gone |= self._benched.difference(boots)
+        if self._homed is not self._setting or not self.begin:
+            gone |= {*self._own, *self._running}.difference(working_machines(self._setting))
+        return gone | self._down(absent) if absent and self._setting.keeps_models else gone
 
-    def _gone_at_once(self, absent: list[int]) -> set[int]:
+    def _down(self, absent: list[int]) -> set[int]:
         """Where a replay is quick, steps do not go on without the workers of a machine that is down."""
-        contacts, now = self._contacts, self._ports.now()
-        placement = self.begin.placement if self.begin else self._placement or place_workers(self._setting)
-        goes_on = sum(machine not in absent for machine in placement) >= quorum(self._setting.spec.drawn)
-        down = {m for m in absent if not (contacts.hears(m, now) and contacts.pings[m].ready)}
-        return set(absent).difference(placement) | (down if goes_on else set())
+        contacts, now, spec = self._contacts, self._ports.now(), self._setting.spec
+        away = min(sum(counts[m] for m in absent) for counts in (self._own, self._running))
+        if spec.workers - away < quorum(spec.drawn):  # which relief must not bring about
+            return set()
+        return {m for m in absent if not (contacts.hears(m, now) and contacts.pings[m].ready)}
 
     def _another_may_do_better(self, absent: list[int]) -> bool:
         """Whether the absent machines run half of the workers, or some member hears one of them."""
@@ -192,3 +318,13 @@ class Membership:
         if 2 * sum(machine in absent for machine in placement) >= len(placement):
             return True
         return any(set(absent).difference(pings[member.machine].deaf) for member in self.begin.members)
+
+
+def _moves_between(
+    before: Sequence[int], after: Sequence[int], givers: Collection[int], takers: Collection[int]
+) -> Movers:
+    movers = defaultdict[int, dict[int, int]](dict)
+    for worker, (giver, taker) in enumerate(zip(before, after, strict=True)):
+        if giver != taker and giver in givers and taker in takers:
+            movers[taker][worker] = giver
+    return dict(movers)

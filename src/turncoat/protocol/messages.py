@@ -95,6 +95,13 @@ class Trial(Tagged, frozen=True):
     suspects: list[int]
 
 
+class Prepare(Tagged, frozen=True):
+    """Stand by for these workers. It is repeated for as long as it holds."""
+
+    sources: dict[int, int]  # by worker, the machine where it runs
+    is_due: bool = True  # they are to move as soon as they can
+
+
 class Member(Struct, frozen=True, array_like=True):
     machine: int
     boot: int
@@ -248,11 +255,23 @@ class Arrived(Tagged, frozen=True):
     answer_s: float = 0.0  # the longest that a drawn worker has lately taken here, or 0 if none has answered
 
 
+class Prepared(Tagged, frozen=True):
+    """The host stands by for these workers."""
+
+    workers: list[int]
+
+
 class AtWork(Tagged, frozen=True):
     """A host's report still waits for the lab or a plug-in. Repeated for as long as it does."""
 
     ticket: Ticket
     winding_up: str = ""  # or else for this, from `Ports.wind_up`
+
+
+class Combining(Tagged, frozen=True):
+    """A host's own work on a seal is slow, but goes on. Repeated likewise."""
+
+    ticket: Ticket
 
 
 class Heard(Tagged, frozen=True):
@@ -303,6 +322,6 @@ class Fail(Tagged, frozen=True):
     status: Status
 
 
-ToHost = Begin | Preview | Seal | Relayed | Recompute | Propose | Serve | Finish | Committed
-ToLeader = Arrived | AtWork | Heard | Recomputed | Report | Stored | Fail
+ToHost = Prepare | Begin | Preview | Seal | Relayed | Recompute | Propose | Serve | Finish | Committed
+ToLeader = Prepared | Arrived | AtWork | Combining | Heard | Recomputed | Report | Stored | Fail
 Message = Ping | Probe | Vitals | Trial | Found | ToHost | ToLeader

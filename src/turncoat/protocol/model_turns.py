@@ -9,6 +9,7 @@ from turncoat.spec.layout import Layout
 from turncoat.spec.schema import Spec
 
 KEPT_STEPS = COPY_PERIOD + 14  # a worker that has just moved is copied up to 12 steps late
+FOLLOWED_STEPS = 8  # whose models a host keeps while it stands by for workers
 LEAST_MACHINES = 5
 USUAL_SHIFTS, USUAL_SHIFT = 4, 4  # and machines in each. More shifts take less memory, and a replay longer
 ROOM_BYTES, ROOM_INPUTS = 1 << 28, 2.25  # of a host: these bytes, or so many inputs for each of its workers
@@ -21,6 +22,11 @@ def shifts_for(spec: Spec, layout: Layout, machines: int) -> int:
     room_bytes = max(ROOM_BYTES, ROOM_INPUTS * layout.input_bytes * spec.workers / machines)
     choices = range(min(USUAL_SHIFTS, max(2, machines // USUAL_SHIFT)), machines // 2 + 1)
     return next((shifts for shifts in choices if kept_bytes(layout, shifts) <= room_bytes), 0)
+
+
+def may_follow(layout: Layout) -> bool:
+    """Whether a host without a shift has room to keep the parents of workers up to date before they come."""
+    return 4 * layout.padded * FOLLOWED_STEPS <= ROOM_BYTES
 
 
 def kept_bytes(layout: Layout, shifts: int) -> int:

@@ -10,6 +10,8 @@ from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.messages import Ping
 from turncoat.protocol.timing import Timing
 
+LAST_S = 0.5  # for the inputs of workers whose parents have only just come
+
 
 class _Move(NamedTuple):
     workers: set[int]
@@ -42,8 +44,10 @@ class Moves:
 
     def on_committed(self, entries: EntryTable, now: float) -> None:
         for machine, move in list(self._from.items()):
-            if now >= move.until or 2 * len(entries.among(move.workers)) >= len(move.workers):
+            if (back := len(entries.among(move.workers))) == len(move.workers) or now >= move.until:
                 del self._from[machine]
+            elif 2 * back >= len(move.workers) and not self.recovering:  # the others may be silent
+                self._from[machine] = move._replace(until=min(move.until, now + LAST_S))
 
     def too_early(self, now: float) -> set[int]:
         """The machines that should not come back yet."""

@@ -50,7 +50,10 @@ def place_workers(
     if before:
         pairs = zip(placement, before[::size], strict=True)
         placement = [last if home in gone else home for home, last in pairs]
-    homeless = [group for group, machine in enumerate(placement) if machine in gone]
+    homeless = [
+        group for group, machine in enumerate(placement) if machine in gone or machine in setting.leaving
+    ]
+    members = [machine for machine in members if machine not in setting.leaving] or members
     loads, takers = Counter(placement), []
     for _ in homeless:  # of equals the last, since the first are keepers or get the odd stripes
         takers.append(min(reversed(members), key=lambda m: (loads[m] + 1) / setting.capacities[m]))

@@ -115,6 +115,9 @@ class Ports(Protocol):
     def place(self, workers: Collection[int]) -> None:
         """Run exactly these workers."""
 
+    def stand_by(self, sources: Mapping[int, int]) -> None:
+        """Get ready to run exactly these too, who now run on those machines. `StandingBy.on_ready`."""
+
     def adopt(self, version: Version) -> None:
         """The host goes on from this committed version. Its workers hear of that by `tell_workers`."""
 
@@ -157,6 +160,9 @@ class Ports(Protocol):
 
     def is_at_work_on_seal(self, workers: Collection[int]) -> bool:
         """Likewise for their slices and audits, for hooks that the end waits for, and for plug-ins here."""
+
+    def is_combining(self) -> bool:
+        """Whether the work of `combine` has done more than wait since the last call."""
 
     def wind_up(self, begin: Begin, standing: Standing) -> str:
         """Only the last step is still to come. Answers at once: what work beside the steps it must await."""

@@ -1,8 +1,9 @@
 """The leader's judgement of which machines are slow, and of how much work to take off each.
 
 A machine is slow only beside the median of the others, so a load that all share blames nobody. It must
-stay so for a while to lose its stripes, and for longer to lose its workers. It gets both back after
-a probation, which doubles each time that it turns out slow again.
+stay so for a while to lose its stripes, and for longer to lose its workers. A slow processor loses either
+only once it has cost the steps more than the change would. It gets both back after a probation, which doubles
+each time that it soon turns out slow again.
 
 Late inputs count only on a machine whose own gauges show the cause, so no worker can make one look slow.
 Nor does a report count for a time in which its machine did the work of a recovery.
@@ -33,6 +34,10 @@ INPUT_FACTOR, INPUT_SHARE, BUSY_FACTOR = 1.75, 0.1, 2.5
 SYNC_FACTOR, SYNC_SHARE, LEAST_SYNC_S = 4.0, 0.25, 0.05
 HUNG_SYNC_S = 1.5  # its workers then wait for their logs, and no seal may come to show them late
 FULL, SPARE = 0.9, 0.8  # shares of their time for which a crowded machine's cores are busy, and the others'
+CHANGE_STEPS, LEAST_CHANGE_S = 2.0, 0.4  # that it costs to take work off a machine and to give it back
+LEAST_TOLL = 0.05  # of the time that it shows signs, since the steps without them may have been slow too
+CALM_REPORTS, LEAST_CALM_REPORTS = 60, 6
+RESTED_PROBATIONS = 10  # without a sign, after which a machine's past is forgotten
 SETBACK = 2  # seconds of a probation that one second of signs undoes
 
 
@@ -41,6 +46,7 @@ class Sign(NamedTuple):
     detail: str
     holds_up: bool = True  # whether steps wait for it
     is_hung: bool = False
+    ago_s: float | None = None  # if it lingers after its cause: since that was last seen
 
 
 class Usual(NamedTuple):
@@ -66,11 +72,36 @@ class _Chart:
     score_s: float = 0.0  # rises while it shows a sign, and falls at half that rate while it does not
     well_s: float = 0.0  # time without signs, less the setbacks
     times: int = 0  # that it has been found slow, without a long rest between
+    ailed_s: float = 0.0  # with signs, since it last gave up work
+    toll_s: float = 0.0  # that steps have lost in that time
+    calm_steps_s: deque[float] = field(default_factory=lambda: deque(maxlen=CALM_REPORTS))  # without signs
     stills: deque[float] = field(default_factory=lambda: deque(maxlen=STILL_REPORTS))
 
     @property
     def is_named_for_link(self) -> bool:
         return self.slow is not None and self.slow.part == "link"
+
+    @property
+    def is_worth_a_change(self) -> bool:
+        """It always is if its inputs may miss the deadline, since steps then do not wait for them."""
+        if len(self.calm_steps_s) < LEAST_CALM_REPORTS or 2 * self.input_s > max(
+            Timing.floor_s, self._calm_s
+        ):
+            return True
+        return max(self.toll_s, LEAST_TOLL * self.ailed_s) >= max(LEAST_CHANGE_S, CHANGE_STEPS * self._calm_s)
+
+    @property
+    def _calm_s(self) -> float:
+        return statistics.median_low(self.calm_steps_s)
+
+    def on_step(self, step_s: float, over_s: float, has_sign: bool) -> None:
+        if not has_sign:
+            self.calm_steps_s.append(step_s)
+        elif self.calm_steps_s:
+            self.toll_s += over_s * (1 - self._calm_s / step_s)
+            self.ailed_s += over_s
+        if not (has_sign or self.score_s):
+            self.toll_s = self.ailed_s = 0.0
 
 
 class Relief:
@@ -80,7 +111,6 @@ class Relief:
         # A large model's own work holds a host up for longer, and each change costs a longer step.
         self._slow_s, self._hopeless_s = timing.slow_s * timing.scale, timing.hopeless_s * timing.scale
         self._charts = {machine: _Chart(now) for machine in working_machines(setting)}
-        self._is_pair = len(self._charts) == 2  # of which only a hung disk is surely its own machine's
         for slow in known:
             if slow.machine in self._charts:
                 self._charts[slow.machine] = _Chart(now, slow=slow, score_s=self._slow_s, times=1)
@@ -90,6 +120,11 @@ class Relief:
         self.grace_s = 0.0  # as in `Crowding`
         self._usual: Usual | None = None
         self._usual_at = now - timing.vitals_s
+        self._publish()
+
+    def on_lineup(self, machines: Iterable[int], now: float) -> None:
+        self._charts = {machine: self._charts.get(machine) or _Chart(now) for machine in machines}
+        self._trials.on_lineup(self._charts)
         self._publish()
 
     def without(self, taken: Taken) -> set[int]:
@@ -110,8 +145,8 @@ class Relief:
         return self._trials.witnesses({m for m, c in charts if c.reported_at > since and not c.slow})
 
     def suspicion(self, machine: int) -> float:
-        chart = self._charts[machine]
-        return chart.score_s + chart.is_ailing * self._timing.vitals_s
+        chart = self._charts.get(machine)
+        return chart.score_s + chart.is_ailing * self._timing.vitals_s if chart else 0.0
 
     def on_inputs(self, halfway_s: Mapping[int, float]) -> None:
         for machine, chart in self._charts.items():
@@ -151,7 +186,11 @@ class Relief:
         elif self._is_pair and vitals.sync_s > self._hung_sync_s:
             sign = self._disk_sign(machine, vitals, step_s, is_late=False)
         chart.is_ailing = sign.holds_up if sign else not before and self._trials.is_in_doubt(machine)
-        if sign:
+        if wait_s and step_s:
+            chart.on_step(wait_s, vitals.over_s, sign is not None)
+        if sign and sign.part == "processor" and wait_s and not chart.is_worth_a_change:
+            self._on_sign(machine, chart, sign._replace(holds_up=False), vitals.over_s)
+        elif sign:
             self._on_sign(machine, chart, sign, vitals.over_s)
         else:
             self._on_no_sign(chart, vitals.over_s)
@@ -166,11 +205,16 @@ class Relief:
         self._on_sign(machine, chart, Sign("link", detail, is_hung=True), 0.0)
         self._publish()
 
-    def forgive(self) -> None:
-        """Give all work back. Slow is better than stalled."""
-        for chart in self._charts.values():
-            chart.slow, chart.score_s = None, 0.0
+    def forgive(self, machines: Iterable[int] = ()) -> None:
+        """Give all work back, to these or to all. Slow is better than stalled."""
+        for machine in machines or self._charts:
+            self._charts[machine].slow, self._charts[machine].score_s = None, 0.0
         self._publish()
+
+    @property
+    def _is_pair(self) -> bool:
+        """Of which only a hung disk is surely its own machine's."""
+        return len(self._charts) == 2
 
     @property
     def _hung_sync_s(self) -> float:
@@ -181,7 +225,7 @@ class Relief:
 
     def _take_stock(self, now: float) -> None:
         for machine, chart in self._charts.items():
-            if now - chart.reported_at > self._timing.probation_s:  # it is away, which is another matter
+            if now - chart.reported_at > self._timing.absence_s:  # it is away, which is another matter
                 self._trials.dismiss(machine)
                 chart.slow, chart.vitals, chart.score_s = None, None, 0.0
         self._publish()
@@ -203,7 +247,8 @@ class Relief:
                 return Sign("processor", f"it runs {1 - still:.0%} of the time, which delays its answers")
             return Sign("link", _beside("a large probe's round trip takes", *narrow))
         if (lossy := self._losses.judge(machine, is_named)) and (is_named or self._trials.holds_up(machine)):
-            return Sign("link", f"it loses {lossy.share:.1%} of its packets, and others {lossy.usual:.1%}")
+            detail = f"it loses {lossy.share:.1%} of its packets, and others {lossy.usual:.1%}"
+            return Sign("link", detail, ago_s=lossy.ago_s)
         # A machine without workers has no inputs to time, so there the cause alone keeps it out.
         is_out = chart.slow is not None and chart.slow.taken == "workers" and chart.slow.part != "link"
         is_slower = 0 < INPUT_FACTOR * usual.input_s < chart.input_s
@@ -236,7 +281,7 @@ class Relief:
         """One long pause is one sign, and is not enough."""
         timing, before = self._timing, chart.slow
         chart.score_s = min(chart.score_s + min(over_s, 2 * timing.vitals_s), self._hopeless_s)
-        chart.well_s = max(0.0, chart.well_s - SETBACK * over_s)
+        chart.well_s = max(0.0, chart.well_s - SETBACK * over_s) if sign.ago_s is None else sign.ago_s
         is_minority = 2 * (len(self.slow) + 1) < len(self._charts) + (self._is_pair and sign.part == "disk")
         if chart.score_s < self._slow_s or not (before or is_minority):
             return
@@ -250,6 +295,8 @@ class Relief:
         if not before or taken != before.taken:
             chart.slow, chart.well_s = Slow(machine, sign.part, taken, sign.detail), 0.0
             chart.times += not before
+            if taken != "nothing":
+                chart.toll_s = chart.ailed_s = 0.0
 
     def _on_no_sign(self, chart: _Chart, over_s: float) -> None:
         timing = self._timing
@@ -257,7 +304,7 @@ class Relief:
         if chart.slow:
             if chart.well_s >= min(timing.probation_s * 2 ** (chart.times - 1), timing.most_probation_s):
                 chart.slow, chart.well_s = None, 0.0
-        elif chart.well_s > timing.most_probation_s:
+        elif chart.well_s > RESTED_PROBATIONS * timing.probation_s:
             chart.times = 0
 
 

@@ -36,8 +36,9 @@ class Timing:
     vitals_s = 0.5  # between a host's reports on its machine
     slow_s = 1.4  # of signs that a machine is slow, before it loses its stripes
     hopeless_s = 2.3  # and its workers
-    probation_s = 10.0  # without signs, before it gets them back the first time
+    probation_s = 7.0  # without signs, before it gets them back the first time
     most_probation_s = 600.0
+    absence_s = 10.0  # without a report, before a machine is no longer slow. Without a commit, before none is
 
     @classmethod
     def for_size(cls, parameters: int) -> "Timing":
@@ -93,6 +94,16 @@ class Timing:
     def handover_s(self) -> float:
         """For another host's state to arrive once it has begun to, before the keepers are asked instead."""
         return 3.0 * self.scale
+
+    @property
+    def prepare_s(self) -> float:
+        """For hosts to stand by for workers, before those move anyway."""
+        return 6.0 * self.scale
+
+    @property
+    def lapse_s(self) -> float:
+        """For which a host goes on standing by, once it is no longer told to."""
+        return 1.0 * self.scale
 
     @property
     def cap_s(self) -> float:

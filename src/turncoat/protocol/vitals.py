@@ -67,7 +67,7 @@ class Monitor:
         self._large = _Probes(timing, ports, after, LARGE_BYTES)
         self._began_at = ports.now()
         # A host that starts and catches up is not slow.
-        self._settled_at = ports.now() + timing.probation_s * timing.scale
+        self._settled_at = ports.now() + timing.absence_s * timing.scale
         self._still_s = 0.0
         self._suspects: Collection[int] = ()
         self._trial_until = -math.inf

@@ -179,6 +179,12 @@ class LocalPorts:
             return self._head.standing.step
         return self._host.step + 1 if self.has_input(worker, digest) else None
 
+    def is_combining(self) -> bool:
+        return False
+
+    def stand_by(self, sources: Mapping[int, int]) -> None:
+        raise AssertionError("there is no other machine")
+
     def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:
         raise AssertionError("no parent is lost")
 

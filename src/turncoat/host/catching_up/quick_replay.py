@@ -7,7 +7,7 @@ import contextlib
 import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from typing import Any
@@ -36,8 +36,7 @@ class QuickReplay:
         self.understudies, self.recent = understudies, understudies.recent
         self._inputs, self._make_holders = inputs, make_holders
         self._tidier = Latest("tidy")
-        self.awaited: set[int] = set()  # the workers here whose parents are being got back
-        self.runs_on: dict[int, int] = {}  # the machine of each worker who is about to come home
+        self.sources: dict[int, int] = {}  # where each worker ran for whom this host has stood by
 
     def on_adopted(self, version: Version) -> None:
         self.recent.on_adopted(version)
@@ -66,27 +65,41 @@ class QuickReplay:
         except OSError as error:
             return CopyReply(error=repr(error))
 
-    def fetch_newest(self, holders: Holders, worker: int) -> tuple[Copy, Bytes] | None:
-        """The parent of a worker who is about to come home, which is then held here."""
-        if not ((answer := holders.call(self.runs_on.get(worker, -1), Newest(worker))) and answer[0].copies):
+    def fetch_newest(self, holders: Holders, worker: int, source: int) -> tuple[Copy, Bytes] | None:
+        """The parent of a worker who is to move here, which is then held here."""
+        if not ((answer := holders.call(source, Newest(worker))) and answer[0].copies):
             return None
         self.understudies.hold(answer[0].copies[0], answer[1])
         return self.understudies.held(worker)
 
-    def take_home(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
-        """Those of these parents that a homecoming has at hand, each with the step that admitted it."""
+    def take_over(
+        self, step: int, wanted: Mapping[int, bytes], here: Mapping[bytes, tuple[Copy, Bytes]]
+    ) -> list[tuple[int, Sent]]:
+        """The parents of those for whom this host has stood by, each with the step that admitted it.
+
+        Other workers may have sent the same, which is then `here`.
+        """
+        sources = {worker: self.sources.pop(worker) for worker in wanted if worker in self.sources}
 
         def take(digest: bytes) -> list[tuple[int, Sent]]:
-            senders = [worker for worker in wanted if wanted[worker] == digest]
-            with contextlib.closing(self._make_holders()) as holders:
-                held = self.advance_here(senders[0], step) or self.fetch_newest(holders, senders[0])
+            first, *_ = senders = [worker for worker in sources if wanted[worker] == digest]
+            held = here.get(digest) or (self.advance_here(first, step) if len(senders) == 1 else None)
+            if not (held and held[0].digest == digest):
+                with contextlib.closing(self._make_holders()) as holders:
+                    held = self.fetch_newest(holders, first, sources[first])
             if not held or held[0].digest != digest:
                 return []
             return [(min(held[0].sent_step, step), self._inputs.take(w, digest, held[1])) for w in senders]
 
         with ThreadPoolExecutor(AT_ONCE) as pool:
-            coming = Counter(digest for worker, digest in wanted.items() if worker in self.runs_on)
+            coming = Counter(wanted[worker] for worker in sources)
             return [*chain(*pool.map(take, dict(coming.most_common())))]
+
+    def at_hand(self, digests: Collection[bytes]) -> dict[bytes, tuple[Copy, Bytes]]:
+        """Those that a worker here has sent. On the loop's thread."""
+        copies = {copy.digest: copy for copy in sorted(self._inputs.copies(), reverse=True)}
+        found = ((copies[d], self._inputs.find(copies[d].worker, d)) for d in copies.keys() & digests)
+        return {copy.digest: (copy, data) for copy, data in found if data is not None}
 
     def advance_here(self, worker: int, last: int) -> tuple[Copy, Bytes] | None:
         """The worker's parent after step `last` or a later one, if this host alone can make it."""

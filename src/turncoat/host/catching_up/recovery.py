@@ -72,7 +72,7 @@ class Recovery:
     ) -> None:
         """`homes` has each worker's machine while all are well."""
         self._quick, self._work, self._leave = quick, work or RecoveryWork(), leave
-        self._spec, self._machine, self._homes, self._history = spec, machine, homes, history
+        self._spec, self._machine, self.homes, self._history = spec, machine, homes, history
         self._inputs, self._inbox, self._make_holders = inputs, inbox, make_holders
         self._fail, self._scale, self._troubles, self._left = fail, scale, troubles, left
         self.shuns_slow_links = input_bytes * len(homes) > SLOW_LINK_BYTES * len(set(homes))
@@ -85,8 +85,6 @@ class Recovery:
 
     def start(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
         """`then` is called once some of their parents are here, or after a failure."""
-        if self._quick:
-            self._quick.awaited.update(workers)
         start_thread("recover", self._recover, standing, workers, then)
 
     def lacking(self, standing: Standing, workers: Collection[int]) -> list[int]:
@@ -121,12 +119,12 @@ class Recovery:
         self._tell_trouble(self._current(standing.step, wanted).values())
         for sent_step, sent in found:
             self._inbox.post(self._inputs.add, sent_step, sent)
-        if self._quick:
-            self._inbox.post(self._quick.awaited.difference_update, workers)
         self._inbox.post(then)
 
     def _obtain_current(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
-        found = self._quick.take_home(step, wanted) if self._quick else []
+        found = []
+        if (quick := self._quick) and not quick.sources.keys().isdisjoint(wanted):
+            found = quick.take_over(step, wanted, self._inbox.ask(quick.at_hand, wanted.values()))
         rest = wanted.keys() - {sent.worker for _, sent in found}
         return found + self.obtain(step, {w: wanted[w] for w in rest}, is_past=False) if rest else found
 
@@ -243,16 +241,16 @@ class Recovery:
         """Whether its latest replays have all failed in the code, and not only on one machine."""
         latest = self._failures.get(digest, [])[-FAILURES:]
         machines = [machine for machine, failure in latest if failure.is_in_code]
-        least_machines = min(FAILING_MACHINES, len(set(self._homes)))
+        least_machines = min(FAILING_MACHINES, len(set(self.homes)))
         return len(machines) == FAILURES and len(set(machines)) >= least_machines
 
     def _orders(self, holders: Holders, step: int, lost: Mapping[int, bytes]) -> dict[int, dict[int, bytes]]:
         """Which machine is to replay which parents."""
         copies = (copy for found in holders.copies.values() for copy, _ in found if copy.worker >= 0)
-        copied = {self._homes[copy.worker] for copy in copies}  # machines whose holder answers
+        copied = {self.homes[copy.worker] for copy in copies}  # machines whose holder answers
         orders: dict[int, dict[int, bytes]] = defaultdict(dict)
         for worker, digest in lost.items():
-            home = self._homes[worker]
+            home = self.homes[worker]
             if digest in holders.rebuilding:
                 orders[holders.rebuilding[digest]][worker] = digest
             elif home in copied or not self._may_yet_find_copy(holders, step, worker):
@@ -267,4 +265,4 @@ class Recovery:
             return True
         waited_s = time.monotonic() - self._lacked_at.setdefault(worker, time.monotonic())
         is_worthwhile = waited_s < AWAIT_S_PER_STEP * self._scale * (step - last_mark(self._spec, step))
-        return is_worthwhile and not set(self._homes).issubset(holders.answered)
+        return is_worthwhile and not set(self.homes).issubset(holders.answered)

@@ -116,14 +116,11 @@ class CopyServer:
             case Look():
                 with self._changed:  # first, so that a parent that is just done is in one list or both
                     rebuilding = list(self._rebuilding)
-                copies = [*(inputs := self._inbox.ask(self._inputs.copies)), *self._folder.copies()]
+                copies = [*self._inbox.ask(self._inputs.copies), *self._folder.copies()]
                 reply = CopyReply(copies=copies, rebuilding=rebuilding)
                 if quick:
                     copies += quick.understudies.copies()
-                    running = {copy.worker: copy.step for copy in sorted(inputs)}
-                    reply = replace(
-                        reply, models=quick.recent.steps(), running=running, awaited=list(quick.awaited)
-                    )
+                    reply = replace(reply, models=quick.recent.steps())
             case Share() if self._shares:
                 reply, data = self._shares.serve(call)
             case Advance() if quick:

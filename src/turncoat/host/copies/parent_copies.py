@@ -213,8 +213,6 @@ class CopyReply(Struct, frozen=True, array_like=True):
     rebuilding: list[bytes] = []  # digests
     failures: dict[bytes, ReplayFailure] = {}  # by digest
     models: list[int] = []  # the steps of those in its memory
-    running: dict[int, int] = {}  # workers of whom it has an input in memory, with the latest step
-    awaited: list[int] = []  # workers whose parents it is getting back
     packing: Packing | None = None  # of a share
 
 
@@ -235,8 +233,6 @@ class Holders:
         self.copies: dict[bytes, list[tuple[Copy, int]]] = {}  # by digest, each with its machine
         self.rebuilding: dict[bytes, int] = {}  # likewise, the machine
         self.models: dict[int, set[int]] = {}  # by machine
-        self.runs_on: dict[int, int] = {}  # by worker, the machine with its latest input
-        self.awaited: set[int] = set()
 
     def call(self, machine: int, call: Call, *parts: Any) -> tuple[CopyReply, Any] | None:
         """The reply and its payload, or None if there is none, the host's disk failed or a copy is spoilt."""
@@ -279,9 +275,6 @@ class Holders:
         self.answered, self.copies = list(replies), dict(copies)
         self.rebuilding = {digest: m for m, reply in replies.items() for digest in reply.rebuilding}
         self.models = {machine: set(reply.models) for machine, reply in replies.items()}
-        latest = ((step, w, m) for m, reply in replies.items() for w, step in reply.running.items())
-        self.runs_on = {worker: machine for _, worker, machine in sorted(latest)}
-        self.awaited = {worker for reply in replies.values() for worker in reply.awaited}
 
     def fetch(self, digest: bytes) -> tuple[Copy, Any] | None:
         for copy, machine in self.copies.get(digest, ()):

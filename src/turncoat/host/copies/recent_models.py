@@ -1,16 +1,15 @@
 """The models of recent steps that this host keeps, and every worker's parent's digest after each step."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from turncoat.exchange.threads import ThreadPool
-from turncoat.protocol.model_turns import KEPT_STEPS, is_turn_of
+from turncoat.protocol.model_turns import FOLLOWED_STEPS, KEPT_STEPS, is_turn_of
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
 from turncoat.spec.layout import Floats
 from turncoat.worker.arena import Arena
-
-FOLLOWED_STEPS = 8
 
 
 class Stride(NamedTuple):
@@ -24,9 +23,9 @@ class RecentModels:
     """Any thread may read it."""
 
     def __init__(self, arena: Arena, rank: int, shifts: int) -> None:
-        self._arena, self._rank, self._shifts = arena, rank, shifts
+        self._arena, self.rank, self.shifts = arena, rank, shifts
         self.latest: Standing | None = None
-        self.is_following = False  # then it keeps the last few models, whoever's turn it is
+        self._follows_until = -math.inf  # a step. So long it keeps the last few models, whoever's turn it is
         self._parents: dict[int, Sequence[bytes]] = {}  # this and the next are by step
         self._models: dict[int, list[Floats]] = {}  # a row of the state, until its copy takes its place
         self._copier = ThreadPool("models", 1)
@@ -41,6 +40,11 @@ class RecentModels:
             self._copier.submit(self._copy, models[step])
         self.latest = version.standing
 
+    def follow(self, goes_on: bool) -> None:
+        """It ends only some steps later, since workers may come while this host is a little behind."""
+        soon = self.latest.step + FOLLOWED_STEPS if self.latest else 0
+        self._follows_until = math.inf if goes_on else min(self._follows_until, soon)
+
     def steps(self) -> list[int]:
         return list(self._models)
 
@@ -54,9 +58,9 @@ class RecentModels:
         return Stride(after[worker], model[0]) if model else None
 
     def _keeps(self, step: int, head: int) -> bool:
-        if self.is_following and step > head - FOLLOWED_STEPS:
+        if head <= self._follows_until and step > head - FOLLOWED_STEPS:
             return True
-        return step > head - KEPT_STEPS and is_turn_of(self._rank, step, self._shifts)
+        return step > head - KEPT_STEPS and self.shifts > 0 and is_turn_of(self.rank, step, self.shifts)
 
     def _copy(self, model: list[Floats]) -> None:
         model[0] = self._arena.share(model[0])

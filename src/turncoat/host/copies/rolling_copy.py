@@ -55,6 +55,7 @@ class RollingCopy:
         self._credit = 0.0  # copies that may be sent
         self._is_sending = False
         self._failures = 0  # each makes the next machine the holder
+        self._period = self._failed_in = -1  # of the last copies, and of the last that failed
         self._crafted: dict[int, Collection[bytes]] = {}  # digests, for the last two steps
         self._sender, self._crafted_writer, self._thinner = (
             ThreadPool("copy", 1),
@@ -148,9 +149,16 @@ class RollingCopy:
         if due:
             after = members.index(self._machine) + 1
             others = [*members[after:], *members[: after - 1]] or members
-            self._is_sending = True
-            turn = due[0][0].worker // LARGEST_GROUP % HOLDERS if len(others) >= 2 * HOLDERS else 0
-            self._sender.submit(self._send, others[(period + self._failures + 2 * turn) % len(others)], due)
+            self._is_sending, self._period = True, period
+            self._sender.submit(self._send, self._holder(others, period, due[0][0].worker), due)
+
+    def _holder(self, others: Sequence[int], period: int, worker: int) -> int:
+        """In a large run it is far along the ring, since neighbours share a rack and are lost together."""
+        if len(others) < 2 * HOLDERS:
+            return others[(period + self._failures) % len(others)]
+        near = (len(others) - 2) // 3 * (self._failed_in != period)
+        far, turn = others[near : len(others) - near], worker // LARGEST_GROUP % HOLDERS
+        return far[(period + self._failures + 2 * turn) % len(far)]
 
     def _send(self, holder: int, due: Sequence[tuple[Copy, Bytes]]) -> None:
         synced = []
@@ -162,7 +170,8 @@ class RollingCopy:
 
     def _on_sent(self, synced: Sequence[Copy], unsent: int) -> None:
         self._is_sending = False
-        self._failures += unsent > 0
+        if unsent:
+            self._failures, self._failed_in = self._failures + 1, self._period
         self._credit += unsent
         for copy in synced:
             self._on_copied(copy.worker, copy.step)

@@ -25,12 +25,12 @@ from turncoat.protocol.messages import (
     Begin,
     Preview,
 )
-from turncoat.protocol.model_turns import LEAST_MACHINES, shifts_for
+from turncoat.protocol.model_turns import shifts_for
 from turncoat.protocol.placement import (
     place_workers,
     working_machines,
 )
-from turncoat.protocol.ports import Version
+from turncoat.protocol.ports import Setting, Version
 from turncoat.protocol.record import Standing
 from turncoat.protocol.stalls import MENDING, REPEATING
 from turncoat.worker.hooks import Sent
@@ -48,15 +48,11 @@ class MomentumPorts(StepPorts):
             config.cluster,
             self._setting,
         )
-        machines = working_machines(setting)
-        shifts = shifts_for(spec, layout, len(machines)) if self._machine in machines else 0
-        self._setting = replace(setting, keeps_models=bool(shifts))
-
         scale = self.timing.scale
         self.copies = CopyFolder(config.folder, config.disks_beside)
         self._holders = holders = partial(Holders, cluster, self._directory, scale)
         rolling: Callable[..., RollingCopy] = LoneCopy if config.disks_beside else RollingCopy
-        if hosts_hold_window(spec, 4 * layout.padded, len({*working_machines(setting)} - {*cluster.keepers})):
+        if self._holds_window(setting):
             confirmer = Confirmer(self._ledger, holders())
             rolling = partial(WindowCopy, keepers=cluster.keepers, confirmer=confirmer)
         self._rolling = rolling(
@@ -69,12 +65,12 @@ class MomentumPorts(StepPorts):
             not self._has_distant_keepers,
         )
         self._quick: QuickReplay | None = None
-        if shifts:
-            recent = RecentModels(self._arena, machines.index(self._machine), shifts)
+        if spec.has_parents and self._peers(setting):
+            recent = RecentModels(self._arena, 0, 0)
             fork = partial(self._inbox.ask, self.fork_server.fork, BIRTH)
             understudies = Understudies(recent, self._arena, fork, config.cores, scale)
             self._quick = QuickReplay(understudies, self.inputs, holders)
-        self._shares = Shares(layout, scale) if len(machines) >= LEAST_MACHINES else None
+        self._shares = Shares(layout, scale) if self._peers(setting) else None
         helpers = self._quick, self._recovery_work
         self._copy_server = CopyServer(
             self.inputs,
@@ -87,12 +83,11 @@ class MomentumPorts(StepPorts):
             *helpers,
             self._shares,
         )
-        homes = place_workers(setting)
         self._recovery = Recovery(
             spec,
             layout.input_bytes,
             self._machine,
-            homes,
+            place_workers(setting),
             self.inputs,
             self._inbox,
             holders,
@@ -107,6 +102,19 @@ class MomentumPorts(StepPorts):
         self._marks = LostMarks(
             spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed, scale
         )
+        self._take_turns()
+
+    def _holds_window(self, setting: Setting) -> bool:
+        holders = len({*working_machines(setting)} - {*setting.keepers})
+        return hosts_hold_window(setting.spec, 4 * self._manifest.layout.padded, holders)
+
+    def _take_turns(self) -> None:
+        """At keeping the recent models, with the machines that the run has now."""
+        machines = working_machines(setting := self._setting)
+        if self._quick and self._machine in machines:
+            shifts = shifts_for(setting.spec, self._manifest.layout, len(machines))
+            self._quick.recent.rank, self._quick.recent.shifts = machines.index(self._machine), shifts
+            self._setting = replace(setting, keeps_models=bool(shifts))
 
     def _directory(self) -> Directory:
         """Of the hosts that are heard, and worth asking for copies. Not for the loop's thread."""
@@ -128,7 +136,7 @@ class MomentumPorts(StepPorts):
 
     def _holders_in(self, begin: Begin) -> list[int]:
         """A machine that is leaving gets no new copies."""
-        leaving = set(self._config.leaving) - {self._machine}
+        leaving = set(self._setting.leaving) - {self._machine}
         return [member.machine for member in begin.members if member.machine not in leaving]
 
     def oldest_copy(self, standing: Standing) -> int:

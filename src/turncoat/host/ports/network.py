@@ -15,11 +15,7 @@ from turncoat.protocol.messages import (
     ToLeader,
     Vitals,
 )
-from turncoat.protocol.placement import (
-    leavers_of,
-    linked_machines,
-    working_machines,
-)
+from turncoat.protocol.placement import linked_machines
 from turncoat.protocol.ports import Setting
 
 _messages: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
@@ -30,12 +26,7 @@ class NetworkPorts(WorkerPorts, ABC):
         self, config: Config, on_started: Callable[[], None], leave: Callable[[str | None], None]
     ) -> None:
         super().__init__(config, on_started, leave)
-        setting, cluster = self._setting, config.cluster
-        # A host that has yet to hear of the run's move to other machines must not reach those that have.
-        placed = f"{self._manifest.run} on {list(working_machines(setting))}"
-        if leavers := leavers_of(setting):
-            placed += f", as {leavers} leave"
-        self._mesh = Mesh(cluster, placed, self._machine, self._peers(setting))
+        self._mesh = Mesh(config.cluster, self._manifest.run, self._machine, self._peers(self._setting))
         self.take_segments = self._mesh.take_segments
         self.unacknowledged_s = self._mesh.unacknowledged_s
         self._last_sent: tuple[Message | None, bytes] = None, b""

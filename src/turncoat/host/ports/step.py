@@ -116,6 +116,9 @@ class StepPorts(LedgerPorts):
     def is_at_work_on_seal(self, workers: Collection[int]) -> bool:
         return is_in_plugin() or self.host_workers.awaits_hooks or self._audit_requests.is_at_work(workers)
 
+    def is_combining(self) -> bool:
+        return self._jobs.pool.has_run()
+
     def abandon(self) -> None:
         self._runner.abandon()
 

@@ -84,6 +84,7 @@ class Workers:
         self._fork_server, self._start_of, self._on_started = fork_server, start_of, on_started
         self._switchboard, self._bulletin = switchboard, bulletin
         self._members: dict[int, _Member] = {}
+        self._ahead: dict[int, Child] = {}  # of workers who are to come
         self._watched: dict[int, _Member] = {}  # those with either watch
         self._called: dict[int, RollCall] = {}  # by worker, until it answers
         self._on_all_present: Callable[[], None] | None = None
@@ -110,14 +111,24 @@ class Workers:
                 self.withdraw(live)
         for worker in sorted(set(workers) - self._members.keys()):
             start, has_plugin = self._start_of(worker), self._has_plugin(worker)
-            on_started = partial(self._on_new_process, worker)
             self._members[worker] = _Member(
-                Child(self._fork_server, self._switchboard, worker, start, on_started),
+                self._ahead.pop(worker) if worker in self._ahead else self._fork(worker),
                 RollCall(worker) if has_plugin else None,
                 ScriptWatch(worker, self._slate_of(worker), has_plugin) if start.script else None,
                 SleepWatch(worker, self._slate_of(worker)) if self._may_sleep and not start.script else None,
             )
+        self._fork_server.changes += 1
         self._watched = {w: member for w, member in self._members.items() if member.watch or member.sleep}
+
+    def fork_ahead(self, workers: Collection[int]) -> None:
+        """Exactly these have a process before they are placed here. It hears of nothing until then."""
+        for worker in self._ahead.keys() - workers:
+            self._ahead.pop(worker).stop()
+        self._ahead = {worker: self._ahead.get(worker) or self._fork(worker) for worker in sorted(workers)}
+
+    def _fork(self, worker: int) -> Child:
+        on_started = partial(self._on_new_process, worker)
+        return Child(self._fork_server, self._switchboard, worker, self._start_of(worker), on_started)
 
     # Committed steps
 
@@ -185,6 +196,8 @@ class Workers:
 
     def _on_news(self, worker: int, live: Live | int | None, answer: Answer) -> None:
         if (member := self._members.get(worker)) is None:
+            if live == CLOSED and worker in self._ahead:
+                self._ahead[worker].on_closed()
             return
         if not isinstance(live, Live):
             self._on_notice(worker, live, answer)
@@ -237,7 +250,8 @@ class Workers:
             self._failure = step, reason
 
     def _on_new_process(self, worker: int, had_live: bool) -> None:
-        member = self._members[worker]
+        if (member := self._members.get(worker)) is None:
+            return
         if member.watch:
             member.watch.on_new_process(had_live)
         if member.roll_call:

@@ -1,8 +1,8 @@
 """Keeps this machine's hosts in step with the queue: one for each running job that is placed here.
 
 Without a quorum nothing changes, so a machine that is cut off leaves its hosts as they are. A paused
-job's host gets SIGTERM, which makes it save its workers' parents. So does one whose job has got other
-machines, and it then starts again with the new ones. An ended job's host leaves by itself; its logs are
+job's host gets SIGTERM, which makes it save its workers' parents. One whose job has got other
+machines is told of them, and goes on. An ended job's host leaves by itself; its logs are
 then kept for a day in `logs/RUN`, and the rest of its folder goes. So does that of a job that moved.
 If it comes back, the logs of each earlier stay end up in `logs/RUN/stay-N`.
 """
@@ -17,6 +17,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from turncoat.host.lineup import Lineup
 from turncoat.launch.machine import Machine
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.link_priority import precedence
@@ -60,7 +61,7 @@ class Hosts:
         self._pool = ThreadPoolExecutor(CHORES, thread_name_prefix="hosts")
         self._chores: dict[str, Future[None]] = {}  # by run
         self._ids: dict[str, str] = {}  # run: job, of each host that was started and not yet retired
-        self._placed: dict[str, Placement] = {}  # by run, what its host was started with
+        self._placed: dict[str, Placement] = {}  # by run, what its host was last told
         self._ended_at: dict[str, float] = {}
         self._starting = threading.Lock()
         self._failures, self._tending = JobFailures(), f"hosting it on machine {machine.index}"
@@ -132,11 +133,12 @@ class Hosts:
 
     def _tend(self, job: Job) -> None:
         run, placement = job.run, self._placement(job)
-        moved = self._machine.host_state(run) == "running" and self._placed[run] != placement
-        if job.phase != "running" or moved:
+        if job.phase != "running":
             self._machine.stop_host(run)
         elif (last := max(placement.machines)) >= len(self._cluster.machines):
             self.problems[run] = f"the cluster file of machine {self._machine.index} lacks machine {last}"
+        elif self._machine.host_state(run) == "running" and self._placed[run] != placement:
+            self._do(run, lambda: self._machine.change_lineup(run, self._place(job)))
         elif not self._job_files.holds(job):
             self._do(run, partial(self._get_files, job))
         elif run not in self._chores:
@@ -153,29 +155,24 @@ class Hosts:
         machines = job.machines or job.placed(len(self._cluster.machines))
         return Placement((*machines, *job.leaving), job.leaving)
 
+    def _place(self, job: Job) -> Lineup:
+        placement, before = self._placement(job), self._placed.get(job.run, Placement())
+        left = set(before.machines).intersection(self._cluster.removed) - {*placement.machines}
+        self._placed[job.run] = placement
+        return Lineup(placement.machines, (*placement.leaving, *left), tuple(self._cluster.machines))
+
     def _start(self, job: Job) -> None:
         """A host gets the cores that it could use while it computes, which is more than its job's share."""
         with self._starting:
             if self._machine.host_state(job.run) in ("absent", "stopped"):
-                placement, before = self._placement(job), self._placed.get(job.run, Placement())
-                machines, listed = placement.machines, self._cluster.machines
+                lineup, listed = self._place(job), self._cluster.machines
                 wanted = job.need.cores * job.step_s / SHORTEST_STEP_S
-                share = min(1.0, wanted / sum(listed[machine].cores for machine in machines))
+                share = min(1.0, wanted / sum(listed[machine].cores for machine in lineup.machines))
                 cores = math.ceil(share * listed[self._machine.index].cores)
-                left = set(before.machines).intersection(self._cluster.removed) - {*machines}
-                self._ids[job.run], self._placed[job.run] = job.id, placement
+                self._ids[job.run] = job.id
                 bundle, check = self._job_files.folder_of(job) / BUNDLE, partial(self._check_files, job)
                 self.problems.pop(job.run, None)
-                self._machine.start_host(
-                    job.run,
-                    bundle,
-                    cores,
-                    machines,
-                    check=check,
-                    edition=job.edition,
-                    listed=listed,
-                    leaving=[*job.leaving, *left],
-                )
+                self._machine.start_host(job.run, bundle, cores, lineup, check=check, edition=job.edition)
 
     def _check_files(self, job: Job) -> None:
         try:

@@ -1,0 +1,52 @@
+# How can workers and machines come and go without stalling a step?
+
+[Admitting every input](every-input.md) made one step wait for the momentum of workers who move. On 16 machines with no fault that took the p99 from about 800 ms to 890 and more,
+since hypervisors rob another machine every few seconds, and relief moved its workers each time. The hosts' logs of one such run, of 300 steps of 0.21 s, had four moves:
+
+| Seconds of the step with the move | |
+| --- | --- |
+| Work that was thrown away, as the attempt began in the middle of a sealed step | 0.09 to 0.29 |
+| Waiting for the workers: asking all hosts who has which copy, and 50 MB out of a robbed machine | **0.38 to 0.82** |
+| From the preview to the commit | 0.21 to 0.35 |
+
+## Make before break
+
+| Option | |
+| --- | --- |
+| The old host streams each new input to the next | 50 MB in every step, out of the slow machine. That takes about a step |
+| The workers' own new processes compute beside the old | They would log the same steps on two machines, and an attack's hooks would be called twice |
+| **The next host fetches each parent once, and its understudies keep that up to date** | A returning host did so already, by itself. Now the leader asks it of any host, and that one mechanism serves relief, returns and changes of a job's machines |
+
+The move then waits until the sealed steps are committed, so nothing is made twice. A new attempt still begins on a committed step, so its first step overlaps with no other.
+
+The simulator found an older fault on the way. A machine that returned took its workers home once half of them were back, and so began a replay anew that was still under way for the rest.
+
+## Relief where it pays
+
+A slow processor gives up its stripes, and then its workers, only once the steps have lost twice what a change costs. The loss is their time while it shows signs, against their time while it shows none.
+A twentieth of that time counts in any case, since the steps without signs may have been slow for the same cause. Counting only the reports with a loss let noise alone relieve a machine in 1.5 s.
+
+The probation is 7 s in place of 10, and runs from a lossy link's last loss. It doubles only for a machine that is slow again within 70 s, and not within 10 minutes. That doubling had made it 20 s after a flapping link.
+
+## Relief and the quorum
+
+Sixteen machines can lose five. With any one relieved the others run more workers, and five of those are over a third. So no limit on relief keeps the quorum, short of none.
+
+Instead a relieved machine, whose cores are idle, goes on following its workers' parents. If a loss leaves too few workers with a parent, it is forgiven and takes them home in the same attempt.
+And the lost workers move at once whenever they would have without relief. That wait of 5 s was most of the 7.2 s.
+
+## A job's machines
+
+A host's links, homes and shifts were fixed at its start, and the list of machines was part of each connection's name, so that hosts with different lists never met. Now its node tells it of a change by a file.
+Hosts hear at different times, which needs no agreement: only the leader's list places workers, and two hosts of which one lacks the other count as cut off from each other.
+
+Homes stay a function of the list, so widening from three machines to eight moves most workers, and not just five eighths. That happens beside the steps, and a host that restarts still knows its own workers.
+New machines join together, or the workers would move once for each.
+
+Hosts still restart for a change to or from a single machine, with scripted faults, and where a large model's copies or time limits would have to change.
+
+## Two waits of 10 s
+
+- **A slow thread.** The leader gave up any seal after 10 s, unless a plug-in was at work. A host now also says when its own threads have used a core since it last looked. One that only waits for a frame uses none.
+- **A displaced store.** A keeper's thread holds one waiting job. When the leader gave an earlier step to a host that had a later one waiting, the later was dropped, and nobody heard. That needs a keeper whose machine takes no part,
+  as just after `replace-keeper`, so it fits the step of 12 s. That step itself was not reproduced.
