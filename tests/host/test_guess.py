@@ -4,6 +4,8 @@ from collections import Counter
 
 import pytest
 
+from tests.host.test_exchanges import AS_IF_APART
+
 pytestmark = pytest.mark.cluster
 
 # The guess of the preview lacks a worker in step 3. The lab's forecast lacks one in step 5, and has the wrong
@@ -43,10 +45,10 @@ SETS = "workers=9", "steps=12", "exchange.late=wait", "audit.expel=false", "audi
 FLAGS = [f"--set={each}" for each in (*SETS, ATTACKS)]
 
 
-def verdicts_of_run(experiment, monkeypatch, *flags, answer="verdict", shown="shown", code=0):
+def verdicts_of_run(experiment, monkeypatch, *flags, answer="verdict", shown="shown", code=0, more=""):
     planted, log = experiment.spec.parent / "planted", experiment.spec.parent / "guesses"
     planted.mkdir()
-    (planted / "sitecustomize.py").write_text(WATCHED.format(log=str(log), answer=answer, shown=shown))
+    (planted / "sitecustomize.py").write_text(WATCHED.format(log=str(log), answer=answer, shown=shown) + more)
     monkeypatch.setitem(experiment._environment, "PYTHONPATH", str(planted))
     experiment.run(*FLAGS, *flags, code=code)
     return Counter(log.read_text().split())
@@ -58,6 +60,13 @@ def test_right_and_wrong_guesses_give_the_bits_of_a_simulation(experiment, monke
     verdicts = verdicts_of_run(experiment, monkeypatch, flag, f"--machines={machines}")
     assert verdicts["True"] and verdicts["False"] > machines
     assert verdicts["shown-True"] and verdicts["shown-False"]
+    assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*FLAGS, flag)
+
+
+def test_so_do_those_of_hosts_whose_pieces_travel_between_computers(experiment, monkeypatch):
+    flag = "--set=defense={name='multi_krum'}"
+    verdicts = verdicts_of_run(experiment, monkeypatch, flag, "--machines=3", more=AS_IF_APART)
+    assert verdicts["True"] and verdicts["False"] > 3 and verdicts["shown-True"] and verdicts["shown-False"]
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*FLAGS, flag)
 
 

@@ -1,6 +1,7 @@
 """Every host ends up with its slices of exactly the inputs of the latest gather."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -10,7 +11,7 @@ import pytest
 
 from turncoat.exchange import choice, stripes
 from turncoat.exchange.group import Group
-from turncoat.exchange.mailbox import Mailbox, Part, Refused
+from turncoat.exchange.mailbox import Abandoned, Mailbox, Part, Refused
 from turncoat.protocol.messages import Attempt, Member, Ticket
 from turncoat.spec.layout import Layout
 
@@ -58,7 +59,7 @@ class Hosts:
 
         return SimpleNamespace(send_bulk=send_bulk, send_to_each=send_to_each)
 
-    def gather(self, inputs):
+    def gather(self, inputs, copies=None):
         self.tickets += 1
         ticket = Ticket(Attempt(1, 1), self.tickets)
 
@@ -66,15 +67,18 @@ class Hosts:
             self.mailboxes[rank].open(ticket)
             group = Group(self.mesh(rank), self.mailboxes[rank], self.layout, rank, self.begin, ticket)
             here = {w: data for w, data in inputs.items() if w % 3 == rank}
-            return self.stripes[rank].gather(group, here)
+            pieces = self.stripes[rank].gather(group, here)
+            known = {worker: (worker % 3, data) for worker, data in (copies or {}).items()}
+            return self.stripes[rank].with_copies(group, pieces, here, known) if known else pieces
 
         with ThreadPoolExecutor(len(MEMBERS)) as pool:
             return list(pool.map(on, range(len(MEMBERS)), timeout=60))
 
-    def check_gather(self, inputs):
+    def check_gather(self, inputs, copies=None):
+        gathered, inputs = self.gather(inputs, copies), inputs | (copies or {})
         whole = np.stack([inputs[worker] for worker in sorted(inputs)])
         expected = self.layout.pieces(whole) * self.layout.scales(whole)[:, :, None]
-        for pieces in self.gather(inputs):
+        for pieces in gathered:
             assert pieces.workers.tolist() == sorted(inputs)
             for index, number in enumerate(pieces.slices):
                 np.testing.assert_array_equal(pieces.decode(index), expected[:, number])
@@ -127,6 +131,62 @@ def test_an_input_travels_once_however_many_send_it_and_however_often_it_is_gath
     assert hosts.pieces_sent == 3
 
 
+def test_copies_that_all_hosts_have_do_not_travel_and_spoil_no_later_gather():
+    layout, random = Layout(WORKERS, 2000), np.random.default_rng(0)
+    hosts, inputs = (
+        Hosts(layout, packs=True),
+        {worker: new_input(layout, random) for worker in range(WORKERS)},
+    )
+    copies = dict.fromkeys([0, 4, 20], inputs[0]) | {5: inputs[5]}
+    honest = {worker: data for worker, data in inputs.items() if worker not in copies}
+    (alone := Hosts(layout, packs=True)).gather(honest)
+    hosts.check_gather(honest, copies)
+    assert hosts.bytes_sent == alone.bytes_sent
+    hosts.check_gather(inputs)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_gather_may_be_abandoned_at_any_frame_on_any_hosts(seed, monkeypatch):
+    layout, random = Layout(WORKERS, 2000), np.random.default_rng(seed)
+    monkeypatch.setattr(stripes, "BATCH_BYTES", 3 * layout.input_bytes)
+    hosts, inputs = (
+        Hosts(layout, packs=True),
+        {worker: new_input(layout, random) for worker in range(WORKERS)},
+    )
+
+    def get(mailbox, ticket, call, *given, sound=Mailbox.get):
+        if (mailbox, call) in ends:
+            raise Abandoned
+        return sound(mailbox, ticket, call, *given)
+
+    ends = set()
+    monkeypatch.setattr(Mailbox, "get", get)
+    for _ in range(8):
+        hosts.check_gather(inputs)
+        if random.integers(2):
+            hosts.begin_step(hosts.gathered())
+        guessed = {
+            worker: like(layout, data, random) for worker, data in inputs.items() if random.random() < 0.9
+        }
+        ends.update((mailbox, random.integers(5)) for mailbox in hosts.mailboxes)
+        with suppress(Abandoned):
+            hosts.gather(guessed)
+        ends.clear()
+        inputs |= {worker: data for worker, data in guessed.items() if random.random() < 0.8}
+
+
+def test_an_abandoned_thread_that_comes_late_leaves_the_matrix_alone():
+    layout = Layout(WORKERS, 2000)
+    hosts, inputs = Hosts(layout, packs=True), {0: new_input(layout, np.random.default_rng(0))}
+    pieces, late = hosts.gather(inputs)[0], Mock(position=(hosts.tickets, 9), rank=0, cuts=[slice(3)])
+    hosts.gather(inputs)
+    with pytest.raises(Abandoned):
+        hosts.stripes[0].with_copies(late, pieces, inputs, {1: (1, inputs[0])})
+    with pytest.raises(Abandoned):
+        hosts.stripes[0].gather(late, inputs)
+    assert all(hosts.gathered())
+
+
 class TwoSteps:
     """Hosts on different computers, who have gathered the first step's inputs."""
 
@@ -135,7 +195,7 @@ class TwoSteps:
         self.hosts, first = Hosts(layout, packs=True), {w: new_input(layout, random) for w in range(WORKERS)}
         self.second = {worker: like(layout, data, random) for worker, data in first.items()}
         self.hosts.check_gather(first)
-        self.before = self.hosts.gathered()
+        self.first, self.before = first, self.hosts.gathered()
 
     def bits_of_the_second(self):
         self.hosts.begin_step(self.before)
@@ -148,13 +208,13 @@ def test_pieces_are_packed_against_the_last_ones():
 
 
 @pytest.mark.parametrize("rank", range(len(MEMBERS)))
-def test_but_not_if_one_host_lacks_those_or_has_another_gather_s(rank):
+def test_but_again_without_if_one_host_lacks_those_or_has_another_gather_s(rank):
     steps = TwoSteps()
     steps.hosts.begin_step(steps.before)
     steps.hosts.check_gather(steps.second)
     for gathered in (None, steps.hosts.gathered()[rank]):
         steps.before[rank] = gathered
-        assert 7 < steps.bits_of_the_second() < 9
+        assert 7 + 2 < steps.bits_of_the_second() < 9 + 5
 
 
 @pytest.mark.parametrize("end", ["sender", "holder"])
@@ -174,28 +234,35 @@ def test_a_flipped_bit_in_a_last_piece_is_refused(end):
 def test_the_last_pieces_serve_within_an_attempt_and_with_memory_to_spare(
     attempt, free_bytes, is_kept, monkeypatch
 ):
-    monkeypatch.setattr(choice, "free_memory_bytes", lambda: free_bytes)
     steps = TwoSteps()
     hosts, group = steps.hosts, Mock(size=len(MEMBERS), held=[each._slices for each in steps.hosts.stripes])
     arena, lab = Mock(take=PLAIN_MEMORY.take, slots=np.zeros((1, hosts.layout.input_bytes), np.uint8)), Mock()
-    for rank, gathered in enumerate(steps.before):
-        group.rank = rank
-        exchanges = choice.Exchanges(Mock(), hosts.layout, Mock(may_sum=False), lab, arena, 0)
-        exchanges.exchange_for(Attempt(1, 1), Mock(), group).gathered = gathered
-        hosts.stripes[rank] = exchanges.exchange_for(Attempt(1, attempt), Mock(), group)
+    exchanges = []
+    for free in 1 << 30, free_bytes, 1 << 30:
+        monkeypatch.setattr(choice, "free_memory_bytes", lambda free=free: free)
+        exchanges.append(choice.Exchanges(Mock(), hosts.layout, Mock(may_sum=False), lab, arena, 0))
+
+    def begin_step(attempt):
+        for group.rank, each in enumerate(exchanges):
+            hosts.stripes[group.rank] = each.exchange_for(Attempt(1, attempt), Mock(), group)
+
+    begin_step(1)
+    hosts.check_gather(steps.first)
+    begin_step(attempt)
     hosts.bytes_sent = [0] * len(MEMBERS)
     hosts.check_gather(steps.second)
-    assert (hosts.bits_sent() < 4) == is_kept
+    assert hosts.bits_sent() < 4 if is_kept else 7 < hosts.bits_sent() < 9
 
 
 def test_no_memory_is_taken_on_the_thread_that_makes_the_exchange():
     """That is the host's loop, and a host whose loop waits is taken for lost."""
     layout, taken = Layout(WORKERS, 2000), []
-    exchange = stripes.Stripes(
-        layout, SimpleNamespace(take=lambda *asked: taken.append(asked) or []), range(3), 99
-    )
+    arena = SimpleNamespace(take=lambda *asked: taken.append(asked) or PLAIN_MEMORY.take(*asked))
+    hosts, random = Hosts(layout), np.random.default_rng(0)
+    hosts.stripes[0] = stripes.Stripes(layout, arena, range(3), 99)
     assert not taken
-    assert exchange.matrix is exchange.matrix
+    for worker in 0, 1:
+        hosts.check_gather({worker: new_input(layout, random)})
     assert taken == [((WORKERS, 3, layout.width), layout.dtype, 99)]
 
 

@@ -15,6 +15,7 @@ class Traits(NamedTuple):
     has_drafts: bool = False
     awaits_lull: bool = False
     rehearses: bool = False  # the result travels with the crafted vectors
+    guesses_pieces: bool = False
     starved: float = 0  # gradients' times for which a seal's thread gets no core once it has its candidate
 
 

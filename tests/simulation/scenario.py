@@ -27,6 +27,7 @@ PATIENT_SEEDS = range(
 GUESSING_SEEDS = range(6_000_000, 7_000_000)  # the lab holds some workers, and others spoil the guesses
 ONE_COMPUTER_SEEDS = GUESSING_SEEDS[500_000:]  # the held workers wait for the guessed state
 REHEARSING_SEEDS = GUESSING_SEEDS[250_000:500_000], ONE_COMPUTER_SEEDS[250_000:]
+GUESSED_PIECES_SEEDS = GUESSING_SEEDS[100_000:200_000]
 PARTIAL_SEEDS = range(7_000_000, 8_000_000)  # only some workers are drawn for a step
 MOVING_SEEDS = range(8_000_000, 9_000_000)  # the workers of a machine that is down move at once
 TRAILING_SEEDS = range(9_000_000, 10_000_000)  # a commit takes as long as several steps
@@ -116,6 +117,8 @@ def make_scenario(seed):
         scenario.traits = scenario.traits._replace(awaits_lull=seed % 7 < 4)
     if any(seed in seeds for seeds in REHEARSING_SEEDS):
         scenario.traits = scenario.traits._replace(rehearses=not scenario.traits.has_drafts)
+    if seed in GUESSED_PIECES_SEEDS:
+        scenario.traits = scenario.traits._replace(stripes_from=seed % 11 // 9 * 2, guesses_pieces=True)
     if seed in ONE_COMPUTER_SEEDS:
         scenario.setting = replace(scenario.setting, is_on_one_computer=True)
     if seed in PATIENT_SEEDS:

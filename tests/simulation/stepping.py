@@ -94,7 +94,7 @@ class Stepping:
         self._world, self._scenario, self._lab, self._threads = world, world.scenario, lab, threads
 
     def exchange_for(self, attempt, version, group):
-        return "sums" if self.may_guess(version, group) else "stripes"
+        return "sums" if self._takes_sums(version) else "stripes"
 
     def notebook_for(self, version):
         return None
@@ -103,6 +103,10 @@ class Stepping:
         pass
 
     def may_guess(self, version, group):
+        traits = self._scenario.traits
+        return (traits.guesses_pieces and not traits.has_drafts) or self._takes_sums(version)
+
+    def _takes_sums(self, version):
         least = self._scenario.traits.stripes_from
         return least is None or len(self._lab.held(version.standing.step + 1)) < least
 
@@ -116,7 +120,7 @@ class Stepping:
             shown = dict((yield from _gather(group, "preview", [*(inputs | work.drafts).items()])))
             others = [(worker, digest) for worker, digest in shown.items() if digest]
             crafted = crafted_vectors(self._world.spec, sight(self._scenario.setting, version, others))
-            if self._scenario.traits.rehearses and work.seal and work.copies:
+            if self._scenario.traits.rehearses and work.exchange == "sums" and work.seal and work.copies:
                 yield from _gather(group, "joins", [])
                 if hash_of(crafted[0])[0] % 4:  # the vectors lie within the radius
                     known = [
@@ -154,7 +158,7 @@ class Stepping:
         if self._scenario.traits.starved:
             yield self._scenario.traits.starved
         if not owners_go_first:
-            yield from _gather(group, "owners", [])
+            yield from _gather(group, "owners", []) if exchange == "sums" else ()
             sealed.on_combined(slices, own)
         yield 0.1
         yield from _gather(group, "balance", [])

@@ -11,6 +11,7 @@ import pytest
 
 from tests.simulation.faults import DISK_LOSSES, PASSING
 from tests.simulation.scenario import (
+    GUESSED_PIECES_SEEDS,
     GUESSING_SEEDS,
     ONE_COMPUTER_SEEDS,
     PATIENT_SEEDS,
@@ -23,6 +24,7 @@ from tests.simulation.world import simulate
 SEEDS = 2000
 ALL_SEEDS = [*range(SEEDS), *PATIENT_SEEDS[100:300], *TRAILING_SEEDS[:300], *GUESSING_SEEDS[:300]]
 ALL_SEEDS += [*ONE_COMPUTER_SEEDS[:150], *REHEARSING_SEEDS[0][:150], *REHEARSING_SEEDS[1][:50]]
+ALL_SEEDS += GUESSED_PIECES_SEEDS[:100]
 CHUNK = 25
 
 

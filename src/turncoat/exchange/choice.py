@@ -24,6 +24,7 @@ from turncoat.worker.arena import Arena
 from turncoat.worker.hooks import Lab
 
 LASTING_SHARE = 1 / 8  # of the memory that was free, at most, for pieces to be kept beside the next step's
+GUESSED_BYTES = 400 << 20  # of a usual host's pieces, at most. Each step that runs ahead holds its own
 ROUND_BYTES_PER_PEER = 60_000  # that would take as long as a round of small messages
 MOMENT_BYTES, FINE_MOMENT_BYTES = 1.1, 2.0  # of a packed value: of many inputs on the grid, and otherwise
 SUM_BYTES, FINE_SUM_BYTES = 1.0, 3.0  # likewise
@@ -84,26 +85,37 @@ class Exchanges:
             self._thread.submit(exchange.get_ready)
 
     def may_guess(self, version: Version, group: Group) -> bool:
-        """Most plug-ins would notice a call that comes to nothing, and so would the stripes' matrix."""
-        return not self._has_plugin and (group.size == 1 or self._takes_sums(version, group))
+        """Most plug-ins would notice a call that comes to nothing. Drafts would stay among the pieces."""
+        has_drafts = bool(self._lab.drafts(version.standing.step + 1))
+        guesses_pieces = self._guesses_pieces(group.size, group.is_on_one_computer) and not has_drafts
+        return not self._has_plugin and (
+            group.size == 1 or guesses_pieces or self._takes_sums(version, group)
+        )
 
-    @property
-    def may_be_in_vain(self) -> bool:
+    def may_be_in_vain(self, hosts: int, is_on_one_computer: bool) -> bool:
         """Whether whole steps may be made on a guess, with their previews."""
-        return self._may_sum and self._lab.may_craft_in_vain and not (self._has_plugin or self._lab.plugins())
+        is_plain = self._lab.may_craft_in_vain and not (self._has_plugin or self._lab.plugins())
+        return is_plain and (self._may_sum or self._guesses_pieces(hosts, is_on_one_computer))
+
+    def _guesses_pieces(self, hosts: int, is_on_one_computer: bool) -> bool:
+        """Only where they travel packed. That takes long, and needs no word from their holders."""
+        layout = self._layout
+        is_small = layout.workers * layout.input_bytes <= hosts * GUESSED_BYTES
+        return is_small and layout.encoding == "int8" and not is_on_one_computer
 
     def _new_exchange(self, version: Version, group: Group, before: Gathered | None) -> Exchange[Any]:
         if self._takes_sums(version, group) and (notebook := self.notebook_for(version)):
             return Sums(self._arena, self._start_of(version), notebook, self._side)
         if group.size == 1:
             return InPlace(self._layout, self._arena)
-        return Stripes(self._layout, self._arena, group.held[group.rank], self._reserved, before)
+        layout, slices = self._layout, group.held[group.rank]
+        may_last = layout.workers * len(slices) * layout.width <= self._lasting_bytes
+        return Stripes(layout, self._arena, slices, self._reserved, before, may_last)
 
     def _last_gathered(self, attempt: Attempt) -> Gathered | None:
         """Another attempt's stripes were others."""
         if self._latest and self._latest[0][0] == attempt and isinstance(last := self._latest[1], Stripes):
-            gathered = last.gathered
-            return gathered if gathered and gathered.matrix.nbytes <= self._lasting_bytes else None
+            return last.gathered
         return None
 
     def _takes_sums(self, version: Version, group: Group) -> bool:

@@ -10,8 +10,7 @@ from turncoat.spec.layout import Bytes
 
 
 class InPlace(PiecesExchange):
-    @property
-    def matrix(self) -> Bytes:
+    def matrix_of(self, pieces: LocalPieces) -> Bytes:
         return self.arena.slots
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:

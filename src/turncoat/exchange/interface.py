@@ -79,9 +79,8 @@ class Exchange(ABC, Generic[P]):
 class PiecesExchange(Exchange[LocalPieces]):
     """One that gives a host the pieces themselves, so that owners repeat the whole defense."""
 
-    @property
     @abstractmethod
-    def matrix(self) -> Array:
+    def matrix_of(self, pieces: LocalPieces) -> Array:
         """Where the pieces lie in the arena, as in `PiecesWork`."""
 
     def hand_out(
@@ -90,7 +89,10 @@ class PiecesExchange(Exchange[LocalPieces]):
         plans, slices = [*group.plans], pieces.slices
 
         def hand_out(redone: Sequence[int]) -> dict[int, Handout]:
-            arrays, shared = (self.matrix, pieces.block.slots, pieces.scales), [*map(self.arena.share, plans)]
+            arrays, shared = (
+                (self.matrix_of(pieces), pieces.block.slots, pieces.scales),
+                [*map(self.arena.share, plans)],
+            )
             return dict.fromkeys(
                 slices, hand_out_pieces(self.arena, pieces, start, shared, slices.start, *arrays, inputs)
             )

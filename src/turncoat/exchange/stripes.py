@@ -8,11 +8,15 @@ inputs that are equal, as attackers' often are, travel once and share a row. All
 same rows from the same announcements.
 
 Between computers 8-bit pieces travel packed. With momentum a worker's input is much like its last, so they
-are packed against what the exchange before gathered, if the announcements show that all hosts have that.
+are packed against what the exchange before gathered. They leave with the announcement, and wait for no slower
+host's. Only if the announcements show that hosts have kept different things do all begin again with nothing.
+
+So a gather may be abandoned at any point, and may begin on a guess. Its matrix is then never written again.
 """
 
 import threading
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -23,10 +27,11 @@ from turncoat.defenses.local import each_of
 from turncoat.defenses.pieces import Array
 from turncoat.exchange.checked import CheckedLocal
 from turncoat.exchange.group import Group, as_sections, sections_in
-from turncoat.exchange.interface import PiecesExchange
+from turncoat.exchange.interface import Copies, PiecesExchange
+from turncoat.exchange.mailbox import Abandoned
 from turncoat.kernels.parallel import parallel
 from turncoat.ledger.network.parcels import Like, Spoilt, pack_parcels, unpack_parcels
-from turncoat.spec.layout import Bytes, Layout
+from turncoat.spec.layout import Bytes, Floats, Layout
 from turncoat.system.room import free_memory_bytes
 from turncoat.worker.arena import Arena
 
@@ -48,6 +53,7 @@ class Gathered(NamedTuple):
     inputs: Mapping[int, Bytes]  # those here, by worker
     matrix: Array
     row_of: Ids  # by worker
+    scales: Floats  # (S, rows)
 
 
 def reserved_bytes(layout: Layout, slices: int) -> int:
@@ -58,49 +64,111 @@ def reserved_bytes(layout: Layout, slices: int) -> int:
 
 class Stripes(PiecesExchange):
     def __init__(
-        self, layout: Layout, arena: Arena, slices: range, reserved: int = 0, before: Gathered | None = None
+        self,
+        layout: Layout,
+        arena: Arena,
+        slices: range,
+        reserved: int = 0,
+        before: Gathered | None = None,
+        may_last: bool = True,
     ) -> None:
         """`before` is from an exchange of the same attempt that gathers no more."""
         super().__init__(layout, arena)
-        self._slices, self._reserved, self._before = slices, reserved, before
-        self.gathered: Gathered | None = None  # for the next exchange. None while a gather is under way
-        self._matrix: Array | None = None
-        self._lock = threading.Lock()
-        self._row_of = np.zeros(layout.workers, np.int64)  # for each worker of the last gather
-        self._scales = np.empty((len(slices), layout.workers), np.float32)
-        self._sent: dict[int, Bytes] = {}
+        self._slices, self._reserved, self._before, self._may_last = slices, reserved, before, may_last
+        self.gathered: Gathered | None = None  # for the next exchange, if it `may_last` on all hosts
+        self._last: Gathered | None = None  # for the next gather. Both are None while one is under way
+        self._lock, self._ticket = threading.Lock(), -1  # the latest, whose work alone may change those
 
-    @property
-    def matrix(self) -> Array:
-        """Taken by the first gather, since a host whose loop waited for memory would fall silent."""
-        with self._lock:
-            if self._matrix is None:
-                shape = self.layout.workers, len(self._slices), self.layout.width
-                self._matrix = self.arena.take(shape, self.layout.dtype, self._reserved)
-            return self._matrix
+    def matrix_of(self, pieces: LocalPieces) -> Array:
+        return pieces.block.values.swapaxes(0, 1)
 
     def gather(self, group: Group, inputs: Mapping[int, Bytes]) -> LocalPieces:
-        layout, mine, before, self.gathered = self.layout, sorted(inputs), self._before, None
-        sources = self._sources({w: inputs[w] for w in mine if self._sent.get(w) is not inputs[w]})
-        self._sent = dict(inputs)
-        columns = [before.name if before else NO_NAME, *((w, sources.get(w, KEPT)) for w in mine)]
-        told = group.all_gather(np.array(columns, np.int64).T)
-        if len({tuple(each[:, 0]) for each in told}) > 1:
-            before = None
-        announced = [each[:, 1:] for each in told]
+        with self._as_latest(group):
+            last, self._last, self.gathered = self._last, None, None
+        gathering = _Gathering(self, group, inputs, last, self._before)
+        if not gathering.run():
+            (gathering := _Gathering(self, group, inputs, None, None)).run()
+        gathered = gathering.gathered._replace(name=group.position)
+        with self._as_latest(group):
+            self._last, self.gathered = gathered, gathered if gathering.lasts else None
+        return self._pieces(group, gathered, gathering.workers, gathered.row_of[gathering.workers])
+
+    def with_copies(
+        self, group: Group, pieces: LocalPieces, inputs: Mapping[int, Bytes], copies: Copies
+    ) -> LocalPieces:
+        """All hosts have those, so nothing travels. They get rows that the next gather takes for free."""
+        layout, cut, taken = self.layout, group.cuts[group.rank], pieces.block.slots
+        vectors = {id(data): data for _, data in copies.values()}
+        row_of = dict(zip(vectors, np.setdiff1d(np.arange(layout.workers), taken).tolist(), strict=False))
+        with self._as_latest(group):
+            last = self._last
+            assert last, "the pieces are those of the last gather"
+            for key, data in vectors.items():
+                last.matrix[row_of[key]] = layout.pieces(data)[cut]
+                last.scales[:, row_of[key]] = layout.scales(data)[cut]
+        workers = np.append(pieces.workers, np.array(list(copies), np.int64))
+        rows = np.append(taken, np.array([row_of[id(data)] for _, data in copies.values()], np.int64))
+        return self._pieces(group, last, np.sort(workers), rows[np.argsort(workers)])
+
+    def _pieces(self, group: Group, gathered: Gathered, workers: Ids, rows: Ids) -> LocalPieces:
+        values = gathered.matrix.swapaxes(0, 1)
+        return CheckedLocal(
+            self.layout, group.held[group.rank], values, gathered.scales, rows, workers, group
+        )
+
+    @contextmanager
+    def _as_latest(self, group: Group) -> Iterator[None]:
+        with self._lock:
+            if group.position[0] < self._ticket:
+                raise Abandoned
+            self._ticket = group.position[0]
+            yield
+
+    def _nothing_gathered(self) -> Gathered:
+        """Not for the loop's thread, since a host whose loop waited for memory would fall silent."""
+        layout, count = self.layout, len(self._slices)
+        matrix = self.arena.take((layout.workers, count, layout.width), layout.dtype, self._reserved)
+        row_of, scales = np.zeros(layout.workers, np.int64), np.empty((count, layout.workers), np.float32)
+        return Gathered(NO_NAME, {}, matrix, row_of, scales)
+
+
+class _Gathering:
+    """One try. It adds to the `last` gather of its exchange, and packs against the one `before` that."""
+
+    def __init__(
+        self,
+        stripes: Stripes,
+        group: Group,
+        inputs: Mapping[int, Bytes],
+        last: Gathered | None,
+        before: Gathered | None,
+    ) -> None:
+        self.layout, self._group, self._before = stripes.layout, group, before
+        self._packs = group.packs and self.layout.dtype == np.int8
+        last, mine = last or stripes._nothing_gathered(), sorted(inputs)
+        self.gathered = last._replace(inputs=dict(inputs), row_of=last.row_of.copy())
+        _, _, self.matrix, self._row_of, self._scales = self.gathered
+        sources = self._sources({w: inputs[w] for w in mine if last.inputs.get(w) is not inputs[w]})
+        self._travelling = {worker: inputs[worker] for worker, source in sources.items() if worker == source}
+        heads = last.name, before.name if before else NO_NAME, (self._packs and stripes._may_last, 0)
+        self._announcement = np.array([*heads, *((w, sources.get(w, KEPT)) for w in mine)], np.int64)
+
+    def run(self) -> bool:
+        """Whether all hosts had kept the same."""
+        group, travelling = self._group, list(self._travelling.values())
+        hear = group.begin_gather("", [self._announcement])
+        first_call = self._send_packed() if self._packs else 0
+        told = [each.view(np.int64).reshape(-1, 2) for [each] in hear()]
+        if len({each[:2].tobytes() for each in told}) > 1:
+            return False
+        announced, self.lasts = [each[3:].T for each in told], all(each[2, 0] for each in told)
+        self.workers = np.sort(np.concatenate([each[0] for each in announced]))
         new_rows = self._assign_rows(announced)
-        travelling = {worker: inputs[worker] for worker, source in sources.items() if worker == source}
-
-        if packs := group.packs and layout.dtype == np.int8:
-            self._trade_packed(group, travelling, announced, new_rows, before)
+        if self._packs:
+            self._receive_packed(first_call, announced, new_rows)
         else:
-            self._trade_plainly(group, list(travelling.values()), new_rows)
-
-        workers = np.sort(np.concatenate([each[0] for each in announced]))
-        if packs:
-            self.gathered = Gathered(group.position, self._sent, self.matrix, self._row_of.copy())
-        values, rows = self.matrix.swapaxes(0, 1), self._row_of[workers]
-        return CheckedLocal(layout, group.held[group.rank], values, self._scales, rows, workers, group)
+            self._trade_plainly(group, travelling, new_rows)
+        return True
 
     def _trade_plainly(self, group: Group, travelling: Sequence[Bytes], new_rows: Sequence[Ids]) -> None:
         layout, frames = self.layout, [list(self._frames(rows)) for rows in new_rows]
@@ -126,31 +194,31 @@ class Stripes(PiecesExchange):
             for call in range(first_call, first_call + len(frames[rank])):
                 group.receive([rank], call)
 
-    def _trade_packed(
-        self,
-        group: Group,
-        travelling: Mapping[int, Bytes],
-        announced: Sequence[Ids],
-        new_rows: Sequence[Ids],
-        before: Gathered | None,
-    ) -> None:
+    @property
+    def _batch(self) -> int:
+        return max(1, BATCH_BYTES // self.layout.input_bytes)
+
+    def _send_packed(self) -> int:
         """A frame has a few inputs' scales and then their parcels. It travels while the next are packed."""
-        layout, count = self.layout, len(self._slices)
-        batch = max(1, BATCH_BYTES // layout.input_bytes)
-        firsts = range(0, max(map(len, new_rows)), batch)
-        calls = list(enumerate(firsts, group.next_call(len(firsts))))
-        mine, last = list(travelling.items()), before.inputs if before else {}
-        for call, first in calls:
-            if some := mine[first : first + batch]:
-                scales = np.array([layout.scales(data) for _, data in some])
-                parcels = each_of(lambda each: self._packed(group, each[1], last.get(each[0])), some)
-                for rank in group.others:
-                    arrays = [scales[:, group.cuts[rank]], *(each[rank] for each in parcels)]
-                    group.send_sections([rank], call, "pieces", as_sections(arrays))
-                self._scales[:, new_rows[group.rank][first : first + batch]] = scales.T[
-                    group.cuts[group.rank]
-                ]
-        self._copy_own(group, list(travelling.values()), new_rows[group.rank])
+        layout, group, batch = self.layout, self._group, self._batch
+        mine, last = list(self._travelling.items()), self._before.inputs if self._before else {}
+        first_call = group.next_call(-(-layout.workers // batch))
+        for call, first in enumerate(range(0, len(mine), batch), first_call):
+            some = mine[first : first + batch]
+            scales = np.array([layout.scales(data) for _, data in some])
+            parcels = each_of(lambda each: self._packed(group, each[1], last.get(each[0])), some)
+            for rank in group.others:
+                arrays = [scales[:, group.cuts[rank]], *(each[rank] for each in parcels)]
+                group.send_sections([rank], call, "pieces", as_sections(arrays))
+        return first_call
+
+    def _receive_packed(self, first_call: int, announced: Sequence[Ids], new_rows: Sequence[Ids]) -> None:
+        layout, group, batch, before = self.layout, self._group, self._batch, self._before
+        count, travelling = len(self._scales), list(self._travelling.values())
+        calls = enumerate(range(0, max(map(len, new_rows)), batch), first_call)
+        for row, data in zip(new_rows[group.rank], travelling, strict=True):
+            self._scales[:, row] = layout.scales(data)[group.cuts[group.rank]]
+        self._copy_own(group, travelling, new_rows[group.rank])
 
         like = None
         if before:  # a piece whose sender had none like it ignores its row here
@@ -163,7 +231,7 @@ class Stripes(PiecesExchange):
         for call, first in calls:
             due = {rank for rank in group.others if len(new_rows[rank]) > first}
             while due:
-                arrived, parts, places = group.receive_some(due, call, "pieces", 1), [], []
+                arrived, parts, places = group.receive_some(due, call, "pieces", -(-len(due) // 2)), [], []
                 for rank, frame in arrived.items():
                     rows, (their_scales, *theirs) = new_rows[rank][first : first + batch], sections_in(frame)
                     self._scales[:, rows] = their_scales.view(np.float32).reshape(-1, count).T

@@ -48,9 +48,12 @@ class StepPorts(LedgerPorts):
         self._exchanges = exchanges = Exchanges(
             spec, layout, rules.defense, self._lab, self._arena, most_slices
         )
+        may_be_in_vain = exchanges.may_be_in_vain(
+            1 + len(self._peers(setting)), self._mesh.is_on_one_computer
+        )
         self._setting = replace(
             setting,
-            seals_early=exchanges.may_be_in_vain and not spec.fault,
+            seals_early=may_be_in_vain and not spec.fault,
             heeds_convictions=spec.audit.expel or self._lab.reads_convictions,
             is_on_one_computer=self._mesh.is_on_one_computer,
         )
