@@ -4,6 +4,7 @@ import os
 from concurrent.futures import Future
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
 from turncoat.replay.engine import Engine
+from turncoat.spec.layout import Layout
 from turncoat.spec.load import load_spec
 from turncoat.worker.arena import Arena
 
@@ -104,3 +106,19 @@ def test_any_number_of_hosts_get_the_bits_of_one_process(moment, size):
 
 def test_each_further_iteration_takes_three_rounds(tmp_path):
     assert Moment(tmp_path, 3, "model.hidden=[16]", "workers=256", "defense.iterations=3").among(4)[0] == 9
+
+
+def test_a_defense_on_inputs_agrees_on_its_requests_within_their_rounds(tmp_path):
+    """Its first mean travels with the moments."""
+    defense = f"defense={{file='{HEADLINE.with_name('nearest_mean.py')}'}}"
+    assert Moment(tmp_path, 3, "model.hidden=[8]", "workers=128", defense).among(3)[0] == 9
+
+
+@pytest.mark.parametrize("size", [3, 26])
+def test_hosts_that_presume_wrongly_take_none_of_each_others_frames(size):
+    def work(group):
+        said = b"sums" if group.rank == 1 else b"join"
+        with pytest.raises(LookupError), group.presuming(said, LookupError):
+            group.begin_gather(said.decode(), [np.ones(1)])()
+
+    Team(Layout(64, 64), size).run(work)

@@ -1,6 +1,6 @@
 """Carries out what a defense asks of its `Inputs`, with the operations that the built-in rules are made of.
 
-Every holder of slices runs the defense, and all see to it that they ask the same before they act. Vectors
+Every holder of slices runs the defense, and all see to it that they ask the same before they answer. Vectors
 are joined, so each defense sees whole ones. Every answer is kept: a defense that is run again, as a check or
 after its process has died, is answered from those with no exchange, and must ask the same.
 
@@ -9,6 +9,7 @@ the checksum of what the defense was given. Only what the defense itself has com
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from dataclasses import replace
 from functools import cache, partial
 from typing import NamedTuple
@@ -107,12 +108,11 @@ class Operations:
             if said != self._answers[turn][0]:
                 raise self._wavers()
             return self._answers[turn][1]
-        if not self.is_alone:
-            assert self._link is not None
-            if any(each.tobytes() != said for each in self._link.all_gather(np.frombuffer(said, np.uint8))):
-                raise self._wavers()
-        vector = None if padded is None else self._vectors.get(marks) or self._copied(padded, request.name)
-        answer = self._carry_out(request, vector, apply, told)
+        with nullcontext() if self.is_alone else self._pieces.presuming(said, self._wavers):
+            vector = (
+                None if padded is None else self._vectors.get(marks) or self._copied(padded, request.name)
+            )
+            answer = self._carry_out(request, vector, apply, told)
         self._answers.append((said, answer))
         self._kept_bytes += answer.nbytes
         if len(self._answers) > MAX_REQUESTS or self._kept_bytes > MAX_KEPT_BYTES:

@@ -8,6 +8,7 @@ so the sequence of calls must not depend on the values of one host's slices.
 import operator
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from functools import reduce
 from typing import Any, Literal, NamedTuple, NoReturn, Protocol, Self
 
@@ -235,6 +236,13 @@ class Pieces(ABC):
     def begin_all(self, holds: bool) -> Callable[[], bool]:
         """Return the function that tells whether this holds for everyone who must take part in a sum."""
         return lambda: holds
+
+    def presuming(self, said: bytes, otherwise: Callable[[], Exception]) -> AbstractContextManager[None]:
+        """Nothing inside gives a result unless all holders have `said` the same."""
+        heard = self.link.all_gather(np.frombuffer(said, np.uint8)) if self.link else ()
+        if any(each.tobytes() != said for each in heard):
+            raise otherwise()
+        return nullcontext()
 
     def collect(self, part: Callable[[], Array], choose: Chooser, copies: int = 1) -> list[Array]:
         """`Link.collect`, with or without a link."""

@@ -6,7 +6,8 @@ Every frame carries a checksum of the arrays that it was made from, and the mail
 """
 
 import math
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import partial
 from itertools import accumulate, chain, pairwise
 from typing import NoReturn
@@ -17,7 +18,7 @@ import numpy as np
 from turncoat.defenses.pieces import Array, Chooser, Doubles, add_in_order
 from turncoat.exchange.balance import Balance, insist_on_balance
 from turncoat.exchange.last_sent import LastSent
-from turncoat.exchange.mailbox import Mailbox, Part
+from turncoat.exchange.mailbox import REQUEST, Mailbox, Part
 from turncoat.exchange.mesh import Mesh
 from turncoat.kernels.sums import Checksums
 from turncoat.ledger.network.parcels import Load, Spoilt, checksum_of, unpack_parcels
@@ -52,6 +53,7 @@ class Group:
         self._calls = 0
         self.packs = self.size > 1 and not self.is_on_one_computer
         self.last_sent = LastSent(ticket)  # as all members have it
+        self._presumed: list[Callable[[], None]] = []
         self.on_joining: Callable[[], None] = lambda: None
 
     def next_call(self, count: int = 1) -> int:
@@ -106,6 +108,7 @@ class Group:
 
     def receive_some(self, ranks: Collection[int], call: int, purpose: str, least: int) -> dict[int, Array]:
         """All that these ranks' frames have brought so far, once `least` are in."""
+        self._confirm()
         by_machine = {self._machines[rank]: rank for rank in ranks}
         arrived = self._mailbox.get(self._ticket, call, purpose, by_machine, least)
         return {by_machine[machine]: array for machine, array in arrived.items()}
@@ -176,6 +179,25 @@ class Group:
             return [each[at : at + len(mine)] for each in theirs for at in range(0, len(each), len(mine))]
 
         return finish
+
+    @contextmanager
+    def presuming(self, said: bytes, otherwise: Callable[[], Exception]) -> Iterator[None]:
+        """Inside, frames leave as if all members had `said` the same. None is taken before that is known."""
+        hear = self.begin_gather(REQUEST, [np.frombuffer(said, np.uint8)])
+
+        def confirm() -> None:
+            if any(each.tobytes() != said for [each] in hear()):
+                raise otherwise()
+
+        self._presumed.append(confirm)
+        try:
+            yield
+        finally:
+            self._confirm()
+
+    def _confirm(self) -> None:
+        if self._presumed:
+            self._presumed.pop()()
 
     def close_balance(self) -> Checksums:
         """What every member must be told of the arithmetic so far."""

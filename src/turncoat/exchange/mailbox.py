@@ -1,5 +1,6 @@
 """Holds the frames of exchanges until their call is made. They may arrive before their ticket does."""
 
+import math
 import threading
 import time
 from collections import defaultdict
@@ -16,6 +17,8 @@ from turncoat.exchange.last_sent import LastSent
 from turncoat.exchange.round_times import RoundTime, RoundTimes
 from turncoat.ledger.network.parcels import checksum_of
 from turncoat.protocol.messages import Ticket
+
+REQUEST = "request"  # the purpose of frames that say what their members are about to do
 
 
 class Abandoned(BaseException):
@@ -46,10 +49,18 @@ class _Box:
     arrays: dict[tuple[int, int], tuple[Part, Array]] = field(default_factory=dict)  # by call and machine
     targets: dict[tuple[int, int], Array] = field(default_factory=dict)
     purposes: dict[int, str] = field(default_factory=dict)
-    is_at_odds: bool = False
+    odd_from: float = math.inf  # the first call for which members have named different purposes
     missing: set[tuple[int, int]] = field(default_factory=set)  # for the call that is waiting
     may_miss: int = 0
     last: int | None = None  # the machine that it has heard last
+
+    def note(self, call: int, purpose: str) -> None:
+        if self.purposes.setdefault(call, purpose) != purpose:
+            self.odd_from = min(self.odd_from, call)
+
+    def is_at_odds(self, call: int, purpose: str) -> bool:
+        """What follows a request differs if that does, which is for its caller to say."""
+        return self.odd_from <= call if purpose == REQUEST else self.odd_from < math.inf
 
 
 class Mailbox:
@@ -97,11 +108,11 @@ class Mailbox:
         with self._changed:
             box = self._boxes[part.ticket]
             box.arrays[part.call, machine] = part, array
-            box.is_at_odds |= box.purposes.setdefault(part.call, part.purpose) != part.purpose
+            box.note(part.call, part.purpose)
             was_missed = (part.call, machine) in box.missing
             box.missing.discard((part.call, machine))
             box.last = machine if was_missed else box.last
-            if box.is_at_odds or (was_missed and len(box.missing) <= box.may_miss):
+            if box.odd_from < math.inf or (was_missed and len(box.missing) <= box.may_miss):
                 self._changed.notify_all()
 
     def get(
@@ -112,18 +123,20 @@ class Mailbox:
             box = self._boxes.get(ticket)
             if box is None or box.step is None:
                 raise Abandoned
-            box.is_at_odds |= box.purposes.setdefault(call, purpose) != purpose
+            box.note(call, purpose)
             keys = [(call, machine) for machine in machines]
             box.missing, box.may_miss = set(keys) - box.arrays.keys(), max(0, len(keys) - least)
             box.last, since = None, time.monotonic()
             self._changed.wait_for(
                 lambda: (
-                    self._boxes.get(ticket) is not box or box.is_at_odds or len(box.missing) <= box.may_miss
+                    self._boxes.get(ticket) is not box
+                    or box.is_at_odds(call, purpose)
+                    or len(box.missing) <= box.may_miss
                 )
             )
             if self._boxes.get(ticket) is not box:
                 raise Abandoned
-            if box.is_at_odds:
+            if box.is_at_odds(call, purpose):
                 raise miscomputed(DECIDED_DIFFERENTLY, box.step)
             if keys:
                 self._times.on_received(box.step, ticket, call, purpose, since, box.last)

@@ -3,6 +3,8 @@
 import math
 from typing import ClassVar
 
+import numpy as np
+
 from turncoat.defenses.context import Context
 from turncoat.defenses.hook import INPUTS, ROWS, Hook
 from turncoat.defenses.local import local
@@ -32,6 +34,10 @@ class Plugin(Rule, frozen=True):
         if self.hook.first == ROWS:
             return Combined(answer, memory=memory, suspicion=suspicion)
         return Combined(pieces.weighted_sum(answer), answer, memory=memory, suspicion=suspicion)
+
+    def first_weights(self, distances: Doubles) -> Doubles:
+        """A guess, which hosts drop once it is wrong: that it begins with `inputs.mean()`."""
+        return np.full(distances.shape, 1 / distances.size)
 
     def bound(self, honest: Honest, f: int, combined: Combined) -> Doubles:
         return honest.times(math.inf)
