@@ -23,6 +23,8 @@ An epoch's short batch gets a native stack of its own size, so an MLP keeps the 
 
 ## What is left
 
+- Epochs have not been timed beside the plain loop on the benchmark machine. `bench/plain_fedavg.py --epochs 1 --rounds 3 --turns 3` does so. The sweep alone took 77 to 85 s on 32 cores
+  of an AMD EPYC, with 6.5 of them busy on average. A round waits for its largest shard and that one's audit, each on one core.
 - A worker with a large shard that misses a deadline through a fault is not awaited for 16 steps, and is seldom on time meanwhile.
 - `sweep.control` has no trigger to score. A cell with `count = 0` gives the clean model's rate.
 - `flwr` holds Typer and Rich back, so it is not among the test dependencies. Without it, the example's test stands in for its base class.
