@@ -37,7 +37,7 @@ from turncoat.protocol.ports import Built, Ports, Readings, Setting, Version
 from turncoat.protocol.record import Outcome, Standing
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.protocol.timing import Timing
-from turncoat.spec.layout import slices_for
+from turncoat.spec.layout import slices_for, stripes_for
 from turncoat.spec.schema import AuditSpec, DefenseSpec, OptimizerSpec, Spec
 
 WARM_STEPS, STEPS, NEVER = 10, 20, 1000
@@ -60,7 +60,7 @@ class Cluster:
         )
         self.setting = Setting(
             spec,
-            max(64, workers // 16),
+            stripes_for(workers),
             [CORES] * machines,
             [0, 1, 2],
             most_ahead=2,
