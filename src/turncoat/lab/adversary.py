@@ -35,7 +35,7 @@ from turncoat.protocol.participation import line, undrawn
 from turncoat.protocol.record import Conviction
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Memory
-from turncoat.spec.schema import Spec
+from turncoat.spec.schema import MAX_WORKERS, Spec
 from turncoat.system.adding import add_in_order
 from turncoat.training.stored import TASK_FILE
 from turncoat.worker.hooks import AT_FIRST, Before, Conduct, Lab, Seen, Sent
@@ -345,8 +345,13 @@ class Adversary(Lab):
         return frozenset(before.convicted if audit.expel and audit.key else ())
 
 
-def _positions(pieces: Pieces, workers: Collection[int]) -> np.typing.NDArray[np.int64]:
-    return np.flatnonzero([worker in workers for worker in pieces.workers.tolist()])
+def _positions(pieces: Pieces, workers: frozenset[int]) -> np.typing.NDArray[np.int64]:
+    return np.flatnonzero(_marks(workers)[pieces.workers])
+
+
+@lru_cache(maxsize=16)
+def _marks(workers: frozenset[int]) -> np.typing.NDArray[np.bool_]:
+    return np.bincount(np.fromiter(workers, np.int64), minlength=MAX_WORKERS) > 0
 
 
 def _identity(step: int, pieces: Pieces) -> object:

@@ -6,6 +6,7 @@ Sets of workers are bitmaps, so a note is a few hundred bytes. That of the first
 defense's report too, which all hosts know alike.
 """
 
+import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache
@@ -32,10 +33,13 @@ from turncoat.system.adding import add_in_order
 from turncoat.worker.hooks import Seen
 
 FORMAT = 1
+WIDE_BYTES = 512  # of a bitmap
+COMPRESSED = b"\x78"  # how zlib begins, and no array of MessagePack
 
 
 def pack(workers: Iterable[int]) -> bytes:
-    return np.packbits(np.bincount(np.fromiter(workers, np.int64)) > 0).tobytes()
+    ids = workers if isinstance(workers, np.ndarray) else np.fromiter(workers, np.int64)
+    return np.packbits(np.bincount(ids) > 0).tobytes()
 
 
 def unpack(bitmap: bytes) -> tuple[int, ...]:
@@ -108,7 +112,16 @@ class Note(Struct, frozen=True, array_like=True):
     suspected: Suspected | None = None
 
     def encode(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        """Among many workers, most of its bitmaps are long runs of one bit."""
+        data, is_wide = (
+            msgspec.msgpack.encode(self),
+            self.observed and len(self.observed.sealed) >= WIDE_BYTES,
+        )
+        return zlib.compress(data, 1) if is_wide and not self.stored else data
+
+
+def _expanded(note: bytes) -> bytes:
+    return zlib.decompress(note) if note.startswith(COMPRESSED) else note
 
 
 class Notes:
@@ -116,8 +129,10 @@ class Notes:
 
     def __init__(self, lab_file: bytes) -> None:
         try:
-            notes = [msgspec.msgpack.decode(note, type=Note) for note in decode_lab(lab_file) if note]
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            notes = [
+                msgspec.msgpack.decode(_expanded(note), type=Note) for note in decode_lab(lab_file) if note
+            ]
+        except (msgspec.DecodeError, zlib.error, UnicodeDecodeError) as error:
             raise FormatError(f"not a lab note: {error}") from error
         for note in notes:
             if note.format != FORMAT:

@@ -36,7 +36,7 @@ from turncoat.protocol.messages import (
     Trial,
     Vitals,
 )
-from turncoat.protocol.pinging import FEW, Pinging
+from turncoat.protocol.pinging import FEW, Pinging, survey_s
 from turncoat.protocol.placement import linked_machines, working_machines
 from turncoat.protocol.ports import Ports, Setting
 from turncoat.protocol.preparing import StandingBy
@@ -79,7 +79,7 @@ class Agent:
         self._has_link_news = False
         self.wants_read = True  # of etcd; another thread asks
         self._unwanted_at = now  # the next read begins later than this
-        self._committed_at = self._chores_at = -math.inf
+        self._committed_at = self._chores_at = self._surveyed_at = -math.inf
         self._reads: list[tuple[float, int]] = []  # recent heads, each with the earliest time it can be from
         self._present_at = dict.fromkeys(self._machines, now)
         self._ping()
@@ -364,7 +364,15 @@ class Agent:
     def _ping(self) -> None:
         """Those who are due."""
         now, contacts, leading = self._ports.now(), self._contacts, self._is_leading
-        unheard, told = contacts.unheard(now), contacts.pings.get(self._machine)
+        told = contacts.pings.get(self._machine)
+        if (
+            told is None
+            or self._has_link_news
+            or now - self._surveyed_at >= survey_s(len(self._machines), self._timing)
+        ):
+            self._surveyed_at, unheard = now, contacts.unheard(now)
+        else:
+            unheard = told.deaf
         ping = Ping(self._boot, self._epoch, leading, self.ready, self.host.step, unheard, self._broken)
         ping = replace(ping, congested=self._monitor.is_congested)
         has_news = self._has_link_news or told is None or replace(told, step=ping.step) != ping

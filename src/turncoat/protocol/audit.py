@@ -11,6 +11,8 @@ from collections.abc import Collection, Iterable, Sequence
 from itertools import count
 from typing import NamedTuple, cast
 
+from msgspec.structs import replace
+
 from turncoat.protocol.draw import make_draw, shuffled
 from turncoat.protocol.entries import Entry, EntryTable
 from turncoat.protocol.participation import First, nobody, undrawn
@@ -231,7 +233,10 @@ class Case:
         for conviction in convictions:
             self._convict(conviction)
 
-    def standing_after(self, outcome: Outcome) -> Standing:
+    def standing_after(self, outcome: Outcome, built: Standing | None = None) -> Standing:
+        """What a host has `built` on this seal lacks only convictions, and saves a pass over the entries."""
+        if built:
+            return replace(built, convicted=self.standing.convicted_with(self.convictions))
         return self.standing.after(self.entries, outcome, list(self.convictions), self.contents)
 
     def record(

@@ -146,13 +146,14 @@ class InputDeadline:
             self._last_opened_at = max(self._last_opened_at, opened_at)
         changes = map(sub, _counts_of(arrived), _counts_of(self._latest.get(machine) or _Counts()))
         self._sums, self._latest[machine] = _Counts._make(map(add, self._sums, changes)), arrived
-        if arrived.entries or self.with_lab:
+        count = len(arrived.entries)
+        if count or self.with_lab:
             self._heard_at = now
         if machine not in self._halfway_s and not self.previewing:
-            self._counts[machine] += len(arrived.entries)
+            self._counts[machine] += count
             if self._counts[machine] >= arrived.pending:
                 self._halfway_s[machine] = arrived.halfway_s or now - self._opened_at[machine]
-        if arrived.entries:
+        if count:
             self._tables.append(arrived.entries)
             self.senders.update(arrived.entries.ids)
         for subject in arrived.malformed:

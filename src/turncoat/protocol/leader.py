@@ -11,6 +11,7 @@ A step passes three stages, each of which takes the steps in order: it is sealed
   until there are none: a conviction, the run's end, and any attempt that no fault forces.
 """
 
+import math
 from collections import deque
 from collections.abc import Mapping, Sequence
 from itertools import groupby
@@ -49,7 +50,7 @@ from turncoat.protocol.messages import (
     Vitals,
 )
 from turncoat.protocol.participation import least_top_up
-from turncoat.protocol.pinging import FEW
+from turncoat.protocol.pinging import FEW, survey_s
 from turncoat.protocol.ports import Ports, Setting, Version
 from turncoat.protocol.record import quorum, stores_snapshot, with_each_seal_once, with_their_seals
 from turncoat.protocol.seal_relay import SealSender
@@ -105,7 +106,7 @@ class Leader:
 
         now = ports.now()
         self._progress_at = self._ticket_at = self._proposed_at = self._acked_at = now
-        self._beat_at = now - timing.beat_s
+        self._beat_at, self._reviewed_at = now - timing.beat_s, -math.inf
         self._step_time = StepTime()
         self._quorums_s: deque[float] = deque(maxlen=5)  # unlike a step's time, without waits to top up
         self._stuck_s = timing.stuck_s
@@ -133,15 +134,19 @@ class Leader:
         busy = self._next_to_commit is not None or (input_deadline is not None and input_deadline.with_lab)
         limit_s = max(self._stuck_s, SLOW_STEPS * self._step_s)
         is_overdue = now - self._ticket_at > limit_s
+        surveys = not self._begin or now - self._reviewed_at >= survey_s(
+            len(self._begin.members), self._timing
+        )
         if is_overdue and input_deadline and input_deadline.is_crafting:
             self._on_work(now)
         elif is_overdue and busy:
             self._stuck_s = min(2 * limit_s, MAX_STUCK_S)
             # It may be stuck on a member that cannot reach the keepers, so all must be ready anew.
             self._start_anew(keep=not self._contacts.is_ready())
-        elif not self._is_finishing(now):  # a newcomer waits for the commit, or an exchange is made twice
+        elif surveys and not self._is_finishing(now):
+            # A newcomer waits for the commit, or an exchange is made twice.
             self._review(admit=not busy and not (input_deadline and input_deadline.is_about_to_close(now)))
-        if self._membership.is_useless():
+        if surveys and self._membership.is_useless():
             self._relief.forgive()
             self._beat(now)
             self.resigned = True
@@ -164,6 +169,7 @@ class Leader:
         return self._step_time.usual_s
 
     def _review(self, admit: bool) -> None:
+        self._reviewed_at = self._ports.now()
         if self._membership.needs_attempt(boots := self._membership.able(admit), may_move=admit):
             self._start(boots)
 
@@ -558,7 +564,9 @@ class Leader:
         self._proposed_at = self._ports.now()
         previous = self._proposals[-1].record_hash if self._proposals else self._head_hash
         assert previous
-        for machine, propose in leader_seal.propose(previous, snapshot).items():
+        own = self._host.host_seal_of(leader_seal.ticket)
+        built = own.candidate.standing if own and own.candidate else None
+        for machine, propose in leader_seal.propose(previous, snapshot, built).items():
             self._ports.send(machine, propose)
         self._proposals.append(leader_seal)
         self._leader_seal = self._case = None

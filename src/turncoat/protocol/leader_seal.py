@@ -83,8 +83,8 @@ class LeaderSeal:
         if len(self._reports) == len(self._machines):
             self.stage = Stage.REPORTED
 
-    def propose(self, previous: bytes, snapshot: bytes) -> dict[int, Propose]:
-        """Make the record, and return what to tell each member."""
+    def propose(self, previous: bytes, snapshot: bytes, built: Standing | None = None) -> dict[int, Propose]:
+        """Make the record, and return what to tell each member. `built` is as in `Case.standing_after`."""
         case, reports = self.case, self.reports
         lab = encode_lab(case.notes)
         record = case.record(
@@ -97,7 +97,7 @@ class LeaderSeal:
             stored_inputs=[digest for report in reports for digest in report.stored_inputs],
         )
         record = replace(record, replay_from=self._replay_from())
-        data, after = encode_record(record), case.standing_after(record.outcome)
+        data, after = encode_record(record), case.standing_after(record.outcome, built)
         self.stage, self.record_hash, self.after = Stage.PROPOSED, hash_of(data), after
         brief = Propose(
             self.ticket,

@@ -122,10 +122,13 @@ class LinkTrials:
         """A link that `is_named` stays on trial, since small probes say nothing of it while it is idle."""
         link = self._links[machine]
         link.is_on_trial |= is_named
+        if not link.is_on_trial:
+            link.idle_reports = 0
+            return None
         fresh = [each for each in self._links.values() if now - each.large_at < self._fresh_s]
         others_s = [large_s for each in fresh if not each.is_on_trial for large_s in each.large_s[-2:]]
-        if not (link.is_on_trial and others_s and now - link.large_at < self._fresh_s):
-            link.idle_reports = link.idle_reports + 1 if link.is_on_trial else 0
+        if not (others_s and now - link.large_at < self._fresh_s):
+            link.idle_reports += 1
             if link.idle_reports >= LAPSE_REPORTS and not is_named:
                 self.dismiss(machine)
                 link.idle_reports, link.cleared_at = 0, now

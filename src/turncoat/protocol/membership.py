@@ -67,7 +67,7 @@ class Membership:
 
     @property
     def members(self) -> dict[int, int]:
-        return {member.machine: member.boot for member in self.begin.members} if self.begin else {}
+        return self.begin.boots if self.begin else {}
 
     @property
     def _placed(self) -> Sequence[int]:

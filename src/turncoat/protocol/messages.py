@@ -123,6 +123,10 @@ class Begin(Tagged, frozen=True, dict=True):
     handed_over: list[int] = []  # workers who move off a host that can send their parents at once
 
     @cached_property
+    def boots(self) -> dict[int, int]:
+        return {member.machine: member.boot for member in self.members}
+
+    @cached_property
     def workers_on(self) -> dict[int, list[int]]:
         """Ascending, for each machine that has any."""
         workers: dict[int, list[int]] = {}

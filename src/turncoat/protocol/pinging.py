@@ -10,11 +10,17 @@ from collections.abc import Collection, Sequence
 from turncoat.protocol.timing import Timing
 
 FEW = 8  # pings to hosts that do not lead: in two `ping_s`, or in one tick if there is news
+SURVEYED_A_TICK = 24
 
 
 def slack_s(machines: int, timing: Timing) -> float:
     """How much longer than `ping_s` two hosts that do not lead are silent to each other."""
     return timing.ping_s * (2 * max(1.0, (machines - 1) / FEW) - 1)
+
+
+def survey_s(machines: int, timing: Timing) -> float:
+    """The least time between two looks at all machines, so that a tick costs no more among many."""
+    return timing.tick_s * max(0, machines // SURVEYED_A_TICK - 1)
 
 
 class Pinging:

@@ -1,7 +1,7 @@
 """The record of a step, and the standing that the chain of records adds up to."""
 
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -185,8 +185,12 @@ class Standing(Struct, frozen=True, kw_only=True):
                 parents[worker] = digest
         contents = contents or contents_of(entries)
         basis = derive(self.basis, contents, outcome.aggregate, outcome.model, outcome.optimizer)
-        everyone = sorted({*self.convicted, *convicted}) if convicted else self.convicted
-        return Standing(step=self.step + 1, basis=basis, parents=parents, convicted=everyone)
+        return Standing(
+            step=self.step + 1, basis=basis, parents=parents, convicted=self.convicted_with(convicted)
+        )
+
+    def convicted_with(self, more: Collection[int]) -> list[int]:
+        return sorted({*self.convicted, *more}) if more else self.convicted
 
     def after_record(self, record: Record) -> "Standing":
         return self.after(record.entries, record.outcome, [c.worker for c in record.convictions])
