@@ -31,12 +31,12 @@ def is_shown(self, standing, preview, sound=Guess.is_shown):
         file.write(f"shown-{{shown}}\\n")
     return {shown}
 
-def begin(self, begin, version, lineup, sound=Runner._new_guess, begun=set()):
+def begin(self, begin, version, forecast, sound=Runner._new_guess, begun=set()):
     is_early = version.standing.step == 2 and not version.record_hash and begin.attempt not in begun
     begun.update([begin.attempt] * is_early)  # the preview's own work comes second
     if is_early:
-        lineup = self._lineup_of(begin, 3, lineup.shown[1:], set(lineup.copies))
-    return sound(self, begin, version, lineup)
+        forecast = self._forecast_of(begin, 3, forecast.shown[1:], set(forecast.copies))
+    return sound(self, begin, version, forecast)
 
 Adversary.copies, Guess.is_right, Guess.is_shown, Runner._new_guess = copies, is_right, is_shown, begin
 """

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_standing, make_spec, truth
 from turncoat.protocol.audit import Case
 from turncoat.protocol.entries import Entry, EntryTable, contents_of
-from turncoat.protocol.record import decode_record, encode_record
+from turncoat.protocol.parents import MOST_LISTED
+from turncoat.protocol.record import Standing, decode_record, decode_snapshot, encode_record, encode_snapshot
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.spec.schema import MAX_WORKERS
 
@@ -31,6 +32,19 @@ def test_joined_tables_have_each_workers_last_entry_in_order():
     joined = EntryTable.joined(tables, without={5, 99})
     assert list(joined) == entries([0, 2, 7], false=[2])
     assert (joined.entry_of(7), joined.entry_of(5)) == (entries([7])[0], None)
+
+
+@pytest.mark.parametrize("absent", [0, 7])
+def test_packed_parents_read_and_are_stored_as_their_list(absent):
+    spec = make_spec(workers=MOST_LISTED + 1)
+    standing = first_standing(spec).after(entries(range(absent, spec.workers)), OUTCOME)
+    listed = [NOTHING] * absent + [*map(truth, range(absent, spec.workers))]
+    parents, state = standing.parents, np.zeros((2, 64), np.float32)
+    assert (list(parents), parents[9], truth(9) in parents) == (listed, truth(9), True)
+    assert truth(9)[1:] + truth(10)[:1] not in parents and parents != listed[::-1]
+    stored = encode_snapshot(replace(standing, parents=listed), state)
+    assert encode_snapshot(standing, state) == stored and decode_snapshot(stored)[0] == standing
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(standing), type=Standing) == standing
 
 
 def test_a_record_holds_an_abandoned_seal_once_for_all_who_lied_about_it():

@@ -64,10 +64,17 @@ class EntryTable(Struct, frozen=True, array_like=True):
         return cls(workers.astype(np.uint16).tobytes(), digest * count, array("d", [norm]).tobytes() * count)
 
     @classmethod
-    def joined(cls, tables: Iterable["EntryTable"], without: Collection[int] = ()) -> "EntryTable":
+    def joined(
+        cls, tables: Sequence["EntryTable"], without: Collection[int] = (), signed: bool = True
+    ) -> "EntryTable":
         """With each worker's last entry."""
-        *columns, resets = zip(*map(msgspec.structs.astuple, (cls(), *tables)), strict=True)
-        every = cls(*map(b"".join, columns), [worker for each in resets for worker in each])  # type: ignore[call-arg, arg-type]
+        every = cls(
+            b"".join([table.packed_workers for table in tables]),
+            b"".join([table.packed_digests for table in tables]),
+            b"".join([table.packed_norms for table in tables]),
+            b"".join([table.packed_signatures for table in tables if signed]),
+            [worker for table in tables for worker in table.resets],
+        )
         workers = every.workers
         places = np.full(int(workers.max(initial=0)) + 1, -1)
         places[workers] = np.arange(len(workers))

@@ -385,7 +385,7 @@ class Host:
             and round_
             and (self.begin.attempt, round_.step) == (preview.ticket.attempt, preview.step)
         ):
-            round_.on_preview(preview.workers, self._ports)
+            round_.on_preview(preview.near(self.begin.workers_on.get(self._machine, [])), self._ports)
             self._ports.preview(self.begin, round_.version, preview)
 
     def on_previewed(self, undrafted: Collection[int] = ()) -> None:

@@ -15,6 +15,9 @@ from collections.abc import Collection
 from operator import add, attrgetter, sub
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from turncoat.protocol.audit import Subject
 from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.messages import Arrived
@@ -52,8 +55,9 @@ class InputDeadline:
         self._spec = spec
         self._timing = timing
         self._members = members
-        self.senders: set[int] = set()  # of sound inputs
-        self._tables: list[EntryTable] = []  # their entries
+        self._tables: list[EntryTable] = []
+        self._entries = 0  # in those. A worker may have two
+        self._has_sent, self._marked = np.zeros(spec.workers, np.bool_), 0  # by so many of the tables
         self.malformed: dict[int, Subject] = {}
         self.previewing = False
         self.patience_s = timing.floor_s
@@ -110,15 +114,34 @@ class InputDeadline:
         """Whether the lab has had its preview, and its workers still have time."""
         return self._extended and self._deadline is not None and now < self._deadline
 
+    @property
+    def awaits_more(self) -> bool:
+        """Whether only time can close it before another report."""
+        return self.with_lab or (self._sums.awaited > 0 and not self._spec.is_partial)
+
+    @property
+    def senders(self) -> set[int]:
+        """Of sound inputs."""
+        return set(np.flatnonzero(self._marks()).tolist())
+
+    def _marks(self) -> NDArray[np.bool_]:
+        if fresh := [table.packed_workers for table in self._tables[self._marked :]]:
+            self._has_sent[np.frombuffer(b"".join(fresh), np.uint16)], self._marked = True, len(self._tables)
+        return self._has_sent
+
+    def _sent(self, without: Collection[int] = ()) -> int:
+        marks = self._marks()
+        return int(np.count_nonzero(marks)) - (int(np.count_nonzero(marks[list(without)])) if without else 0)
+
     def reporting(self) -> Collection[int]:
         return self._latest.keys()
 
-    def admissible(self, barred: Collection[int]) -> EntryTable:
-        return EntryTable.joined(self._tables, without=self._late.union(barred))
+    def admissible(self, barred: Collection[int], signed: bool = True) -> EntryTable:
+        return EntryTable.joined(self._tables, self._late.union(barred), signed)
 
     def count(self, barred: Collection[int]) -> int:
         """Of those that are `admissible`."""
-        return len(self.senders) - len(self.senders & self._late.union(barred))
+        return self._sent(self._late.union(barred))
 
     def needs_the_late(self, barred: Collection[int], now: float) -> bool:
         """Whether there is a quorum only with inputs that missed the preview, which must then be redone."""
@@ -126,7 +149,7 @@ class InputDeadline:
             return False
         if self.at_work:
             return False
-        usable = len(self.senders.difference(barred)) + self._sums.held
+        usable = self._sent(barred) + self._sums.held
         return self.count(barred) < quorum(self._spec.drawn) <= usable
 
     def falls_short(self, barred: Collection[int]) -> bool:
@@ -155,15 +178,13 @@ class InputDeadline:
                 self._halfway_s[machine] = arrived.halfway_s or now - self._opened_at[machine]
         if count:
             self._tables.append(arrived.entries)
-            self.senders.update(arrived.entries.ids)
+            self._entries += count
         for subject in arrived.malformed:
             self.malformed[subject.worker] = subject
-        if (
-            self._deadline is None
-            and self.opened
-            and len(self.senders) + self.held >= quorum(self._spec.drawn)
-        ):
-            self._set_deadline(now)
+        if self._deadline is None and self.opened:
+            needed = quorum(self._spec.drawn) - self.held
+            if self._entries >= needed and self._sent() >= needed:
+                self._set_deadline(now)
         self._late.update(arrived.late)
         if self.with_lab and self._sums.previewed == len(self._latest):
             self._extended = True
@@ -199,7 +220,7 @@ class InputDeadline:
         floor_s = timing.floor_s if added else self._floor_s
         if usual_s is None:
             answer_s = max(arrived.answer_s for arrived in self._latest.values()) or math.inf
-            blind_s = timing.cold_floor_s if self.senders else load * timing.first_step_s
+            blind_s = timing.cold_floor_s if self._entries else load * timing.first_step_s
             floor_s = max(floor_s, min(blind_s, timing.deadline_factor * load * answer_s))
         if lacking and now >= self._last_opened_at + max(floor_s, timing.deadline_factor * took_s):
             return max(lacking, added)

@@ -238,6 +238,8 @@ class Leader:
     def on_message(self, machine: int, message: ToLeader | Found) -> None:
         if self._ending or self._begin is None:
             return
+        if type(message) is Arrived and self._takes_quickly(machine, message):
+            return
         try:
             self._dispatch(self._begin.attempt, machine, message)
             if self._case and (input_deadline := self._input_deadline()):
@@ -245,6 +247,16 @@ class Leader:
         except Ending as error:
             self._end(Status("diverged" if isinstance(error, Diverged) else "failed", str(error)))
         self._advance()
+
+    def _takes_quickly(self, machine: int, arrived: Arrived) -> bool:
+        """Among many hosts, a report that leaves others awaited is only noted. A tick does the rest."""
+        assert self._begin
+        is_usual = arrived.attempt == self._begin.attempt and not (arrived.malformed or arrived.withheld)
+        if not (is_usual and arrived.step > self._head and survey_s(len(self._begin.members), self._timing)):
+            return False
+        if not self._on_arrived(machine, arrived).awaits_more:
+            self._advance()
+        return True
 
     def on_lineup(self, setting: Setting) -> None:
         self._membership.on_lineup(setting)
@@ -293,7 +305,7 @@ class Leader:
         self._stuck_s += min(STUCK_FACTOR * (now - self._ticket_at), max(0.0, MAX_STUCK_S - self._stuck_s))
         self._ticket_at = now
 
-    def _on_arrived(self, machine: int, arrived: Arrived) -> None:
+    def _on_arrived(self, machine: int, arrived: Arrived) -> InputDeadline:
         assert self._begin
         now, key = self._ports.now(), (arrived.step, arrived.basis)
         if key not in self._gatherings:
@@ -304,6 +316,7 @@ class Leader:
             self._gatherings[key] = InputDeadline(self._spec, self._timing, members, now, has_waited)
         self._gatherings[key].on_arrived(machine, arrived, now)
         self._membership.moves.on_arrived(machine, arrived.recovering, now)
+        return self._gatherings[key]
 
     def _on_report(self, leader_seal: LeaderSeal, case: Case, machine: int, report: Report) -> None:
         leader_seal.on_report(machine, report)
@@ -384,7 +397,7 @@ class Leader:
         input_deadline.previewing = True
         self._relief.on_inputs(input_deadline.halfway_s())
         assert self._begin
-        ticket, shown = self._next_ticket(), input_deadline.admissible(barred)
+        ticket, shown = self._next_ticket(), input_deadline.admissible(barred, signed=False)
         self._tell_members(Preview.of(ticket, step, shown.workers))
         self._sender.send_ahead(self._begin, ticket, step, shown)
 

@@ -153,6 +153,11 @@ class Preview(Tagged, frozen=True, dict=True):
     def workers(self) -> list[int]:
         return list(workers_in(self.shown).tolist())
 
+    def near(self, ascending: list[int]) -> list[int]:
+        """Of its workers, at least those from the first of these to the last."""
+        first, last = (ascending[0] // 8, ascending[-1] // 8) if ascending else (0, 0)
+        return list((workers_in(self.shown[first : last + 1]) + 8 * first).tolist())
+
 
 class Alike(Struct, frozen=True, array_like=True):
     """The entries of workers who sent one input."""

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from turncoat.kernels.examine import hash_rows
 from turncoat.protocol.entries import Entries, Entry, EntryTable, contents_of
 from turncoat.protocol.manifest import FORMAT, FormatError, Manifest
+from turncoat.protocol.parents import Parents, parents_after
 from turncoat.protocol.statements import NOTHING, Hash, Signed, Statement
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows, logged
@@ -159,7 +160,7 @@ class Standing(Struct, frozen=True, kw_only=True):
 
     step: int
     basis: Hash  # what the next step's statements refer to
-    parents: list[Hash]  # each worker's latest admitted input, or NOTHING
+    parents: Parents  # each worker's latest admitted input, or NOTHING
     convicted: list[int]
 
     @classmethod
@@ -177,12 +178,7 @@ class Standing(Struct, frozen=True, kw_only=True):
 
         The basis leaves out convictions, so the step after can start while audits are still running.
         """
-        table = EntryTable.of(entries)
-        parents = digests = table.digests.tolist()
-        if len(digests) < len(self.parents):
-            parents = list(self.parents)
-            for worker, digest in zip(table.ids, digests, strict=True):
-                parents[worker] = digest
+        parents = parents_after(self.parents, EntryTable.of(entries))
         contents = contents or contents_of(entries)
         basis = derive(self.basis, contents, outcome.aggregate, outcome.model, outcome.optimizer)
         return Standing(
@@ -255,6 +251,7 @@ class _Snapshot(Struct, array_like=True):
 
 def snapshot_parts(standing: Standing, state: Floats) -> tuple[bytes, memoryview]:
     """A snapshot's head, and the state itself. To copy a large one would hold the GIL for seconds."""
+    standing = replace(standing, parents=list(standing.parents))
     head = msgspec.msgpack.encode(_Snapshot(standing, len(state), memoryview(b"")))[:-2]  # less the empty bin
     code, width = next(form for form in _BIN_FORMS if state.nbytes < 256 ** form[1])
     return head + code + state.nbytes.to_bytes(width, "big"), state.data.cast("B")

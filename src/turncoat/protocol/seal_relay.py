@@ -35,7 +35,7 @@ class SealSender:
     def send_ahead(self, begin: Begin, ticket: Ticket, step: int, shown: EntryTable) -> None:
         if others := self._others(begin):
             self._shown = ticket, step, shown
-            _pass_on(self._setting, self._ports, relayed := Relayed(ticket, shown.unsigned(), []), others)
+            _pass_on(self._setting, self._ports, relayed := Relayed(ticket, shown, []), others)
             self._ports.send(self._machine, relayed)
 
     def send(self, begin: Begin, seal: Seal) -> None:

@@ -16,7 +16,7 @@ from turncoat.exchange.handout import Handout
 from turncoat.exchange.interface import Exchange
 from turncoat.exchange.mailbox import Abandoned, Mailbox
 from turncoat.exchange.mesh import Mesh
-from turncoat.host.aggregation.guess import Guess, Lineup
+from turncoat.host.aggregation.guess import Forecast, Guess
 from turncoat.host.aggregation.lull import Lull
 from turncoat.host.aggregation.step import Sealed, Work
 from turncoat.host.audits.audit_requests import AuditRequests
@@ -67,7 +67,7 @@ class Runner:
         self._sealed_in: Attempt | None = None
         self._guess: Guess | None = None  # of the next seal
         self._guessed_wrong_in: Attempt | None = None  # at the last one
-        self._lineup: tuple[object, Lineup | None] | None = (
+        self._forecast: tuple[object, Forecast | None] | None = (
             None  # the last guess's, and what it followed from
         )
 
@@ -87,11 +87,11 @@ class Runner:
             self._drop(self._guess)
         if self._guess or not (seal := self._seal) or seal.step != step - 1:
             return
-        if (lineup := self._likely_lineup(begin, version, seal)) is None:
+        if (forecast := self._likely_forecast(begin, version, seal)) is None:
             return
-        guess = self._new_guess(begin, version, lineup)
+        guess = self._new_guess(begin, version, forecast)
         self._plan(guess, _key(seal.ticket, is_ahead=True), needs_preview=False)
-        guess.missing = set(lineup.shown_here)
+        guess.missing = set(forecast.shown_here)
         if guess.start and seal.step > begin.step + 1:  # an attempt's first commit ends a gap
             self.lull.expect()
         self.on_input(-1)
@@ -116,7 +116,7 @@ class Runner:
         if not (guess and guess.job and guess.is_shown(version.standing, preview)):
             held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
             guess = self._new_guess(
-                begin, version, self._lineup_of(begin, preview.step, preview.workers, held)
+                begin, version, self._forecast_of(begin, preview.step, preview.workers, held)
             )
             self._plan(guess, _key(preview.ticket), needs_preview=True)
         guess.on_released, guess.preview = then, preview.ticket
@@ -210,7 +210,7 @@ class Runner:
             )
         )
 
-    def _likely_lineup(self, begin: Begin, version: Version, seal: Seal) -> Lineup | None:
+    def _likely_forecast(self, begin: Begin, version: Version, seal: Seal) -> Forecast | None:
         """None if the lab may not be shown a guess."""
         lab, spec, step = self._services.lab, self._services.manifest.spec, seal.step + 1
         expelled = version.standing.convicted if spec.audit.expel else ()
@@ -222,33 +222,33 @@ class Runner:
             lab.held(step),
             lab.copies(step),
         )
-        if self._lineup is None or self._lineup[0] != key:
-            present, lineup = self._present(begin, version), None
+        if self._forecast is None or self._forecast[0] != key:
+            present, forecast = self._present(begin, version), None
             held = present.intersection(lab.held(step))
             if lab.may_craft_in_vain or not held:
                 likely = undrawn(spec, self._services.lab.first, seal.step, set(expelled)).union(
                     seal.entries.ids
                 )
-                lineup = self._lineup_of(begin, step, sorted(present & likely - held), held or None)
-            self._lineup = key, lineup
-        return self._lineup[1]
+                forecast = self._forecast_of(begin, step, sorted(present & likely - held), held or None)
+            self._forecast = key, forecast
+        return self._forecast[1]
 
-    def _lineup_of(self, begin: Begin, step: int, shown: list[int], held: set[int] | None) -> Lineup:
+    def _forecast_of(self, begin: Begin, step: int, shown: list[int], held: set[int] | None) -> Forecast:
         copies = (
             None if held is None else {w: i for w, i in self._services.lab.copies(step).items() if w in held}
         )
-        return Lineup(begin, self._machine, shown, copies, self._services.manifest.layout.group)
+        return Forecast(begin, self._machine, shown, copies, self._services.manifest.layout.group)
 
-    def _new_guess(self, begin: Begin, version: Version, lineup: Lineup) -> Guess:
+    def _new_guess(self, begin: Begin, version: Version, forecast: Forecast) -> Guess:
         self._drop(self._guess)
-        self._guess = Guess(begin, version, lineup, self._services)
+        self._guess = Guess(begin, version, forecast, self._services)
         return self._guess
 
     def _plan(self, guess: Guess, key: Ticket, needs_preview: bool) -> None:
         """It goes on to the combine only if the last guess was right, since a wrong one takes the cores."""
         job = self._new_job(guess.begin, guess.step, key)
         may_guess = guess.has_quorum and self._exchanges.may_guess(guess.version, job.group)
-        if may_guess and guess.lineup.is_apart and self._guessed_wrong_in != guess.begin.attempt:
+        if may_guess and guess.forecast.is_apart and self._guessed_wrong_in != guess.begin.attempt:
             guess.sealed = Future()
         if needs_preview or guess.sealed or (may_guess and guess.copies is not None):
             exchange = self._exchanges.exchange_for(guess.begin.attempt, guess.version, job.group)
@@ -262,7 +262,7 @@ class Runner:
         services, intake, step, placement = self._services, self._intake, guess.step, guess.begin.placement
         self._phases.end(step, "send")
         held = services.lab.held(step)
-        shown = [services.inputs.at(w, step) for w in guess.lineup.shown_here if w not in held]
+        shown = [services.inputs.at(w, step) for w in guess.forecast.shown_here if w not in held]
         inputs = {each.worker: each.data for each in shown}
         guess.start, guess.here = None, {each.worker: each.digest for each in shown}
         guess.undrafted, expelled = intake.drafting(), guess.version.standing.expelled(services.manifest.spec)
@@ -290,7 +290,7 @@ class Runner:
 
         work = Work(job.group, exchange, guess.version, inputs, guess.twins, guess.sealed)
         if guess.copies is not None:
-            work.on_crafted, work.copies, work.drafts = on_crafted, guess.lineup.ranked_copies, drafts
+            work.on_crafted, work.copies, work.drafts = on_crafted, guess.forecast.ranked_copies, drafts
         if self._asks_early and guess.sealed:
             work.on_guessed = job.reporter(on_guessed, waits=False, goes_first=True)
             if not job.group.others and services.lab.may_craft_in_vain:

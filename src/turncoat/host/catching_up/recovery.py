@@ -99,11 +99,11 @@ class Recovery:
             start_thread("let-go", self._left.let_go)  # freeing gigabytes takes a while
             self._left = None
         members, now = [member.machine for member in begin.members], time.monotonic()
-        away = set(begin.placement).difference(members) if members[-1] == self._machine else set()
+        away = begin.workers_on.keys() - members if members[-1] == self._machine else set()
         self._away_since = {machine: self._away_since.get(machine, now) for machine in away}
         if due := {machine for machine, since in self._away_since.items() if now - since > AWAY_S}:
             self._away_since.update(dict.fromkeys(due, math.inf))
-            workers = {w for w, machine in enumerate(begin.placement) if machine in due}
+            workers = {worker for machine in due for worker in begin.workers_on[machine]}
             wanted = {w: standing.parents[w] for w in workers - standing.expelled(self._spec)}
             start_thread("anticipate", self._anticipate, standing.step, wanted)
 

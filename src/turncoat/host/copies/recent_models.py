@@ -1,11 +1,11 @@
 """The models of recent steps that this host keeps, and every worker's parent's digest after each step."""
 
 import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from turncoat.exchange.threads import ThreadPool
 from turncoat.protocol.model_turns import FOLLOWED_STEPS, KEPT_STEPS, is_turn_of
+from turncoat.protocol.parents import Parents
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import Standing
 from turncoat.spec.layout import Floats
@@ -26,7 +26,7 @@ class RecentModels:
         self._arena, self.rank, self.shifts = arena, rank, shifts
         self.latest: Standing | None = None
         self._follows_until = -math.inf  # a step. So long it keeps the last few models, whoever's turn it is
-        self._parents: dict[int, Sequence[bytes]] = {}  # this and the next are by step
+        self._parents: dict[int, Parents] = {}  # this and the next are by step
         self._models: dict[int, list[Floats]] = {}  # a row of the state, until its copy takes its place
         self._copier = ThreadPool("models", 1)
 

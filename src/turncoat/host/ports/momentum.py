@@ -149,7 +149,7 @@ class MomentumPorts(StepPorts):
 
     def wind_up(self, begin: Begin, standing: Standing) -> str:
         machines = [member.machine for member in begin.members]
-        absent = [worker for worker, machine in enumerate(begin.placement) if machine not in machines]
+        absent = [worker for worker, machine in enumerate(begin.placement) if machine not in begin.boots]
         mends = self._marks.wind_up(standing, absent if machines[-1] == self._machine else [])
         return REPEATING if self.referees.wind_up() else MENDING * mends
 
