@@ -279,10 +279,12 @@ def build_bundle(
     durable: bool = True,
     edition: int = EDITION,
     freezes: bool = True,
+    is_loaded_next: bool = False,
 ) -> Manifest:
     """Write a checked spec's bundle, in a clean process.
 
-    The defaults, the edition and `freezes` are for jobs of earlier releases.
+    The defaults, the edition and `freezes` are for jobs of earlier releases. If its model `is_loaded_next`,
+    the caller finds out whether that gives the probe from the frozen files.
     """
     unset, names_encoding = start.unset_keys if start else (), spec.exchange.encoding != "auto"
     if defaults_of_0_4 and spec.audit.key is None:
@@ -320,7 +322,7 @@ def build_bundle(
                 shadow_of_checks.cache_clear()  # so that it finds what the run's own call has left
                 with watching_files([given], base):
                     task = with_settled_source(replace(spec, data=given.data), base, task, has_written)
-            if spec.has_own_gradient:
+            if spec.has_own_gradient and (task.device or not is_loaded_next):
                 _try_frozen(draft, task.probe)
             if task.device:
                 from turncoat.training.prepare import move_to_device

@@ -72,14 +72,20 @@ def with_origin(spec: Spec, base: Path, fork: Fork | None, out: Path) -> Spec:
 
 
 def build_any_bundle(
-    spec: Spec, base: Path, folder: Path, run_id: str, secret: bytes, source: Path | None
+    spec: Spec,
+    base: Path,
+    folder: Path,
+    run_id: str,
+    secret: bytes,
+    source: Path | None,
+    is_loaded_next: bool = False,
 ) -> None:
     """`build_bundle`, after replaying what a branch needs of the run in `source`. For a clean process."""
     try:
         start = _start(spec, base, source, spec.origin.step) if source and spec.origin else None
     except CannotReproduce as error:
         raise SpecError(FLAG, f"{source} cannot be replayed here: {error}.") from error
-    build_bundle(spec, base, folder, run_id, secret, start=start)
+    build_bundle(spec, base, folder, run_id, secret, start=start, is_loaded_next=is_loaded_next)
 
 
 def _record_hash(fork: Fork) -> str:

@@ -5,6 +5,7 @@ gets its state and its workers' parents back by replay.
 """
 
 import secrets
+import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -25,8 +26,9 @@ from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import key_seed
 from turncoat.replay.branching import build_any_bundle
 from turncoat.replay.engine import Engine
+from turncoat.results.events import FILE_NAME as EVENTS_FILE
 from turncoat.results.events import conviction_event, log_event
-from turncoat.results.files import BUNDLE, Summary, write_status
+from turncoat.results.files import BUNDLE, STATUS_FILE, Summary, write_status
 from turncoat.results.score import Scorer
 from turncoat.simulate.local_ports import LocalPorts
 from turncoat.simulate.resuming import resume
@@ -38,6 +40,7 @@ from turncoat.spec.layout import Bytes
 from turncoat.spec.seeds import derive
 from turncoat.system.files import as_bytes
 from turncoat.system.processes.starter import fork_starter
+from turncoat.training.task import WAVERS
 
 POLL_S = 0.01
 
@@ -52,7 +55,7 @@ class Simulation:
         self._is_new = not self._bundle.exists()
         if self._is_new:
             keyed = with_audit_key(spec, spec.audit.key or secrets.token_hex(AUDIT_KEY_BYTES))
-            build_any_bundle(keyed, base, self._bundle, RUN_ID, secret, source)
+            build_any_bundle(keyed, base, self._bundle, RUN_ID, secret, source, is_loaded_next=True)
         self._manifest, genesis = read_manifest(self._bundle)
         self._spec = self._manifest.spec
         self._keys = [key_seed(secret, RUN_ID, worker) for worker in range(spec.workers)]
@@ -67,7 +70,7 @@ class Simulation:
         voices = Voices(self._keys)
         with ExitStack() as stack:
             try:
-                engine = stack.enter_context(Engine(self._manifest, self._bundle, self._cores, voices.join))
+                engine = stack.enter_context(self._engine(voices))
                 if not self._is_new:
                     engine.require_run_s_bits()
             except CannotReproduce as error:
@@ -85,6 +88,22 @@ class Simulation:
         self._store.close()
         tell(scorer.latest)
         return summary
+
+    def _engine(self, voices: Voices) -> Engine:
+        """A new run's model is loaded from its frozen files for the first time, which is its last check."""
+        try:
+            return Engine(self._manifest, self._bundle, self._cores, voices.join)
+        except (CannotReproduce, PluginError) as error:
+            if not (self._is_new and self._spec.has_own_gradient):
+                raise
+            self._store.close()
+            for name in STATUS_FILE, EVENTS_FILE:
+                (self._out / name).unlink()
+            for folder in self._out / "machines", self._bundle:
+                shutil.rmtree(folder, ignore_errors=True)
+            if isinstance(error, PluginError):
+                raise
+            raise PluginError(WAVERS) from error
 
     def _attempt(self, engine: Engine, voices: Voices, scorer: Scorer) -> Status:
         try:

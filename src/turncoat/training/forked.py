@@ -8,8 +8,8 @@ import os
 import signal
 import sys
 from collections.abc import Callable
-from contextlib import suppress
-from typing import IO, Any, NoReturn, TypeVar
+from contextlib import ExitStack, closing, suppress
+from typing import IO, Any, Generic, NoReturn, TypeVar
 
 import msgspec
 import numpy as np
@@ -27,29 +27,69 @@ _AWAITED = {signal.SIGCHLD, signal.SIGALRM}
 
 def in_fork(work: Callable[[], T], kind: Any = None, kills: int = 0) -> T:
     """The result of `work`, whose type is `kind`. It begins again after so many `kills` from outside."""
-    with _memory() as answer, _memory() as arrays:
+    with closing(_Fork(work, kind)) as forked:
+        if not (kills and forked.wait() == -signal.SIGKILL):
+            return forked.result()
+    return in_fork(work, kind, kills - 1)
+
+
+class Forks(ExitStack):
+    """Each begins as this process is at that moment. Those that nobody has waited for end with the block."""
+
+    def __init__(self, side_by_side: bool) -> None:
+        super().__init__()
+        self.side_by_side = side_by_side
+
+    def start(self, work: Callable[[], T], kind: Any = None) -> Callable[[], T]:
+        """What gives the result or raises the error, as `in_fork` would."""
+        forked = self.enter_context(closing(_Fork(work, kind)))
+        if not self.side_by_side:
+            forked.wait()
+        return forked.result
+
+
+class _Fork(Generic[T]):
+    def __init__(self, work: Callable[[], T], kind: Any) -> None:
+        self._kind, self._answer, self._arrays = kind, _memory(), _memory()
+        self._code: int | None = None
         _flush()
-        drawn, mask = get_states(), signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
+        drawn = get_states()
 
         def become() -> None:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
             set_states(drawn)  # a fork seeds Python's generator anew
-            _answer(work, answer, arrays)
+            _answer(work, self._answer, self._arrays)
 
+        self._pid = fork(become)
+
+    def wait(self) -> int:
+        """Its exit code. SIGALRM ends a process that hangs and has it say where, so it is passed on."""
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
         try:
-            code = _exit_code(fork(become))
+            while self._code is None:
+                if (ended := os.waitpid(self._pid, os.WNOHANG))[0]:
+                    self._code = os.waitstatus_to_exitcode(ended[1])
+                elif (heard := signal.sigtimedwait(_AWAITED, TICK_S)) and heard.si_signo == signal.SIGALRM:
+                    os.kill(self._pid, signal.SIGALRM)
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        if kills and code == -signal.SIGKILL:
-            return in_fork(work, kind, kills - 1)
-        answer.seek(0), arrays.seek(0)
-        if code or not (said := answer.read()):
+        return self._code
+
+    def result(self) -> T:
+        code = self.wait()
+        self._answer.seek(0), self._arrays.seek(0)
+        if code or not (said := self._answer.read()):
             _die(code)
-        result, failure = msgspec.msgpack.decode(said, ext_hook=lambda *_: np.load(arrays))
-    if failure:
-        raise msgspec.convert(failure, Failure).exception((MemoryError,))
-    converted: T = msgspec.convert(result, kind, dec_hook=lambda _, array: array)
-    return converted
+        result, failure = msgspec.msgpack.decode(said, ext_hook=lambda *_: np.load(self._arrays))
+        if failure:
+            raise msgspec.convert(failure, Failure).exception((MemoryError,))
+        converted: T = msgspec.convert(result, self._kind, dec_hook=lambda _, array: array)
+        return converted
+
+    def close(self) -> None:
+        with self._answer, self._arrays:
+            if self._code is None:
+                os.kill(self._pid, signal.SIGKILL)
+                os.waitpid(self._pid, 0)
 
 
 def _memory() -> IO[bytes]:
@@ -72,19 +112,6 @@ def _answer(work: Callable[[], object], answer: IO[bytes], arrays: IO[bytes]) ->
         said = msgspec.msgpack.encode((None, Failure.of(error, (MemoryError,))))
     _flush()
     answer.write(said)
-
-
-def _exit_code(pid: int) -> int:
-    """SIGALRM ends a process that hangs and has it say where, so it is passed on."""
-    try:
-        while not (ended := os.waitpid(pid, os.WNOHANG))[0]:
-            if (heard := signal.sigtimedwait(_AWAITED, TICK_S)) and heard.si_signo == signal.SIGALRM:
-                os.kill(pid, signal.SIGALRM)
-    except BaseException:
-        os.kill(pid, signal.SIGKILL)
-        os.waitpid(pid, 0)
-        raise
-    return os.waitstatus_to_exitcode(ended[1])
 
 
 def _die(code: int) -> NoReturn:

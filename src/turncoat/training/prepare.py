@@ -33,6 +33,7 @@ from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.spec.task import task_of
 from turncoat.system.plugin_process import bar_threads
+from turncoat.system.room import free_memory_bytes, usable_cores
 from turncoat.training.activations import saved_bytes
 from turncoat.training.checked_task import CheckedTask
 from turncoat.training.data.examples import Array, Examples
@@ -45,7 +46,7 @@ from turncoat.training.data.splits import check_groups, check_split
 from turncoat.training.deal import deal, note_poisoned_rows
 from turncoat.training.encoding import TRIALS, why_not_int8
 from turncoat.training.evaluation import EVALUATED_AT_ONCE
-from turncoat.training.forked import in_fork
+from turncoat.training.forked import Forks, in_fork
 from turncoat.training.loss_vetting import refuse_own_ignoring, refuse_untrained
 from turncoat.training.losses import check_loss, make_loss
 from turncoat.training.metrics import columns_of
@@ -99,6 +100,7 @@ T = TypeVar("T")
 MAX_BATCH = 65_536
 MAX_REPEATS = 4096  # of a plug-in's gradient
 REPEATS_S = 1.0  # they only refuse a bad model early, so a slow one gets fewer
+COPIES_SIDE_BY_SIDE = 32  # of a model and its activations, that the forks of a trial may hold at once
 FAR_STATISTICS = 1e6  # as a count of batches, beyond any warm-up
 BY_BATCHES = (
     "the test loss is a mean over batches, by their numbers of labels. The loss cannot be given the whole "
@@ -130,7 +132,7 @@ def check_task(
     if not needs_values and (trial := _kept_trial(spec, examples, trials)):
         size, saved, fixed_bytes = trial.size, trial.activation_bytes, trial.fixed_bytes
     elif spec.model.file or spec.loss != LossSpec() or needs_values:
-        work = partial(_tried_model, spec, base, examples, is_kept=bool(trials))
+        work = partial(_tried_model, spec, base, examples, bool(trials), _room() if trials else 0)
         model, sizes, trial = _own(spec, work, tuple[Floats, list[int], Trial])
         if trials:
             trials.keep(_hash_of_tried(spec, examples), trial)
@@ -220,8 +222,10 @@ def prepare_task(
         sends_from=spec.origin.sends_from if spec.origin else 0,
         has_parents=bool(start and start.parents),
     )
-    is_tried = bool(_kept_trial(spec, examples, trials))
-    probe = _own(spec, partial(_write_model, spec, folder, examples, description, start, is_tried), bytes)
+    trial = _kept_trial(spec, examples, trials)
+    forks = Forks(bool(trial and 4 * trial.size + trial.fixed_bytes + trial.activation_bytes < _room()))
+    write = partial(_write_model, spec, folder, examples, description, start, bool(trial), forks)
+    probe = _own(spec, write, bytes)
     stored = read_description(folder)
     vet_optimizer(spec, folder, map_array(folder, INITIAL_MODEL)[: stored.size], stored.sizes)
     some_tests = examples.test_x[:EVALUATED_AT_ONCE], examples.test_y[:EVALUATED_AT_ONCE]
@@ -268,6 +272,11 @@ def _own(spec: Spec, work: Callable[[], T], kind: Any) -> T:
     return in_fork(work, kind) if spec.keeps_model_apart else work()
 
 
+def _room() -> int:
+    """The bytes of a model and its activations below which its trials are made side by side."""
+    return free_memory_bytes() // COPIES_SIDE_BY_SIDE if usable_cores() > 1 else 0
+
+
 def _write_model(
     spec: Spec,
     folder: Path,
@@ -275,6 +284,7 @@ def _write_model(
     draft: Description,
     start: BranchStart | None,
     is_tried: bool,
+    forks: Forks,
 ) -> bytes:
     """Write the initial model, and `draft` with the model's part filled in. Returns the probe."""
     bar_threads(spec.has_own_gradient)
@@ -289,15 +299,17 @@ def _write_model(
     description = _own(spec, partial(_stored_model, spec, folder, examples, draft), Description)
     if start is not None:
         _take_over(start, folder, examples.form, description.size)
+    is_tested = description.shortcuts not in ("loose", "none")
     if start is not None and start.keeps_loss:
         description = replace(description, shortcuts=read_description(start.bundle).shortcuts)
-    elif description.shortcuts not in ("loose", "none"):
-        description = replace(description, shortcuts=tried_shortcuts(folder, description))
-    write_description(folder, description)
-    if spec.compute.device != "cpu" and not spec.has_own_gradient:
-        return b""
-    with seeded(description.data_seed):  # probes reseed the caller's generators
-        return _own(spec, partial(_repeated_probe, spec, folder), bytes)
+        is_tested = False
+    with forks:
+        early = _probing(spec, folder, description, forks) if forks.side_by_side else None
+        if is_tested and (found := tried_shortcuts(folder, description, forks)) != description.shortcuts:
+            description, early = replace(description, shortcuts=found), None
+        probe, joins_loss = (early or _probing(spec, folder, description, forks))()
+    write_description(folder, replace(description, joins_loss=joins_loss))
+    return probe
 
 
 def _stored_model(spec: Spec, folder: Path, examples: Examples, draft: Description) -> Description:
@@ -494,24 +506,34 @@ def _built_in_size(spec: Spec, examples: Examples) -> int:
 
 
 def _tried_model(
-    spec: Spec, plugins: Path, examples: Examples, is_kept: bool
+    spec: Spec, plugins: Path, examples: Examples, is_kept: bool, room_bytes: int
 ) -> tuple[Floats, list[int], Trial]:
     """With an initial vector and the sizes of its parameters. One that `is_kept` answers later checks too."""
     torch.set_num_threads(1)
     network, reason, settings = _new_network(spec, plugins, examples, NO_SEED), None, []
-    if is_kept and spec.exchange.encoding == "auto" and not spec.worker.file:
-        with suppress(PluginError):  # the model is then refused in the usual words
-            reason = in_fork(partial(_tried_in_8_bits, spec, examples, network), str)
-    _vet(spec, plugins, examples, network)
-    x = _trial_batch(spec, examples)[0]
+    fixed_bytes, saved = sum(each.nbytes for each in network.fixed_tensors().values()), None
+
+    def weighed() -> int:
+        with running():
+            return _weighed(
+                spec, partial(saved_bytes, partial(network.logits, _trial_batch(spec, examples)[0]))
+            )
+
+    with suppress(PluginError, SpecError):  # the model is then refused in the usual words
+        saved = weighed() if room_bytes else None
+    with Forks(saved is not None and 4 * network.size + fixed_bytes + saved < room_bytes) as forks:
+        is_asked = is_kept and spec.exchange.encoding == "auto" and not spec.worker.file
+        in_8_bits = is_asked and forks.start(partial(_tried_in_8_bits, spec, examples, network), str)
+        _vet(spec, plugins, examples, network, forks.side_by_side)
+        with suppress(PluginError):  # likewise
+            reason = in_8_bits() if in_8_bits else None
+    saved = weighed() if saved is None else saved
     with running():
-        saved = _weighed(spec, partial(saved_bytes, partial(network.logits, x)))
         if is_kept:
             named = inspect.signature(load_plugin(plugins / str(spec.model.file), "build")).parameters
             settings = [each.name for each in [*named.values()][2:] if each.kind != each.VAR_KEYWORD]
     files = [inspect.getattr_static(each, "__file__", None) for each in [*sys.modules.values()] * is_kept]
     modules = [file for file in files if isinstance(file, str) and file.isprintable()]
-    fixed_bytes = sum(each.nbytes for each in network.fixed_tensors().values())
     trial = Trial(network.size, saved, fixed_bytes, reason, settings, modules)
     return network.vector(network.size), [each.numel() for each in network.parameters], trial
 
@@ -542,25 +564,34 @@ def _weighed(spec: Spec, in_float32: Callable[[], int]) -> int:
     return in_fork(in_float32, int) // (1 if spec.compute.dtype == "float32" else 2)
 
 
-def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network) -> None:
+def _vet(spec: Spec, plugins: Path, examples: Examples, network: Network, side_by_side: bool = False) -> None:
     torch.set_num_threads(1)
     x, y = _trial_batch(spec, examples)
     expected = tuple(y.shape) if examples.form.regression else (*y.shape, examples.form.classes)
-    with seeded(derive(NO_SEED, "trial")), refusing_views(network.module, network.criterion):
+    with (
+        seeded(derive(NO_SEED, "trial")),
+        refusing_views(network.module, network.criterion),
+        Forks(side_by_side) as forks,
+    ):
         if examples.form.vocabulary > examples.form.classes:
             in_fork(partial(vet_vocabulary, network, x, examples.form.vocabulary), None)  # leaves no trace
         other = _trial_batch(spec, examples, len(x))
-        kept = spec.has_own_gradient and what_network_remembers(network, (x, y), other)
-        stale = network.renews_caches and not kept and what_outlasts_weights(network, (x, y), other)
+        remembered, outlasting = (
+            forks.start(partial(check, network, (x, y), other), str) if is_due else str
+            for check, is_due in (
+                (what_network_remembers, spec.has_own_gradient),
+                (what_outlasts_weights, network.renews_caches),
+            )
+        )
         vet_forward(network, x, expected)
         vet_loss(network, x, y.clone())
-        if kept:
+        if kept := remembered():
             raise SpecError(
                 "model" if spec.model.file else "loss.file",
                 f"does not repeat itself: it keeps state in {kept} from one pass to the next, "
                 "but is scored in another process than it trains in. Make that state beforehand.",
             )
-        if stale:
+        if stale := outlasting():
             raise SpecError(
                 "model" if spec.model.file else "loss.file",
                 f"keeps something of earlier weights in {stale}. Compute it in each pass, "
@@ -590,8 +621,30 @@ def _needs_every_product(spec: Spec, network: Network, examples: Examples) -> bo
     return False
 
 
-def _repeated_probe(spec: Spec, folder: Path) -> bytes:
-    task = Task(folder)
+def _probing(
+    spec: Spec, folder: Path, description: Description, forks: Forks
+) -> Callable[[], tuple[bytes, bool | None]]:
+    """What gives the probe, and whether the loss can be given the whole test set."""
+
+    def probe_and_try() -> tuple[bytes, bool | None]:
+        task = Task(folder, draft=description)
+        with Forks(forks.side_by_side) as own:
+            evaluated = own.start(task.try_evaluation) if spec.has_own_gradient else lambda: None
+            probe = _repeated_probe(spec, task)
+            evaluated()
+        is_asked = spec.loss.file and "loss_by_batches" not in spec.flaws
+        return probe, task.can_join_loss() if is_asked else description.joins_loss
+
+    if spec.compute.device != "cpu" and not spec.has_own_gradient:
+        return lambda: (b"", description.joins_loss)
+    with seeded(description.data_seed):  # probes reseed the caller's generators
+        if spec.keeps_model_apart:
+            return forks.start(probe_and_try, tuple[bytes, bool | None])
+        found = probe_and_try()
+    return lambda: found
+
+
+def _repeated_probe(spec: Spec, task: Task) -> bytes:
     if spec.worker.function == "train":
         task.gradient(task.initial_model, 1, 0)  # which says so in its own words if it does not repeat itself
     elif spec.worker.local_epochs:
@@ -599,10 +652,6 @@ def _repeated_probe(spec: Spec, folder: Path) -> bytes:
     probe, deadline = task.probe(), time.monotonic() + REPEATS_S
     if task.probe() != probe or (spec.has_own_gradient and _wavers(task, deadline)):
         raise PluginError(WAVERS)
-    if spec.has_own_gradient:
-        task.try_evaluation()
-    if spec.loss.file and "loss_by_batches" not in spec.flaws:
-        write_description(folder, replace(read_description(folder), joins_loss=task.can_join_loss()))
     return probe
 
 

@@ -16,10 +16,10 @@ from torch import nn
 from turncoat.spec.errors import PluginError
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import WorkerSpec
-from turncoat.training.forked import in_fork
+from turncoat.training.forked import Forks
 from turncoat.training.node_hooks import have_hooked_accumulators
 from turncoat.training.products import MIN_NATIVE_WEIGHTS
-from turncoat.training.stored import Description, Shortcuts, write_description
+from turncoat.training.stored import Description, Shortcuts
 from turncoat.training.task import Task
 
 TRIALS = 3  # rounding can flip a ReLU, but hardly in most batches
@@ -35,20 +35,18 @@ def allowed_shortcuts(module: nn.Module, wanted: Shortcuts) -> Shortcuts:
     return "none" if is_hooked else wanted
 
 
-def tried_shortcuts(folder: Path, description: Description) -> Shortcuts:
-    """Those of the description, or none. It writes over the one in `folder`."""
+def tried_shortcuts(folder: Path, description: Description, forks: Forks) -> Shortcuts:
+    """Those of the description, or none."""
     bare = replace(description, worker=WorkerSpec(), compute=replace(description.compute, once=True))
 
     def gradients(shortcuts: Shortcuts) -> tuple[list[Floats], bool]:
-        write_description(folder, replace(bare, shortcuts=shortcuts))
-        task = Task(folder)
+        task = Task(folder, draft=replace(bare, shortcuts=shortcuts))
         return [task.gradient(task.initial_model, step + 1, 0)[0] for step in range(TRIALS)], task.is_stack
 
+    both: list[Shortcuts] = [description.shortcuts, "none"]
+    results = [forks.start(partial(gradients, each), tuple[list[Floats], bool]) for each in both]
     try:
-        (ours, is_stack), (plain, _) = (
-            in_fork(partial(gradients, each), tuple[list[Floats], bool])
-            for each in (description.shortcuts, "none")
-        )
+        (ours, is_stack), (plain, _) = (result() for result in results)
     except PluginError:  # if PyTorch alone raises too, the probe will tell
         return "none"
     cuts, differences = list(accumulate(description.sizes)), 0

@@ -9,7 +9,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from types import ModuleType
+from types import CodeType, ModuleType, NoneType
 
 import numpy as np
 import torch
@@ -20,6 +20,7 @@ from turncoat.spec.layout import Floats
 
 TYING_ADVICE = "To tie weights, assign the parameter (a.weight = b.weight), or take the view in forward()."
 NOT_SEARCHED = sys.stdlib_module_names | {"numpy", "torch", "turncoat"}  # the globals of these packages
+HOLD_NOTHING = str, bytes, int, float, bool, NoneType, CodeType
 
 
 def refuse_shared_memory(tensors: list[tuple[str, Tensor]]) -> None:
@@ -65,7 +66,8 @@ def _reachable(*roots: object) -> Iterator[object]:
     while level:
         yield from level.values()
         seen |= level
-        level = {id(each): each for each in gc.get_referents(*level.values()) if id(each) not in seen}
+        found = [each for each in gc.get_referents(*level.values()) if type(each) not in HOLD_NOTHING]
+        level = {key: each for each in found if (key := id(each)) not in seen}  # each `id` is audited
 
 
 def _bounds(thing: object) -> tuple[int, int] | None:
