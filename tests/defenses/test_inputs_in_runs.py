@@ -165,3 +165,20 @@ def defend(rows):
     ]
     harms = [turncoat.Run(run).metrics["distance"].iloc[0] for run in runs]
     assert harms[0] == pytest.approx(harms[1], rel=0.02) and verdict(runs[0])[0]
+
+
+@pytest.mark.cluster
+def test_an_attack_plugin_that_extends_a_tuned_one_aims_as_that_does(experiment):
+    shutil.copy(EXAMPLES / "centered_clip.py", experiment.spec.parent)
+    (experiment.spec.parent / "mine.py").write_text("""
+from turncoat.lab.attacks.shifts import Alie
+
+class attack(Alie):
+    def craft(self, view):
+        return super().craft(view)
+""")
+    experiment.add('[defense]\nfile = "centered_clip.py"\niterations = 1\n[exchange]\nlate = "wait"\n')
+    flags, attack = ("--set=steps=2", "--set=audit.expel=false"), "--set=attack=[{{{},z='tuned',count=2}}]"
+    experiment.run("--machines=2", attack.format("file='mine.py'"), *flags)
+    built_in = experiment.simulated_hash(attack.format("name='alie'"), *flags)
+    assert experiment.read("summary")["model_hash"] == built_in

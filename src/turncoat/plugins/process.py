@@ -14,6 +14,7 @@ import weakref
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from itertools import chain, count
 from pathlib import Path
 from typing import IO, Any, TypeVar
@@ -25,7 +26,7 @@ from turncoat.plugins import server
 from turncoat.plugins.channel import Channel, GrowingFile, Offers, Shown
 from turncoat.plugins.lending import Address, Lender
 from turncoat.spec.errors import Hindered, PluginError, Unanswered
-from turncoat.spec.frozen.boundary import PLUGINS
+from turncoat.spec.frozen.boundary import PLUGINS, STEPS_VARIABLE
 from turncoat.spec.frozen.modules import imported_by
 from turncoat.system import floats, linux
 from turncoat.system.failures import Failure
@@ -55,12 +56,13 @@ SECRET_VARIABLE = re.compile(r"(?is)TURNCOAT_TOKEN=|\w*AUDIT_?KEY|.*audit(\W+|\W
 HANDLERS = "turncoat.lab.plugin.hooks"  # which imports the others
 MAY_NEED_TORCH = re.compile(rb"torch|write_input|poison|trigger")  # only saves each process the import
 
-_plugins: "weakref.WeakValueDictionary[Path, Plugin]" = weakref.WeakValueDictionary()
-_recent: "OrderedDict[Path, Plugin]" = OrderedDict()
+_plugins: "weakref.WeakValueDictionary[tuple[Path, bool], Plugin]" = weakref.WeakValueDictionary()
+_recent: "OrderedDict[tuple[Path, bool], Plugin]" = OrderedDict()
 _servers: "weakref.WeakSet[PluginServer]" = weakref.WeakSet()
 _starters: dict[str, tuple[socket.socket, int]] = {}
 _lock = threading.Lock()
 _under_way: set[object] = set()
+_is_replay = ContextVar("is_replay", default=False)
 _patience = 1.0
 _shown: Shown | None = None
 
@@ -77,19 +79,29 @@ def plugin_at(path: Path) -> "Plugin":
     """A file that has changed is another plug-in. When it is tried out, so is one whose modules have."""
     path, version = path.absolute(), None
     with _lock:
-        plugin = _plugins.get(path)
+        plugin = _plugins.get(key := (path, _is_replay.get()))
         try:
             version = _stamp(path)
         except OSError as error:
             if plugin is None or isinstance(error, FileNotFoundError):
                 raise PluginError(f"{path} cannot be read: {error.strerror}.") from error
         if plugin is None or version not in (None, plugin.version) or plugin.has_new_modules():
-            plugin = _plugins[path] = Plugin(path, version)
-        _recent[path] = plugin
-        _recent.move_to_end(path)
+            plugin = _plugins[key] = Plugin(path, version, _is_replay.get())
+        _recent[key] = plugin
+        _recent.move_to_end(key)
         if len(_recent) > KEPT_LOADERS:
             _recent.popitem(last=False)
     return plugin
+
+
+@contextmanager
+def replaying() -> Iterator[None]:
+    """For calls that the run has made before. They go to processes that can change no researcher's file."""
+    token = _is_replay.set(True)
+    try:
+        yield
+    finally:
+        _is_replay.reset(token)
 
 
 def _stamp(file: str | Path) -> tuple[int, ...]:
@@ -179,14 +191,19 @@ class _Loader:
 
 
 class _OwnLoader(_Loader):
-    def __init__(self, path: Path, preloaded: str, is_for_workers: bool, is_tried_out: bool) -> None:
+    def __init__(
+        self, path: Path, preloaded: str, is_for_workers: bool, is_tried_out: bool, is_replay: bool
+    ) -> None:
         self.name, self._last_words, self._is_ready = path.name, _nameless_file(), False
         self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         command = call_command(server.load, first_surroundings()[1], str(path), is_for_workers, is_tried_out)
         files = {server.SOCKET: theirs.fileno(), server.LAST_WORDS: self._last_words.fileno(), 1: 1, 2: 2}
+        env = _environment()
+        if is_replay:
+            env.pop(STEPS_VARIABLE, None)
         try:
             with theirs:
-                self._process = _fork(_starter(preloaded), [*command, self.name], _environment(), files)
+                self._process = _fork(_starter(preloaded), [*command, self.name], env, files)
         except Died:
             _starters.pop(preloaded, None)
             raise
@@ -212,7 +229,8 @@ class Plugin:
     and a top level that draws at random.
     """
 
-    def __init__(self, path: Path, version: object) -> None:
+    def __init__(self, path: Path, version: object, is_replay: bool = False) -> None:
+        self._is_replay = is_replay
         self.path, self.version, self.environment = path, version, dict(os.environ)
         self.idle: list[PluginServer] = []
         self.calls: Counter[str] = Counter()  # by this process, of each function
@@ -294,7 +312,9 @@ class Plugin:
     def _new_loader(self, anew: bool) -> _Loader:
         if self._lender and (address := self._lender.borrow(anew)):
             return _Loader(self.path.name, address)
-        return _OwnLoader(self.path, self._preloaded, self._lender is not None, self._is_tried_out)
+        return _OwnLoader(
+            self.path, self._preloaded, self._lender is not None, self._is_tried_out, self._is_replay
+        )
 
     def _new_server(self, anew: bool) -> PluginServer:
         """A loader that fails is not kept."""

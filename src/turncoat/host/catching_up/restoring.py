@@ -9,6 +9,7 @@ from turncoat.host.catching_up.trailing import Trailing
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.history import History
 from turncoat.ledger.files.versions import initial_version, newest_snapshot, next_version, snapshot_version
+from turncoat.plugins.process import replaying
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import decode_record, outcome_of
 from turncoat.protocol.statements import hash_of
@@ -112,7 +113,8 @@ class Restoring:
         return version._replace(state=self._arena.share(version.state))
 
     def _next(self, version: Version, log: memoryview | None) -> Version | None:
-        after = next_version(self._spec, self._bundle, self._history, version, self._arena.take, log=log)
+        with replaying():
+            after = next_version(self._spec, self._bundle, self._history, version, self._arena.take, log=log)
         if after and outcome_of(after.state) != self._history.outline(step := after.standing.step).outcome:
             raise ArithmeticDiffers(
                 f"this machine's arithmetic differs: it gets another model at step {step}"

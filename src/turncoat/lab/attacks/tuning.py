@@ -71,6 +71,8 @@ Damage = Callable[[Sequence[float]], Doubles]
 
 def strongest_shift(view: View, direction: Floats) -> float:
     """The t for which sending mean + t * direction does most harm."""
+    if (shift := view.shift_from_host(direction)) is not None:
+        return shift
     is_guess = view.unseen and not view.defense.weighted_mean
     return (BESIDE_STAND_INS if is_guess else 1) * _strongest(view.as_met(), direction)
 

@@ -206,6 +206,10 @@ class View:
         values, scales = met.select(kept).copy_with_spare_slots(1)
         return workers[order], np.minimum(order, len(kept)), values, scales
 
+    def shift_from_host(self, direction: Floats) -> float | None:
+        """`strongest_shift`, for a view in a process that cannot run the defense."""
+        return None
+
     def as_met(self) -> "View":
         """With the same mean, and all the inputs that the defense will get beside the senders'."""
         if self.company is None and not self.unseen:

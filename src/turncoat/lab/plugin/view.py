@@ -68,6 +68,9 @@ class _Asking(View):
     def as_met(self) -> View:
         _give_up()
 
+    def shift_from_host(self, direction: Floats) -> float | None:
+        return float(_ask("shift", direction)) if plugin_files_of(self.spec.defense) else None
+
     def try_vector(self, vector: Floats) -> Tried:
         if (sent := np.asarray(vector, np.float32)).shape != self.start.shape:
             raise ValueError(f"a vector has shape {self.start.shape}, not {sent.shape}")

@@ -21,6 +21,7 @@ from turncoat.defenses import LocalPieces, Pieces
 from turncoat.defenses.hook import OF_TASK
 from turncoat.defenses.pieces import Array
 from turncoat.kernels.parallel import thread_count
+from turncoat.lab.attacks.tuning import strongest_shift
 from turncoat.lab.attacks.view import SealedView, View, may_ask
 from turncoat.lab.plugin.guard import Guard
 from turncoat.plugins.process import Died, PluginServer
@@ -120,6 +121,8 @@ class Whole:
         if question == "try_vector":
             aggregate, weight = view.try_vector(arguments[0][here])
             return self._joined(aggregate), weight
+        if question == "shift":
+            return strongest_shift(view, arguments[0][here])
         if question == "pieces":
             first, most = arguments
             at_once = max(1, BATCH_BYTES * view.pieces.layout.slices // _bytes_of(view.pieces))
