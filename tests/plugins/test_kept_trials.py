@@ -6,7 +6,7 @@ import pytest
 
 from tests.lab.small_runs import simulated, small_spec
 from tests.support import eventually
-from turncoat import SpecError
+from turncoat import PluginError, SpecError
 from turncoat.bundle.bundle import check_spec
 from turncoat.process import clean_process
 
@@ -80,3 +80,11 @@ def test_a_caller_hears_what_it_waits_for(base, monkeypatch):
     (base / "helper.py").write_text(f"import time\nKEEPS = time.sleep({4 * clean_process.TICK_S})")
     check_spec(small_spec(base, model={"file": "model.py"}), base)
     assert heard == {"checking the data and the model"}
+
+
+def test_a_simulation_whose_model_differs_at_each_load_is_refused_and_leaves_no_folder(base):
+    source = MODEL.replace("x.tanh()", "x.tanh() + DRAWN") + "DRAWN = int.from_bytes(os.urandom(4)) / 2**32"
+    (base / "model.py").write_text(source)
+    with pytest.raises(PluginError, match="does not repeat itself"):
+        simulated(base, "../run", workers=4, steps=1, model={"file": "model.py"})
+    assert not (base.parent / "run").exists()
