@@ -303,6 +303,7 @@ def _write_model(
     if start is not None and start.keeps_loss:
         description = replace(description, shortcuts=read_description(start.bundle).shortcuts)
         is_tested = False
+    write_description(folder, description)
     with forks:
         early = _probing(spec, folder, description, forks) if forks.side_by_side else None
         if is_tested and (found := tried_shortcuts(folder, description, forks)) != description.shortcuts:
@@ -519,12 +520,19 @@ def _tried_model(
                 spec, partial(saved_bytes, partial(network.logits, _trial_batch(spec, examples)[0]))
             )
 
+    def vetted(side_by_side: bool) -> list[str]:
+        """The files of the modules that have been imported."""
+        _vet(spec, plugins, examples, network, side_by_side)
+        files = [inspect.getattr_static(each, "__file__", None) for each in [*sys.modules.values()] * is_kept]
+        return [file for file in files if isinstance(file, str) and file.isprintable()]
+
     with suppress(PluginError, SpecError):  # the model is then refused in the usual words
         saved = weighed() if room_bytes else None
     with Forks(saved is not None and 4 * network.size + fixed_bytes + saved < room_bytes) as forks:
         is_asked = is_kept and spec.exchange.encoding == "auto" and not spec.worker.file
         in_8_bits = is_asked and forks.start(partial(_tried_in_8_bits, spec, examples, network), str)
-        _vet(spec, plugins, examples, network, forks.side_by_side)
+        # Only forks read back their own files while others write, so this process makes no pass beside them.
+        modules = in_fork(partial(vetted, True), list[str]) if forks.side_by_side else vetted(False)
         with suppress(PluginError):  # likewise
             reason = in_8_bits() if in_8_bits else None
     saved = weighed() if saved is None else saved
@@ -532,8 +540,6 @@ def _tried_model(
         if is_kept:
             named = inspect.signature(load_plugin(plugins / str(spec.model.file), "build")).parameters
             settings = [each.name for each in [*named.values()][2:] if each.kind != each.VAR_KEYWORD]
-    files = [inspect.getattr_static(each, "__file__", None) for each in [*sys.modules.values()] * is_kept]
-    modules = [file for file in files if isinstance(file, str) and file.isprintable()]
     trial = Trial(network.size, saved, fixed_bytes, reason, settings, modules)
     return network.vector(network.size), [each.numel() for each in network.parameters], trial
 
