@@ -72,7 +72,8 @@ class Hosts:
             return self.stripes[rank].with_copies(group, pieces, here, known) if known else pieces
 
         with ThreadPoolExecutor(len(MEMBERS)) as pool:
-            return list(pool.map(on, range(len(MEMBERS)), timeout=60))
+            runs = [pool.submit(on, rank) for rank in range(len(MEMBERS))]  # `map` may cancel some
+            return [run.result(timeout=60) for run in runs]
 
     def check_gather(self, inputs, copies=None):
         gathered, inputs = self.gather(inputs, copies), inputs | (copies or {})
