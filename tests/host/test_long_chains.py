@@ -39,7 +39,7 @@ def test_owners_get_the_aggregate_from_few_blocks_and_a_request_that_fits(iterat
 
     rule = CenteredClip(iterations=iterations, radius=1.0)
     aggregate = rule.apply(pieces, start, 0, "whole", Context(1)).aggregate
-    work, holds = exchange.hand_out(group, pieces, inputs, start, aggregate)([])[0]
+    work, holds, _ = exchange.hand_out(group, pieces, inputs, start, aggregate)([])[0]
 
     assert len(encode(work)) < MAX_ORDER_BYTES // 2
     assert sum(block.nbytes for block in holds) < 20 * start.nbytes
