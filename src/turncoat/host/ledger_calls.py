@@ -29,6 +29,8 @@ from turncoat.spec.memory import logged, logged_bytes
 
 ANNOUNCE_S = 10.0  # again while a peer is sought, since a dead host's late write may have hidden its port
 BEAT_AGAIN_S = 1.0  # likewise, a late repeat may have put an old status back
+LONE_BEAT_S = 0.5  # of a run's only host, for whose silence no other host waits
+LEAST_AHEAD_BYTES = 1 << 18  # a smaller aggregate goes with its record, in one call and one round of syncs
 
 
 class LedgerCalls:
@@ -42,9 +44,10 @@ class LedgerCalls:
         inbox: Inbox,
         timeline: Timeline,
         distant: Collection[int] = (),
+        is_alone: bool = False,
     ) -> None:
         """`distant` are the keepers on other computers."""
-        self._distant = distant
+        self._distant, self._beat_s = distant, LONE_BEAT_S if is_alone else Timing.beat_s
         self._ledger, self._spec, self._inbox, self._note = ledger, spec, inbox, timeline.note
         self._beats, self._elections, self._commits = Latest("beat"), Latest("elect"), Latest("commit")
         self._handovers, self._snapshots = Latest("step-down"), Latest("snapshot")
@@ -96,7 +99,8 @@ class LedgerCalls:
 
         def work() -> None:
             now = time.monotonic()
-            is_due = now - self._committed_at > Timing.beat_s or now - self._beaten_at > BEAT_AGAIN_S
+            beaten_s = now - self._beaten_at + Timing.beat_s  # by the next chance
+            is_due = min(now - self._committed_at, beaten_s) > self._beat_s or beaten_s > BEAT_AGAIN_S
             if is_due or self._beaten != (epoch, status):
                 self._beaten = None
                 with contextlib.suppress(Unavailable):
@@ -141,7 +145,8 @@ class LedgerCalls:
         So too any snapshot, on the guess that the step convicts nobody.
         """
         step, self._step_bytes = version.standing.step, logged_bytes(version.state)
-        if version.record_hash or version.standing.basis == self._offered:
+        is_small = self._step_bytes < LEAST_AHEAD_BYTES
+        if is_small or version.record_hash or version.standing.basis == self._offered:
             return
         self._offered = version.standing.basis
 

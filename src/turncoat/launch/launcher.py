@@ -102,7 +102,7 @@ class Launcher:
                 machine.start_host(manifest.run, bundle, len(self._cpus[machine.index]), check=check)
             else:
                 machine.start_host(manifest.run, bundle, home=home, check=check)
-        ledger = Ledger(self.cluster, manifest.run)
+        ledger = Ledger(self.cluster, manifest.run, follows=True)
         troubles = partial(self._troubles, manifest.run)
         with (
             closing(ledger),

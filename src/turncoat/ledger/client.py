@@ -10,6 +10,7 @@ import secrets
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import closing
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -50,6 +51,7 @@ from turncoat.ledger.network.messages import (
 from turncoat.ledger.network.packed_aggregate import pack_aggregate
 from turncoat.ledger.phase_totals import StoredTotals
 from turncoat.ledger.quorum.member import member_name
+from turncoat.ledger.read_ahead import ReadAhead
 from turncoat.ledger.run_clock import RunClock
 from turncoat.protocol.lead import Lead, Status
 from turncoat.spec.schema import StorageSpec
@@ -66,10 +68,15 @@ MAX_REASON_CHARACTERS = 8000
 
 
 class Ledger:
-    """`machine` is where the caller runs, so that it asks its own keeper first."""
+    """`machine` is where the caller runs, so that it asks its own keeper first.
 
-    def __init__(self, cluster: Cluster, run_id: str, machine: int | None = None) -> None:
-        self._cluster = cluster
+    A caller who `follows` the run reads every step, in order and for as long as the run goes on.
+    """
+
+    def __init__(
+        self, cluster: Cluster, run_id: str, machine: int | None = None, follows: bool = False
+    ) -> None:
+        self._cluster, self._follows = cluster, follows
         self._run = run_id
         self._keys = RunKeys(run_id)
         self._etcd = Etcd(cluster, machine)
@@ -300,7 +307,9 @@ class Ledger:
         return self._recent.get(step)
 
     def history(self) -> History:
-        return _KeptHistory(self, self._run, self._keepers)
+        kept = _KeptHistory(self, self._run, self._keepers)
+        fetch = partial(self._keepers.fetch_small, self._run)
+        return ReadAhead(kept, self.recent_commit, fetch) if self._follows else kept
 
     def delete(self) -> None:
         """Delete the run for good. Each keeper frees its disk as soon as it hears, however late."""

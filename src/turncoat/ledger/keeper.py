@@ -54,8 +54,8 @@ from turncoat.system.room import require_disk
 
 log = logging.getLogger("turncoat.ledger.keeper")
 
-SWEEP_S = 0.25
-IDLE_SWEEP_EVERY = 4  # times that
+SWEEP_S = 0.5
+IDLE_SWEEP_EVERY = 2  # times that
 POLL_S = 0.02
 INCARNATION_WAIT_S = 1.0
 REJOIN_LIMIT_S, FENCE_LIMIT_S, FINISH_LIMIT_S = 3.0, 1.5, 8.0  # of the stages of stopping

@@ -14,7 +14,7 @@ from pathlib import Path
 from turncoat.system import linux
 
 NAME = "turncoat-output"
-PASS_EVERY_S = 0.1
+PASS_EVERY_S, QUIET_EVERY_S = 0.1, 0.5
 FLUSH_S = 1.0
 MAX_BEHIND_BYTES = 16 << 20
 KEPT_BYTES = 2000  # of what has been passed on, for the last line
@@ -56,8 +56,11 @@ class Output:
         return os.fstat(self.descriptor).st_size
 
     def _follow(self) -> None:
-        while not self._closed.wait(PASS_EVERY_S):
+        gap_s = PASS_EVERY_S
+        while not self._closed.wait(gap_s):
+            before = self._passed
             self._pass_on()
+            gap_s = min(2 * gap_s, QUIET_EVERY_S) if self._passed == before else PASS_EVERY_S
 
     def _pass_on(self) -> None:
         with self._lock, suppress(OSError, ValueError):

@@ -26,13 +26,14 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import Manifest, read_manifest
 from turncoat.results.events import Event, log_event, read_events
 from turncoat.results.files import BUNDLE
-from turncoat.results.follow import POLL_S, Follower
+from turncoat.results.follow import Follower
 from turncoat.spec.errors import Hindered
 from turncoat.system.processes.programs import take_handed
 
 ENDING_FILE = "ending.json"
 UNREADABLE = "some committed steps could not be read"
 FAULTS_EVERY_S = 1.0
+LOOK_S = 0.5
 
 
 class FaultLog:
@@ -55,7 +56,8 @@ class FaultLog:
 
 def watch(cluster: Cluster, machine: int, folder: Path, turn: int) -> None:
     manifest, _ = read_manifest(folder / BUNDLE)
-    ledger, faults = Ledger(cluster, manifest.run, machine), FaultLog(cluster, machine, manifest, folder)
+    ledger = Ledger(cluster, manifest.run, machine, True)
+    faults = FaultLog(cluster, machine, manifest, folder)
     with Follower(
         folder,
         ledger,
@@ -65,7 +67,7 @@ def watch(cluster: Cluster, machine: int, folder: Path, turn: int) -> None:
         totals=ledger.phase_totals,
     ) as follower:
         while (lead := follower.lead) is None or not lead.status.ended:
-            time.sleep(POLL_S)
+            follower.has_ended.wait(LOOK_S)
             if follower.scorer.rot:
                 sys.exit(follower.scorer.rot)
             if follower.scorer.hindered:

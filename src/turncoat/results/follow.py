@@ -31,6 +31,8 @@ from turncoat.results.step_times import SlowLog, TimingLog
 
 POLL_S = 0.05
 LISTEN_S = 0.1  # between reads of the ledger, each of which costs etcd a round among its members
+CALM_LISTEN_S = 0.5  # the same while a job commits. Its node and its users read the ledger themselves
+JUDGE_S = 0.25  # without news
 SILENCE_S = 3.0  # of the ledger or the leader, before a run counts as stalled
 START_S = 30.0  # the same, until the first sign of life. It grows with the model
 REFRESH_S = 1.0  # status.json is rewritten this often, so that its age shows a follower that hangs
@@ -120,7 +122,8 @@ class Follower:
         self._troubles = troubles
         self._history = ledger.history()
         self._heard = Heard(time.monotonic(), time.monotonic())
-        self._closed = threading.Event()
+        self._closed, self.has_ended = threading.Event(), threading.Event()
+        self._to_score, self._to_report = threading.Event(), threading.Event()  # set at each read
         self._writing = threading.Lock()
         self._scoring = threading.Lock()
         self._is_job = self._under_way = is_job
@@ -140,7 +143,8 @@ class Follower:
         self._scoring_error = ""
         self._noted, self._noted_at = -1, 0.0
         self.scorer = Scorer(folder, is_job=is_job)
-        self._scale = Timing.for_size(read_manifest(folder / BUNDLE)[0].size).scale
+        self._manifest = read_manifest(folder / BUNDLE)[0]
+        self._scale = Timing.for_size(self._manifest.size).scale
         self.status = Status("starting")
         self.stopping = False  # set once the hosts are told to stop, after which their silence is no stall
         self._threads = [
@@ -193,13 +197,16 @@ class Follower:
         return summary
 
     def close(self) -> None:
-        self._closed.set()
+        for event in (self._closed, self._to_score, self._to_report):
+            event.set()
         self.scorer.close()
         with self._writing:
             pass  # after this, nothing is written
 
     def _listen(self) -> None:
-        while not self._closed.wait(LISTEN_S):
+        gap_s = LISTEN_S
+        while not self._closed.wait(gap_s):
+            gap_s = LISTEN_S
             try:
                 if self._is_job and self.lead is None:
                     self._under_way = not self._ledger.resumes().starting
@@ -224,7 +231,17 @@ class Follower:
                 if not self._closed.is_set():  # or Python may be exiting, and start no thread to ask
                     self._heard = replace(self._heard, error=self._diagnose() or str(error))
                 continue
-            self._heard = self._heard.after(lead, time.monotonic())
+            gap_s, self._heard = self._gap_s(lead), self._heard.after(lead, time.monotonic())
+            for event in (self._to_score, self._to_report, *[self.has_ended] * lead.status.ended):
+                event.set()
+
+    def _gap_s(self, lead: Lead) -> float:
+        """Until the next read. A job's end is not kept waiting."""
+        before, step_time = self.lead, self._heard.step_time
+        if not (self._is_job and before and lead.step > before.step and step_time.is_known):
+            return LISTEN_S
+        step_s = (time.monotonic() - self._heard.read_at) / (lead.step - before.step)
+        return min(max(LISTEN_S, (self._manifest.spec.steps - lead.step) * step_s), CALM_LISTEN_S)
 
     def _time(self) -> None:
         while self._timing_log and not self._closed.wait(EVERY_S):
@@ -323,10 +340,16 @@ class Follower:
                 self._scoring_error = f"waiting for the keepers ({error})"
             time.sleep(RETRY_S)
 
+    def _awaits(self, news: threading.Event, most_s: float) -> bool:
+        """Whether to go on."""
+        news.wait(most_s)
+        news.clear()
+        return not self._closed.is_set()
+
     def _score(self) -> None:
         """The first call is made even with nothing new, since a resumed run may owe metrics."""
         behind = True
-        while not self._closed.wait(POLL_S / 2):
+        while self._awaits(self._to_score, JUDGE_S):
             with self._scoring:
                 if self.lead is None or self._closed.is_set():
                     continue
@@ -345,7 +368,7 @@ class Follower:
 
     def _report(self) -> None:
         written, written_at = None, 0.0
-        while not self._closed.wait(POLL_S):
+        while self._awaits(self._to_report, JUDGE_S if self._is_job else POLL_S):
             now = time.monotonic()
             trouble = self.scorer.hindrance if self._is_held else self.scorer.trouble
             troubles = list(filter(None, [*self._troubles(), self._scoring_error, trouble]))

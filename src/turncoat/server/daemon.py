@@ -50,7 +50,7 @@ MAX_QUEUE_EVERY_S = 0.8  # on a node that is one of many and no keeper
 HEALTH_EVERY_S = 1.0
 FILES_EVERY_S = 1.0
 TIDY_SHARE = 0.005  # of a core, for going over every job that ever ran, or every process
-MAX_TIDY_GAP_S = 60.0
+MAX_TIDY_GAP_S, MAX_RESTORE_GAP_S = 60.0, 3.0
 PROBE_EVERY_S, DISK_EVERY_S = 2.0, 0.5
 WAKE_EVERY_S, MAX_WAKE_GAP_S = 3.0, 7.0
 RETENTION_EVERY_S = 3.0
@@ -101,7 +101,7 @@ class NodeDaemon:
             self._follow_queue: crowd_s if self._is_in_crowd else QUEUE_EVERY_S,
             self._report: TICK_S,
             self._list_processes: TICK_S,
-            self._upkeep.restore_live: FILES_EVERY_S,
+            self._restore_live: FILES_EVERY_S,
             self._keep_files: FILES_EVERY_S,
             self._scrub: FILES_EVERY_S,
             self._fitness.try_disk: DISK_EVERY_S,
@@ -240,6 +240,11 @@ class NodeDaemon:
             folder.mkdir(exist_ok=True)
             write_processes(folder, entries)
             self._listed = entries
+
+    def _restore_live(self) -> None:
+        began_s = time.thread_time()
+        self._upkeep.restore_live()
+        self._rest_after(began_s, MAX_RESTORE_GAP_S)
 
     def _keep_files(self) -> None:
         if self._has_read.is_set():

@@ -147,17 +147,21 @@ class Store(StoreReader):
     def is_thinned(self, item: Item) -> bool:
         return item.step < self.floor and item.may_be_thinned(self.label.storage)
 
-    def settle(self, outline: Outline) -> None:
-        """Note that the step after `whole` has all its files, and remove those of records that lost."""
-        self.remove_losers(outline)
-        self.whole = outline.step
+    def settle(self, *outlines: Outline) -> None:
+        """Note that the steps after `whole` have all their files, and remove those of records that lost."""
+        self.remove_losers(*outlines)
+        self.whole = outlines[-1].step
         if self.whole >= self.label.whole + SAVE_LABEL_EVERY:
             self._save_label()
 
-    def remove_losers(self, outline: Outline) -> None:
-        if commit := self.commit(outline.step):
-            keep = {Item(outline.step, "record", commit.record_hash), *self.wanted(outline)}
-            for item in set(self.items(outline.step, outline.step)) - keep:
+    def remove_losers(self, *outlines: Outline) -> None:
+        """Of steps in a row."""
+        first, keep = outlines[0].step, dict[int, set[Item]]()
+        for outline, commit in zip(outlines, self.commits(first, len(outlines)), strict=True):
+            if commit:
+                keep[outline.step] = {Item(outline.step, "record", commit.record_hash), *self.wanted(outline)}
+        for item in self.items(first, outlines[-1].step):
+            if item not in keep.get(item.step, (item,)):
                 self.path(item).unlink(missing_ok=True)
 
     def thin(
@@ -264,7 +268,7 @@ class Store(StoreReader):
         return trusted + (tail.index(None) if None in tail else len(tail))
 
     def _write_log(self, first: int, commits: Sequence[Commit], truncate: bool = False) -> None:
-        path = self.folder / LOG_NAME
+        path = self._log
         is_new = not path.exists()
         data = b"".join(encode_entry(step, commit) for step, commit in enumerate(commits, first))
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)

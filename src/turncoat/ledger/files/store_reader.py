@@ -7,6 +7,7 @@ hash or checksum, so a store may be read while its keeper is at work.
 import os
 import struct
 from collections.abc import Iterator
+from functools import cached_property, lru_cache
 from pathlib import Path
 
 import msgspec
@@ -90,12 +91,22 @@ def read_around_rot(descriptor: int, size: int, offset: int) -> bytes:
     return bytes(data)
 
 
+@lru_cache(maxsize=4096)
+def _path_of(folder: Path, item: Item) -> Path:
+    """Making a path costs more than most calls that take it."""
+    return folder / f"{STEPS_NAME}/{item.step // STEPS_PER_FOLDER:06}/{item.name}"
+
+
 class StoreReader:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
+    @cached_property
+    def _log(self) -> Path:
+        return self.folder / LOG_NAME
+
     def path(self, item: Item) -> Path:
-        return self.folder / f"{STEPS_NAME}/{item.step // STEPS_PER_FOLDER:06}/{item.name}"
+        return _path_of(self.folder, item)
 
     def read(self, item: Item) -> bytes | None:
         """An item's bytes, or None if this copy lacks them or has them wrong."""
@@ -111,7 +122,7 @@ class StoreReader:
 
     def log_bytes(self) -> int:
         try:
-            return (self.folder / LOG_NAME).stat().st_size
+            return self._log.stat().st_size
         except FileNotFoundError:
             return 0
 
@@ -121,7 +132,7 @@ class StoreReader:
     def commits(self, first: int, count: int) -> list[Commit | None]:
         """The log's entries from step `first` on, with None for each that is missing or damaged."""
         try:
-            with (self.folder / LOG_NAME).open("rb", buffering=0) as log:
+            with self._log.open("rb", buffering=0) as log:
                 data = read_around_rot(log.fileno(), count * ENTRY_BYTES, (first - 1) * ENTRY_BYTES)
         except FileNotFoundError:
             data = b""

@@ -239,9 +239,10 @@ class Replica:
             self._thin_past(thinned)
         with self._checkpoint(), self._ledger_lock:
             self._require_kept()
-            for outline in outlines:
-                if outline.step == self.store.whole + 1:
-                    self.store.settle(outline)
+            if (left := outlines[max(0, self.store.whole + 1 - steps.start) :]) and (
+                left[0].step == self.store.whole + 1
+            ):
+                self.store.settle(*left)
         return self.store.whole < self._secured and len(outlines) == len(records)
 
     def snapshots(self) -> list[int]:

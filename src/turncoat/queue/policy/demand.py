@@ -35,6 +35,7 @@ SHORTEST_STEP_S = 0.03
 PARAMETER_WAIT_S = 32e-9  # of a step for each parameter, whose sums and aggregate travel
 HOST_STEP_S = 0.008  # processor time of a step on each machine, whatever the job's size
 INPUT_S = 0.0004  # of each worker's input, whatever the model's size
+COLD_INPUT_S = 0.0015  # more, in a small job, which shares the caches with several others
 PARAMETER_S = 1e-9  # of each parameter of each input, besides its gradient
 GPU_CORES = 500  # that a GPU is worth at gradients
 START_S = 2.0
@@ -84,7 +85,9 @@ def demand_of(
     if spec.compute.device == "cpu":  # all who are drawn compute at once
         idle_bytes = min(activation_bytes, KEPT_HEAP_BYTES)
         memory_bytes += spec.drawn * activation_bytes + (spec.workers - spec.drawn) * idle_bytes
-    return Demand(Resources(work_s / step_s, memory_bytes, gpus=gpus), width, step_s)
+    cold_s = spec.drawn * COLD_INPUT_S if is_small and width == 1 and not gpus else 0.0
+    cores = (work_s + cold_s) / (step_s + cold_s / mean_cores)
+    return Demand(Resources(cores, memory_bytes, gpus=gpus), width, step_s)
 
 
 def widths_for(spec: Spec, cluster: Cluster) -> range:

@@ -209,6 +209,9 @@ class _Round:
         small = task.need.cores <= SMALL_LOAD * task.width * sum(cores) / len(cores)
         light = self._heaviest > self._threshold(task)
         limit = LIGHT_LIMIT if light and (brief or small or task.is_small) else BRIEF_LIMIT if brief else 1.0
+        if light and task.is_small:  # which then need not wait for a heavier user's to end
+            load = min(1.0, task.need.cores * len(cores) / (task.width * sum(cores)))
+            limit = max(limit, BRIEF_LIMIT + load)
         return {
             machine: 1.0 if machine in self._claimed else limit for machine in self._capacity.memory_bytes
         }
