@@ -138,6 +138,8 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [queue-scheduling](queue-scheduling.md) | Whose job runs when? |
 | [job-placement](job-placement.md) | Where does a job run, and when does it share machines or pause another? |
 | [small-jobs](small-jobs.md) | Why does a small job get one machine, and what does it still cost? |
+| [following-the-pool](following-the-pool.md) | When does a running job take machines, and when is a silent one dropped? |
+| [changing-a-cluster](changing-a-cluster.md) | How do the release and the keepers change under jobs? |
 | [gpu](gpu.md) | How do 512 workers share one GPU, and what limits the step then? |
 | [warm-starts](warm-starts.md) | How does a job start in a second? |
 | [starting-processes](starting-processes.md) | How many ways to start a process are needed? |

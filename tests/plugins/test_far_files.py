@@ -9,15 +9,11 @@ import sys
 import pytest
 
 import turncoat
-from tests.lab.small_runs import small_spec
 from tests.plugins.files import write
 from tests.plugins.test_frozen_folder import AT_THE_TOP, HERE, IN_A_STEP, MODEL, finished, make, outcome
 from tests.service.lasting import lasting_cluster
-from tests.service.test_authors_task import check
 from turncoat.queue.errors import BadRequest
-from turncoat.queue.submission import pack
 from turncoat.results.files import read_summary
-from turncoat.spec import SpecError
 
 HELPERS = """
 import ctypes, glob, subprocess
@@ -250,12 +246,8 @@ def test_a_folder_that_the_first_lines_make_is_an_output(project):
     assert (project.parent / "far/k/logs/2/k").exists() and turncoat.Run(project / "run").verify([2])
 
 
-def test_each_run_keeps_its_own_relative_outputs_and_a_job_is_told_that_it_would_not(project):
+def test_each_run_keeps_its_own_relative_outputs(project):
     source = IN_A_STEP.format("torch.save(step, 'logs/k') or 1")
     for out in "12":
         finished(project, source, out, outputs=["logs"])
         assert any((project / out).glob("scratch/**/logs/k"))
-    spec = small_spec(project, defense={"file": "d.py"}, outputs=["logs"])
-    (project / "package").write_bytes(pack([spec], project))
-    with pytest.raises(SpecError, match="outputs: a job keeps no such folder"):
-        check(project)

@@ -103,6 +103,19 @@ def replace_keeper(
     print(f"and `turncoat keepers {cluster_file}` says when it is done.")
 
 
+def set_keepers(
+    cluster_file: ClusterFile,
+    machines: Annotated[list[int], typer.Argument(metavar="MACHINE...", help="All keepers from now on.")],
+) -> None:
+    """Go from three keepers to five, or from five to three of them, while jobs run."""
+    from turncoat.ledger.cluster import load_cluster
+    from turncoat.queue import keeper_change
+
+    keeper_change.set_keepers(load_cluster(cluster_file), machines)
+    print(f"Rewrote {cluster_file}. Copy it to every machine now; none needs a restart.")
+    print(f"`turncoat keepers {cluster_file}` says when the change is done.")
+
+
 def register(app: typer.Typer) -> None:
-    for command in (keys, keepers, replace_keeper):
+    for command in (keys, keepers, replace_keeper, set_keepers):
         app.command()(command)

@@ -26,6 +26,7 @@ from turncoat.kernels._lanes import BACKGROUND, INCOMING, LANES_PER_PEER, LARGE,
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.network.wire import HANDSHAKE_S, Channel
 from turncoat.system import linux
+from turncoat.system.release import RELEASE
 from turncoat.system.tcp import Segments
 
 KINDS = MAIN, LARGE, BACKGROUND
@@ -70,7 +71,7 @@ class Directory(NamedTuple):
 
 def visit(cluster: Cluster, directory: Directory, machine: int, timeout_s: float) -> Channel:
     """A two-way connection to a host, apart from the lanes."""
-    address, purpose = cluster.current(machine).address, _purpose(directory.run, machine)
+    address, purpose = cluster.current(machine).address, _purpose(cluster, directory.run, machine)
     channel = Channel.connect(address, directory.ports[machine], cluster.secret, purpose, timeout_s)
     with contextlib.ExitStack() as unless_welcome:
         unless_welcome.callback(channel.close)
@@ -80,8 +81,9 @@ def visit(cluster: Cluster, directory: Directory, machine: int, timeout_s: float
     return channel
 
 
-def _purpose(run: str, machine: int) -> str:
-    return f"host {machine} of run {run}"
+def _purpose(cluster: Cluster, run: str, machine: int) -> str:
+    """Hosts that differ in their release or their keepers never get as far as a frame."""
+    return f"host {machine} of run {run}, release {RELEASE}, keepers {cluster.keepers}"
 
 
 class Mesh:
@@ -229,7 +231,9 @@ class Mesh:
             sock.settimeout(HANDSHAKE_S)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
             sock.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
-            channel = Channel(sock, self._cluster.secret, _purpose(self._run, peer), caller=True)
+            channel = Channel(
+                sock, self._cluster.secret, _purpose(self._cluster, self._run, peer), caller=True
+            )
             if kind == BACKGROUND:
                 channel.put_in_background()
             # Among more machines, a lane that keeps choking is what gets its link named and relieved.
@@ -255,7 +259,9 @@ class Mesh:
         with contextlib.ExitStack() as unless_kept, contextlib.suppress(OSError):
             unless_kept.enter_context(sock)
             try:
-                channel = Channel.accept(sock, self._cluster.secret, _purpose(self._run, self._machine))
+                channel = Channel.accept(
+                    sock, self._cluster.secret, _purpose(self._cluster, self._run, self._machine)
+                )
             finally:
                 self._strangers.release()
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

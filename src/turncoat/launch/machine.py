@@ -33,7 +33,7 @@ from turncoat.launch.crashes import Crash
 from turncoat.launch.relays import relay_for
 from turncoat.launch.sandboxes import MARKER_FILE, SHOWN_FOLDER, for_a_job, show_cluster_file, watch_rules
 from turncoat.launch.standby import Standby
-from turncoat.ledger.cluster import load_cluster
+from turncoat.ledger.cluster import load_cluster, with_keepers
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.trust.permit import permit_for
 from turncoat.process.exits import CRASHED_ASIDE, MET_PASSING_ERROR, may_pass
@@ -106,13 +106,9 @@ class Machine:
         self._keeper: Supervised | None = None
         self._are_aside = False
         self._mark_disk()
+        self._room = "keep" if keeps_room else "free"
         if keeper:
-            flags = {"cluster": self._cluster_file, "machine": index, "folder": self.folder}
-            command = module_command("turncoat.ledger.keeper", **flags, room="keep" if keeps_room else "free")
-            self._keeper = Supervised(
-                command, self.folder / "keeper.log", self._mark_disk, self._on_keeper_exit, cpus
-            )
-            self._keeper.start()
+            self.start_keeper()
         self._watcher = threading.Thread(target=self._watch, name=f"machine-{index}", daemon=True)
         self._watcher.start()
 
@@ -252,7 +248,7 @@ class Machine:
         return list(filter(None, [self.keeper_trouble(), *self.host_troubles().values()]))
 
     def keeper_trouble(self) -> str:
-        return self._trouble("keeper", self._keeper) if self._keeper else ""
+        return self._trouble("keeper", keeper) if (keeper := self._keeper) else ""
 
     def host_troubles(self) -> dict[str, str]:
         """By run."""
@@ -275,6 +271,24 @@ class Machine:
             child.stop(0.0)
             child.kill()
 
+    @property
+    def has_keeper(self) -> bool:
+        return self._keeper is not None
+
+    def start_keeper(self) -> None:
+        flags = {"cluster": self._cluster_file, "machine": self.index, "folder": self.folder}
+        command = module_command("turncoat.ledger.keeper", **flags, room=self._room)
+        log = self.folder / "keeper.log"
+        self._keeper = Supervised(command, log, self._mark_disk, self._on_keeper_exit, self._cpus)
+        self._keeper.start()
+
+    def drop_keeper(self) -> None:
+        """Stop it, and wait for that."""
+        self.stop_keeper()
+        if keeper := self._keeper:
+            keeper.join()
+        self._keeper = None
+
     def stop_keeper(self) -> None:
         if self._keeper:
             self._keeper.stop(KEEPER_GRACE_S)
@@ -287,9 +301,7 @@ class Machine:
             self.stop_host(run_id)
         for host in hosts.values():
             host.child.join()
-        self.stop_keeper()
-        if self._keeper:
-            self._keeper.join()
+        self.drop_keeper()
         self._closed.set()
         self._watcher.join()
         self._drop_marker()
@@ -304,7 +316,7 @@ class Machine:
 
     def _children(self) -> list[tuple[Role, Supervised, Path]]:
         keeper: list[tuple[Role, Supervised, Path]] = (
-            [("keeper", self._keeper, self.folder)] if self._keeper else []
+            [("keeper", child, self.folder)] if (child := self._keeper) else []
         )
         return [*keeper, *(("host", host.child, host.folder) for host in self._hosts.copy().values())]
 
@@ -326,6 +338,8 @@ class Machine:
                 sandbox = for_a_job(self._cluster_link, self.folder, host.folder, edition, blobs)
             cluster = load_cluster(self._cluster_file)
             cluster.take_in((lineup := host.lineup).listed)
+            if keepers := [k for k, each in enumerate(lineup.listed) if each.keeper]:  # the file may be late
+                cluster.machines[:] = with_keepers(cluster.machines, keepers)
             relay = relay_for(manifest.spec, self._cluster_file, self.folder) if is_job else ""
             permit = permit_for(cluster, run_id, cluster_file, relay)
             briefing = brief(cluster, permit, manifest, genesis, lineup)

@@ -46,6 +46,7 @@ class Machine(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     replaced: Annotated[int, Meta(ge=0)] = 0  # how many machines have held this place before
     etcd_peer_port: Annotated[int, Meta(ge=1024, le=65535)] | msgspec.UnsetType = msgspec.UNSET
     joined: bool | msgspec.UnsetType = msgspec.UNSET  # then etcd has it, whatever a file has in its place
+    was_keeper: bool | msgspec.UnsetType = msgspec.UNSET  # before the keepers last changed
     host: bool | msgspec.UnsetType = msgspec.UNSET  # false for a keeper beside the only host of `run`
 
     @property
@@ -101,6 +102,7 @@ class Cluster:
     tls: tuple[bytes, bytes] | None = field(default=None, repr=False)  # the authority; a certificate and key
     relay: str = ""  # in place of those: the name of the socket that leads to etcd
     removed: list[int] = field(default_factory=list)  # as a node has read them from etcd
+    dropped: list[int] = field(default_factory=list)  # of those, the ones that merely stayed silent
 
     @property
     def members(self) -> list[int]:
@@ -109,6 +111,10 @@ class Cluster:
     @property
     def keepers(self) -> list[int]:
         return [index for index, machine in enumerate(self.machines) if machine.keeper]
+
+    @property
+    def former_keepers(self) -> list[int]:
+        return [index for index, machine in enumerate(self.machines) if machine.was_keeper]
 
     @property
     def hosts(self) -> list[int]:
@@ -172,6 +178,10 @@ class Cluster:
             added = _machines_while(self.path, self.path.read_bytes())[len(known) :]
             if added := list(takewhile(lambda machine: not machine.keeper, added)):
                 self.take_in(known + added)
+
+
+def with_keepers(machines: Sequence[Machine], keepers: Sequence[int]) -> list[Machine]:
+    return [msgspec.structs.replace(each, keeper=index in keepers) for index, each in enumerate(machines)]
 
 
 def hosts_among(machines: Sequence[Machine]) -> list[int]:
@@ -243,7 +253,7 @@ def replace_machine(path: Path, index: int, address: str | None, port: int | Non
     machines = read_machines(path)
     old = machines[index]
     fields = {"address": address or old.address, "port": port or old.port, "replaced": old.replaced + 1}
-    fields |= {"gpus": old.gpus} if old.gpus else {}
+    fields |= {key: value for key in ("gpus", "was_keeper") if (value := getattr(old, key))}
     machines[index] = build(Machine, {"keeper": old.keeper, "cores": old.cores, **fields}, "")
     write_machines(path, machines)
 

@@ -190,6 +190,12 @@ class Etcd:
     def __init__(
         self, cluster: Cluster, machine: int | None = None, only: bool = False, urgent: bool = False
     ) -> None:
+        self.ask_from_now(cluster, machine, only, urgent)
+
+    def ask_from_now(
+        self, cluster: Cluster, machine: int | None, only: bool = False, urgent: bool = False
+    ) -> None:
+        """The keepers that the cluster has at present."""
         keepers = cluster.keepers_from(machine)
         crowd = 1 if urgent or machine is None or machine in keepers else len(cluster.machines)
         way = Relayed if cluster.relay else Gateway

@@ -12,9 +12,10 @@ from typing import Literal
 from msgspec import Struct
 
 from turncoat.protocol.lead import Slow
-from turncoat.queue.policy.pool import Resources
+from turncoat.queue.policy.pool import Resources, Scaling
+from turncoat.system.release import RELEASE
 
-FORMAT = 1
+FORMAT, BOARD_FORMAT = 1, 2
 KEEP_DAYS = 400.0  # how long an ended job is kept, unless the nodes are told otherwise
 NODE_FOLDER = "node"  # of the queue's files, within a machine's folder
 
@@ -58,6 +59,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     submission: str  # the id of the submission's first job
     package: str  # the blob that holds the submission
     plugins: bool = False  # whether it runs code of its own
+    has_outputs: bool = False  # relative ones, which are kept with its results
     whole_by_default: bool = False  # its spec's `defense.scope`. Not so for jobs queued by 0.2.0 or before
     defaults_of_0_4: bool = False  # whether keys that its spec leaves out have the defaults of 0.4.0
     edition: int = 0  # of the release that took it, whose flaws it keeps
@@ -67,6 +69,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     width: int = 0  # how many machines it wants. Jobs queued by 0.3.3 or before want all
     exact: bool = False  # whether its owner chose that
     step_s: float  # estimated at first, measured once it has run
+    scaling: Scaling | None = None  # if it may borrow machines. No job queued by 0.7.0 or before may
     kind: str = ""  # as in `widths.py`
     speed: Speed | None = None
     submitted: float
@@ -74,7 +77,10 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     setbacks: int = 0  # how often that has happened since its last commit
     phase: Phase = "queued"
     machines: tuple[int, ...] = ()  # where it runs or last ran, in the order of their workers
-    leaving: tuple[int, ...] = ()  # removed ones, whose hosts stay to hand over parents and copies
+    borrowed: int = 0  # how many of those, which are the last, it has only while they are idle
+    leaving: tuple[
+        int, ...
+    ] = ()  # removed or returned ones, whose hosts stay to hand over parents and copies
     left_at: int = 0  # the step after which no replay needs those
     unfit: tuple[int, ...] = ()  # machines that it has turned away
     turns: int = 0  # how often it was started or resumed
@@ -146,6 +152,7 @@ class Health(Struct, frozen=True, kw_only=True):
     """What a node writes to etcd every second."""
 
     format: int = FORMAT
+    release: str = ""  # those up to 0.7.0 do not say
     time: float = 0.0
     keep_days: float = 0.0
     load: float = 0.0
@@ -193,7 +200,8 @@ class Pace(Struct, frozen=True, array_like=True):
 class Board(Struct, frozen=True, kw_only=True):
     """What the scheduler writes to etcd every second. Writing it is also how a node holds that office."""
 
-    format: int = FORMAT
+    format: int = BOARD_FORMAT
+    release: str = RELEASE  # the cluster's: see `releases.py`
     machine: int | None = None
     usage: dict[str, float] = {}
     paces: dict[str, Pace] = {}

@@ -157,8 +157,8 @@ def encode(value: Struct) -> bytes:
     return msgspec.msgpack.encode(value)
 
 
-def decode(entry: Entry, kind: type[T]) -> T:
+def decode(entry: Entry, kind: type[T], newest: int = FORMAT) -> T:
     stored = msgspec.msgpack.decode(entry.value, type=_Versioned).format
-    if stored != FORMAT:
-        raise FormatError(f"{entry.key} has format {stored}, and this release reads format {FORMAT}")
+    if not FORMAT <= stored <= newest:
+        raise FormatError(f"{entry.key} has format {stored}, and this release reads format {newest}")
     return msgspec.msgpack.decode(entry.value, type=kind)

@@ -8,10 +8,10 @@ from turncoat.queue.table import QueueTable
 
 def remove_machine(cluster: Cluster, table: QueueTable, number: int, by: Grant | None) -> None:
     machines = _machines_with(cluster, number)
-    if machines[number].keeper:
+    if number in cluster.keepers:
         raise BadRequest(
-            f"machine {number} is a keeper, and the number of keepers is fixed. "
-            "`turncoat replace-keeper` gives its place to another machine"
+            f"machine {number} is a keeper. `turncoat replace-keeper` gives its place to another machine, "
+            "and `turncoat set-keepers` takes two of five away"
         )
     table.change_roster(lambda roster: roster.without(number, machines), by)
 

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from turncoat.ledger import etcd
-from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_next_machine
+from turncoat.ledger.cluster import MAX_MACHINES, Cluster, Machine, check_next_machine, with_keepers
 from turncoat.ledger.errors import ClusterError
 from turncoat.ledger.etcd import Condition, Etcd
 from turncoat.queue.job import FORMAT, Health
@@ -23,18 +23,34 @@ class MachineRoster(Struct, frozen=True):
     format: int
     machines: list[Machine] = []  # all, up to the last that joined or was removed
     removed: frozenset[int] = frozenset()
+    dropped: frozenset[int] = (
+        frozenset()
+    )  # of those, the ones that stayed silent, and may return by themselves
+    keepers: list[int] = []  # if they have changed
 
     def apply(self, cluster: Cluster) -> None:
         cluster.take_in(self.machines)
-        cluster.removed[:] = sorted(self.removed)
+        if self.keepers:
+            cluster.machines[:] = with_keepers(cluster.machines, self.keepers)
+        cluster.dropped[:], cluster.removed[:] = sorted(self.dropped), sorted(self.removed)
 
     def without(self, number: int, known: Sequence[Machine]) -> "MachineRoster":
         """It lists that machine, whose number thus stays taken if it is deleted from the cluster file."""
         machines = [*self.machines, *known[len(self.machines) : number + 1]]
-        return replace(self, machines=machines, removed=self.removed | {number})
+        return replace(
+            self, machines=machines, removed=self.removed | {number}, dropped=self.dropped - {number}
+        )
+
+    def with_dropped(self, number: int, known: Sequence[Machine]) -> "MachineRoster":
+        if number in self.removed:
+            return self
+        return replace(self.without(number, known), dropped=self.dropped | {number})
+
+    def with_returned(self, number: int) -> "MachineRoster":
+        return self.with_restored(number) if number in self.dropped else self
 
     def with_restored(self, number: int) -> "MachineRoster":
-        return replace(self, removed=self.removed - {number})
+        return replace(self, removed=self.removed - {number}, dropped=self.dropped - {number})
 
 
 def read_roster(store: Etcd) -> tuple[MachineRoster, Condition]:
@@ -45,14 +61,23 @@ def read_roster(store: Etcd) -> tuple[MachineRoster, Condition]:
 
 
 def join(cluster: Cluster, store: Etcd, machine: Machine, check: Callable[[int], None]) -> int:
-    """The number of the machine at that address and port. A new one is added if its number passes `check`."""
+    """The number of the machine at that address and port. A new one is added if its number passes `check`.
+
+    One at the address of a machine that has joined and been dropped takes its number, with cores of its own.
+    """
     while True:
         healths = {keeper: store.get(f"{HEALTH}{keeper}") for keeper in cluster.keepers}
         roster, unchanged = read_roster(store)  # second, so that it has every joiner that they count
         roster.apply(cluster)
-        for number, each in enumerate(cluster.machines):
-            if (each.address, each.port) == (machine.address, machine.port):
+        places = [(each.address, each.port) for each in cluster.machines]
+        if (place := (machine.address, machine.port)) in places:
+            known = cluster.machines[number := places.index(place)]
+            if number not in roster.dropped or not known.joined or known.cores == machine.cores:
                 return number
+            check(number)
+            machines = [replace(machine, joined=True) if each is known else each for each in cluster.machines]
+            _write(store, replace(roster, machines=machines), unchanged)
+            continue
         for keeper, entry in healths.items():
             if entry and decode(entry, Health).listed > len(cluster.machines):
                 raise ClusterError(f"{cluster.path} is out of date. Copy that of machine {keeper}")
@@ -64,7 +89,8 @@ def join(cluster: Cluster, store: Etcd, machine: Machine, check: Callable[[int],
             )
         check_next_machine(cluster.machines, machine, cluster.path)
         check(number)
-        machines = [*cluster.machines, replace(machine, joined=True)]
-        store.txn(
-            [unchanged], [etcd.put(ROSTER, encode(replace(roster, machines=machines)))], repeatable=True
-        )
+        _write(store, replace(roster, machines=[*cluster.machines, replace(machine, joined=True)]), unchanged)
+
+
+def _write(store: Etcd, roster: MachineRoster, unchanged: Condition) -> None:
+    store.txn([unchanged], [etcd.put(ROSTER, encode(roster))], repeatable=True)

@@ -37,7 +37,7 @@ from turncoat.protocol.lead import Status
 from turncoat.protocol.step_time import StepTime
 from turncoat.queue.access import Grant, hash_of_text
 from turncoat.queue.errors import NoToken, WrongState
-from turncoat.queue.job import FORMAT, OUTCOMES, Board, Health, Job, Outcome
+from turncoat.queue.job import BOARD_FORMAT, FORMAT, OUTCOMES, Board, Health, Job, Outcome
 from turncoat.queue.kept import (
     CHANGE,
     GRANTS_PAGE,
@@ -459,7 +459,7 @@ class QueueTable:
         for entry in entries:
             if self._revisions.get(entry.key, 0) < entry.mod_revision:
                 if entry.key == BOARD:
-                    self.board = decode(entry, Board)
+                    self.board = decode(entry, Board, BOARD_FORMAT)
                 elif entry.key.startswith(HEALTH):
                     healths[int(entry.key.removeprefix(HEALTH))] = decode(entry, Health)
                 first = bisect_left(self._refreshes, entry.mod_revision, key=lambda refresh: refresh[0])

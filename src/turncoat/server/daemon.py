@@ -27,11 +27,13 @@ from turncoat.queue.failures import Failures
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import NODE_FOLDER, Health
+from turncoat.queue.keeper_change import KeeperTender
 from turncoat.queue.machine.crash_loops import CrashLoops
 from turncoat.queue.machine.fitness import Fitness
 from turncoat.queue.machine.helpers import Helpers
 from turncoat.queue.machine.hosts import Hosts
 from turncoat.queue.policy.demand import DISK_RESERVE_BYTES
+from turncoat.queue.releases import upgrade_if_due, why_waiting
 from turncoat.queue.roster import MachineRoster
 from turncoat.queue.scheduling.job_actions import JobActions
 from turncoat.queue.scheduling.retention import Retention
@@ -42,6 +44,7 @@ from turncoat.server.http.server import serving
 from turncoat.server.own_etcd import OwnEtcd
 from turncoat.system.milestones import reached
 from turncoat.system.processes import PROCESSES_FILE, ProcessEntry, write_processes
+from turncoat.system.release import RELEASE
 from turncoat.system.room import free_memory_bytes, total_memory_bytes
 
 TICK_S = 0.1
@@ -63,7 +66,6 @@ class NodeDaemon:
         self._cluster = cluster
         self._machine = machine
         self._index = machine.index
-        self._keeper = cluster.machines[machine.index].keeper
         self._is_in_crowd = not self._keeper and len(cluster.machines) > FEW_CLIENTS
         store = OwnEtcd(cluster, self._index, owner)
         self._retention = Retention(cluster, store, self._index, keep_days)
@@ -79,6 +81,7 @@ class NodeDaemon:
         self._fitness = Fitness(cluster, self._index, machine.folder / NODE_FOLDER)
         self._is_in_the_way = False
         self._crash_loops = CrashLoops(self._table, machine, self._fitness)
+        self._tender = KeeperTender(cluster, machine, store)
         self._failures = Failures()
         self._helpers = Helpers()
         self._context = Context(
@@ -91,14 +94,18 @@ class NodeDaemon:
         self._reported_problem = ""
         self._listed: list[ProcessEntry] = []
 
+    @property
+    def _keeper(self) -> bool:
+        return self._cluster.machines[self._index].keeper
+
     async def serve(self) -> Replaced | None:
         """Until SIGTERM or Ctrl-C, or until it finds that another machine has its place."""
         stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        crowd_s = min(MAX_QUEUE_EVERY_S, QUEUE_EVERY_S * len(self._cluster.machines) / FEW_CLIENTS)
         duties = {
-            self._follow_queue: crowd_s if self._is_in_crowd else QUEUE_EVERY_S,
+            self._follow_queue: QUEUE_EVERY_S,
+            self._tend_keeper: FILES_EVERY_S,
             self._report: TICK_S,
             self._list_processes: TICK_S,
             self._restore_live: FILES_EVERY_S,
@@ -135,9 +142,14 @@ class NodeDaemon:
             self._stopping.wait(every_s)
 
     def _follow_queue(self) -> None:
+        if self._is_in_crowd and self._has_read.is_set():
+            crowd_s = QUEUE_EVERY_S * len(self._cluster.machines) / FEW_CLIENTS
+            self._stopping.wait(min(MAX_QUEUE_EVERY_S, crowd_s) - QUEUE_EVERY_S)
         self._cluster.take_in_added()
         self._table.refresh(healths=not (self._is_in_crowd and self._has_read.is_set()))
-        if self._index in self._cluster.removed and not self._is_needed():
+        if self._index in self._cluster.dropped:
+            self._table.change_roster(lambda roster: roster.with_returned(self._index), None)
+        elif self._index in self._cluster.removed and not self._is_needed():
             raise Removed(
                 f"machine {self._index} has been removed from the cluster. "
                 f"`turncoat machine restore {self._index}` takes it back"
@@ -147,6 +159,10 @@ class NodeDaemon:
             self._retention.announce(self._table.healths)
             self._has_read.set()
         reached("the node has read the queue")
+        if why_waiting(self._table, self._index):
+            if self._keeper:
+                upgrade_if_due(self._cluster, self._table, self._index)
+            return
         if self._keeper and not self._stopping.is_set():
             with self._failures.noted("scheduling"):
                 self._scheduler.tick()
@@ -174,6 +190,11 @@ class NodeDaemon:
         self._fitness.time_disk()
         self._machine.set_hosts_aside(bool(self._fitness.disk_problem) or self._is_in_the_way)
 
+    def _tend_keeper(self) -> None:
+        if self._has_read.is_set():
+            self._is_in_crowd &= not self._keeper
+            self._tender.tick()
+
     def _retain(self) -> None:
         if self._has_read.is_set():
             self._retention.tick(self._table)
@@ -181,9 +202,10 @@ class NodeDaemon:
     def _report(self) -> None:
         """At once when a host has come or gone, because the scheduler may be waiting for its room."""
         hosted, (then, before) = self._hosts.hosted(), self._reported
-        every_s = TICK_S if self._fitness.disk_problem != self._reported_problem else HEALTH_EVERY_S
+        problem = self._fitness.disk_problem + why_waiting(self._table, self._index)
+        every_s = TICK_S if problem != self._reported_problem else HEALTH_EVERY_S
         if hosted != before or time.monotonic() - then >= every_s:
-            self._reported_problem = self._fitness.disk_problem
+            self._reported_problem = problem
             self._write_health(hosted)
 
     def _sign_off(self) -> None:
@@ -208,11 +230,13 @@ class NodeDaemon:
         keepers = max(1, sum(machine.keeper for machine in neighbours))
         disk = shutil.disk_usage(self._machine.folder)
         free_bytes = 0 if self._fitness.is_full else disk.free // keepers
-        problems = [self._machine.keeper_trouble(), self._fitness.problem]
+        waiting = why_waiting(self._table, self._index)
+        problems = [waiting, self._tender.problem, self._machine.keeper_trouble(), self._fitness.problem]
         problems += [f"on machine {self._index}, {failure}" for failure in self._failures.lasting()]
         if free_bytes < DISK_RESERVE_BYTES:
             problems.append(f"the disk of machine {self._index} is full, or nearly")
         return Health(
+            release=RELEASE,
             time=time.time(),
             keep_days=self._retention.days,
             load=psutil.cpu_percent() / 100,
@@ -227,8 +251,8 @@ class NodeDaemon:
             problem="; ".join(filter(None, problems)),
             job_problems=self._hosts.job_problems(),
             listed=len(self._cluster.machines),
-            can_host=not self._fitness.host_problem,
-            can_schedule=not self._fitness.problem,
+            can_host=not (waiting or self._fitness.host_problem),
+            can_schedule=not (waiting or self._fitness.problem),
             stopped=self._stopping.is_set(),
         )
 

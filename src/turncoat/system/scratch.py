@@ -108,13 +108,13 @@ def _open_up(name: str, above: int | None) -> None:
 
 def written_in(folder: Path) -> dict[str, str]:
     """The plain files that a plug-in has left there, by their paths below it."""
-    recorded, written = _recorded(folder), {}
+    recorded, written = _recorded(folder) if (folder / RECORD).is_file() else set(), {}
     for file in map(str, folder.rglob("*")):
         with suppress(FileNotFoundError):
             place, found = file.removeprefix(str(folder)), os.lstat(file)
             if stat.S_ISREG(found.st_mode) and _entry(os.fsencode(place), found) not in recorded:
                 written[place] = file
-    del written[f"/{RECORD}"]
+    written.pop(f"/{RECORD}", None)
     return written
 
 

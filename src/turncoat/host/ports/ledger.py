@@ -29,7 +29,13 @@ class LedgerPorts(NetworkPorts):
         here = cluster.machines[self._machine].address
         distant = [keeper for keeper in cluster.keepers if cluster.machines[keeper].address != here]
         self._ledger_calls = LedgerCalls(
-            self._ledger, spec, cluster.keepers, self._inbox, self._timeline, distant, len(config.machines) == 1
+            self._ledger,
+            spec,
+            cluster.keepers,
+            self._inbox,
+            self._timeline,
+            distant,
+            len(config.machines) == 1,
         )
         self._has_distant_keepers = bool(distant)
 

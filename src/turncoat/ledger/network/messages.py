@@ -154,6 +154,7 @@ class Report(Struct, frozen=True, kw_only=True):
     lacks_room: bool = False  # the disk is full, as it was when etcd last ended by itself
     has_stores: bool = False  # or any other sign that it has served
     replaced: dict[int, int] = {}  # how often each keeper was, by its file; itself, by the one it began with
+    keepers: list[int] = []  # as it knows them
     cluster_file: str = ""
     sees_quorum: bool = False  # etcd has answered it just now
     is_full: bool = False  # its disk

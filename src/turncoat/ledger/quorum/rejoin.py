@@ -24,7 +24,7 @@ from pathlib import Path
 from turncoat.ledger.cluster import Cluster
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.etcd import Etcd, Member, put, version_is
-from turncoat.ledger.keyspace import check_place, pack, replaced_error, replaced_key
+from turncoat.ledger.keyspace import KEEPER_LIST, check_place, pack, replaced_error, replaced_key
 from turncoat.ledger.network.calls import Keepers
 from turncoat.ledger.network.messages import SILENT_MEMBER, Disown, Report, Role, Start
 from turncoat.ledger.quorum.alone import abandon_move, move_alone
@@ -124,6 +124,7 @@ class EtcdMembership:
                 lacks_room=self._ended_when_full and is_full,
                 has_stores=waiting and (self._has_stores() or self._owner.has_served),
                 replaced=self._replaced(),
+                keepers=self._cluster.keepers,
                 sees_quorum=time.monotonic() - self._answered_at < 2 * WATCH_EVERY_S,
                 reason=f"etcd fails to start ({self._last_words}); see {self.process.log_path}"
                 if self._failed_starts
@@ -256,6 +257,9 @@ class EtcdMembership:
 
     def _join(self, ticket: bytes) -> None:
         self.process.require_fit(self._etcd.cluster_version(), "the running cluster")
+        self._owner.check_keepers(
+            self._etcd.get(KEEPER_LIST)
+        )  # or it would remove those that it does not know
         if time.monotonic() - self._compared_at > COMPARED_S:
             self._require_sound_others()
         members = self._etcd.members()

@@ -20,6 +20,7 @@ LATER_ROUNDS = 5  # times that
 SCRUB_PATIENCE_S = 600.0  # one step may have tens of gigabytes of inputs
 RIDE_OUT_S = 60.0
 RETRY_S = 1.0
+NOT_FOLLOWED = "it has yet to follow the last change of keepers"
 UNHASHED = "votes, but {} steps are not hashed, since another keeper is not ready"
 
 
@@ -87,8 +88,11 @@ def _patience_s(spent_s: float) -> float:
 
 def _round(cluster: Cluster, before: dict[int, _Checked], for_s: float) -> dict[int, _Checked]:
     reports = survey(cluster)
+    late = {k: NOT_FOLLOWED for k, report in reports.items() if report.keepers not in ([], cluster.keepers)}
     checks = {
-        keeper: each._replace(problem=problem_of(reports.get(keeper), with_copies=True))
+        keeper: each._replace(
+            problem=problem_of(reports.get(keeper), with_copies=True) or late.get(keeper, "")
+        )
         for keeper, each in before.items()
     }
     with ThreadPoolExecutor(len(checks)) as pool:

@@ -26,7 +26,7 @@ from turncoat.system.files import write_atomically
 FILE = "keeper/identity"
 CLAIM_BYTES, CLAIMS_KEPT = 8, 64
 UNTOUCHED = "Nothing on it was changed. Start this machine on its own folder, or on an empty one"
-FIXED = "`keeper` cannot change once a cluster has started; `turncoat replace-keeper` moves a keeper"
+FIXED = "`keeper` cannot change by hand. Use `turncoat set-keepers` or `replace-keeper`, and copy the file"
 
 
 class Identity(Struct, frozen=True, kw_only=True):
@@ -48,7 +48,8 @@ class DiskOwner:
             return
         if found.machine not in (None, machine):
             raise ClusterError(f"{folder} is the disk of keeper {found.machine}, not {machine}. {UNTOUCHED}")
-        if found.keepers not in (None, cluster.keepers) or machine not in cluster.keepers:
+        sets = [each for each in (cluster.keepers, cluster.former_keepers) if machine in each]
+        if not sets or found.keepers not in (None, *sets):
             raise ClusterError(
                 f"{folder} is the disk of a keeper{f' among {found.keepers}' * bool(found.keepers)}, and "
                 f"{cluster.path} has the keepers {cluster.keepers}. {FIXED}. If the file is right, the "
@@ -75,16 +76,18 @@ class DiskOwner:
                 "cluster, or most of the others have old disks. In that case stop them at once, and give "
                 f"them their current disks. {UNTOUCHED}"
             )
-        for entry in result.found[0].entries:
-            if (keepers := unpack(entry, list[int])) != self._cluster.keepers:
-                raise ClusterError(
-                    f"this cluster's keepers are {keepers}, and {self._cluster.path} has "
-                    f"{self._cluster.keepers}. {FIXED}"
-                )
+        self.check_keepers(next(iter(result.found[0].entries), None))
         if not result.found[0].entries and self._machine in self._cluster.keepers:
             write = etcd.put(KEEPER_LIST, pack(self._cluster.keepers))
             client.txn([etcd.version_is(KEEPER_LIST, 0)], [write], repeatable=True, timeout_s=timeout_s)
         self._cluster_id = result.cluster
+
+    def check_keepers(self, listed: Entry | None) -> None:
+        if listed and (keepers := unpack(listed, list[int])) != self._cluster.keepers:
+            raise ClusterError(
+                f"this cluster's keepers are {keepers}, and {self._cluster.path} has "
+                f"{self._cluster.keepers}. {FIXED}"
+            )
 
     def raise_incarnation(self, client: Etcd, timeout_s: float = etcd.TIMEOUT_S) -> int:
         """Raise it past the value read, which a late repeat of the transaction cannot do again."""

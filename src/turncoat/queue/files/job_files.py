@@ -55,8 +55,7 @@ class JobFiles:
     def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
         self.blobs = Blobs(folder)
         self.folder = folder
-        self._cluster = cluster
-        self._keeper = cluster.machines[index].keeper
+        self._cluster, self._index = cluster, index
         self._peers = Peers(cluster, index)
         self._senders = ThreadPoolExecutor(SENDERS, thread_name_prefix="share")
         self._locks: dict[str, threading.RLock] = {}  # by run
@@ -69,6 +68,10 @@ class JobFiles:
         for path in (path for name in job_logs.LOGS for path in folder.glob(f"live/*/{name}")):
             with suppress(OSError):
                 job_logs.cut_zeros(path)
+
+    @property
+    def _keeper(self) -> bool:
+        return self._cluster.machines[self._index].keeper
 
     def share(self, names: Collection[str]) -> None:
         """Return once a majority of keepers has these blobs. The others go on receiving them.

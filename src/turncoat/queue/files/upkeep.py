@@ -37,11 +37,15 @@ class Upkeep:
         self, cluster: Cluster, index: int, table: QueueTable, job_files: JobFiles, stopping: threading.Event
     ) -> None:
         self._index, self._table, self._job_files, self._stopping = index, table, job_files, stopping
-        self._keeper = cluster.machines[index].keeper
+        self._cluster = cluster
         self._logs: dict[str, tuple[Segment, ...]] = {}  # by run, as last written to its folder
         self._collected_at = self._scrub_at = 0.0
         self._failures, self._rehashing = Failures(), Rehashing(job_files.blobs)
         self._life = secrets.token_hex(8).encode()
+
+    @property
+    def _keeper(self) -> bool:
+        return self._cluster.machines[self._index].keeper
 
     def restore_live(self) -> None:
         """Only keepers get a package. Others would await it from a machine that never saw it needed."""

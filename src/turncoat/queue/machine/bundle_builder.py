@@ -260,8 +260,6 @@ def _costs(specs: list[Spec], base: Path) -> list[tuple[Spec, int, float, int, i
     for spec in specs:
         try:
             check_faults(spec)
-            if not all(each.startswith(("/", "~/")) for each in spec.outputs):
-                raise SpecError("outputs", "a job keeps no such folder. Print instead: its logs are kept.")
             if reaches_other_runs(spec):
                 raise SpecError("fault", "on a shared cluster accepts only faults that harm no other job.")
             task = check_here(spec, base, tasks)

@@ -35,7 +35,6 @@ OWN_LIMITS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # which say nothing of 
 class Fitness:
     def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
         self._cluster, self._index, self._folder = cluster, index, folder
-        self._keeper = cluster.machines[index].keeper
         self._peers = Peers(cluster, index)
         self._writing: Stopwatch | None = None
         self._is_hung = self._lacks_files = False
@@ -43,6 +42,10 @@ class Fitness:
         self._disk_failures = self._keeper_failures = self._node_failures = 0
         self._tried_at = self._stuck_at = self._healed_at = -math.inf
         self.is_full = False
+
+    @property
+    def _keeper(self) -> bool:
+        return self._cluster.machines[self._index].keeper
 
     @property
     def disk_problem(self) -> str:

@@ -25,6 +25,7 @@ from turncoat.protocol.timing import Timing
 from turncoat.queue.errors import NotNow
 from turncoat.queue.failures import JobFailures
 from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.outputs import set_aside
 from turncoat.queue.files.own_folders import is_of_a_job
 from turncoat.queue.job import Job
 from turncoat.queue.policy.demand import SHORTEST_STEP_S
@@ -50,6 +51,7 @@ class Placement(NamedTuple):
 
     machines: tuple[int, ...] = ()  # with the leavers last
     leaving: tuple[int, ...] = ()
+    keepers: tuple[int, ...] = ()
 
 
 class Hosts:
@@ -133,12 +135,13 @@ class Hosts:
 
     def _tend(self, job: Job) -> None:
         run, placement = job.run, self._placement(job)
-        if job.phase != "running":
+        is_hosted = self._machine.host_state(run) == "running"
+        if job.phase != "running" or (is_hosted and self._placed[run].keepers != placement.keepers):
             self._machine.stop_host(run)
         elif (last := max(placement.machines)) >= len(self._cluster.machines):
             self.problems[run] = f"the cluster file of machine {self._machine.index} lacks machine {last}"
-        elif self._machine.host_state(run) == "running" and self._placed[run] != placement:
-            self._do(run, lambda: self._machine.change_lineup(run, self._place(job)))
+        elif is_hosted and self._placed[run] != placement:
+            self._do(run, lambda: self._machine.change_lineup(run, self._place(job, placement)))
         elif not self._job_files.holds(job):
             self._do(run, partial(self._get_files, job))
         elif run not in self._chores:
@@ -153,11 +156,11 @@ class Hosts:
     def _placement(self, job: Job) -> Placement:
         """Also any that this node's cluster file lacks, since all of a job's hosts must count alike."""
         machines = job.machines or job.placed(len(self._cluster.machines))
-        return Placement((*machines, *job.leaving), job.leaving)
+        return Placement((*machines, *job.leaving), job.leaving, tuple(self._cluster.keepers))
 
-    def _place(self, job: Job) -> Lineup:
-        placement, before = self._placement(job), self._placed.get(job.run, Placement())
-        left = set(before.machines).intersection(self._cluster.removed) - {*placement.machines}
+    def _place(self, job: Job, placement: Placement) -> Lineup:
+        before = self._placed.get(job.run, Placement())
+        left = {*before.machines} & {*self._cluster.removed, *before.leaving} - {*placement.machines}
         self._placed[job.run] = placement
         return Lineup(placement.machines, (*placement.leaving, *left), tuple(self._cluster.machines))
 
@@ -165,7 +168,7 @@ class Hosts:
         """A host gets the cores that it could use while it computes, which is more than its job's share."""
         with self._starting:
             if self._machine.host_state(job.run) in ("absent", "stopped"):
-                lineup, listed = self._place(job), self._cluster.machines
+                lineup, listed = self._place(job, self._placement(job)), self._cluster.machines
                 wanted = job.need.cores * job.step_s / SHORTEST_STEP_S
                 share = min(1.0, wanted / sum(listed[machine].cores for machine in lineup.machines))
                 cores = math.ceil(share * listed[self._machine.index].cores)
@@ -202,6 +205,8 @@ class Hosts:
         try:
             logs.mkdir(parents=True, exist_ok=True)
             mend_logs(folder / ADOPTED_FOLDER)
+            if (job := self._table.jobs.get(_id_of(run))) and job.has_outputs:
+                set_aside(folder, logs)
             earlier = next(stay for n in itertools.count(1) if not (stay := logs / f"stay-{n}").exists())
             for path in [path for pattern in LOG_PATTERNS for path in folder.glob(pattern)]:
                 if (logs / path.name).exists():

@@ -20,11 +20,13 @@ from turncoat.protocol.record import quorum
 from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
 from turncoat.queue.job import Health, Job, Pace
 from turncoat.queue.policy.pool import (
+    HOST_STEP_S,
     SMALL_OVERRUN_S,
     SMALL_S,
     STUCK_S,
     Capacity,
     Resources,
+    Scaling,
     ScheduledJob,
     memory_of,
 )
@@ -33,7 +35,6 @@ from turncoat.spec.layout import stripes_for
 
 SHORTEST_STEP_S = 0.03
 PARAMETER_WAIT_S = 32e-9  # of a step for each parameter, whose sums and aggregate travel
-HOST_STEP_S = 0.008  # processor time of a step on each machine, whatever the job's size
 INPUT_S = 0.0004  # of each worker's input, whatever the model's size
 COLD_INPUT_S = 0.0015  # more, in a small job, which shares the caches with several others
 PARAMETER_S = 1e-9  # of each parameter of each input, besides its gradient
@@ -57,6 +58,7 @@ class Demand(NamedTuple):
     need: Resources
     width: int  # how many machines
     step_s: float
+    scaling: Scaling | None = None
 
 
 def demand_of(
@@ -79,6 +81,8 @@ def demand_of(
         width = min(machines or 1, most)
     else:
         width = min(max(math.ceil(work_s / (mean_cores * wait_s)), widths[0]), most)
+    is_fixed = gpus or is_small or spec.fault  # faults name a job's machines by their places
+    scaling = None if is_fixed else Scaling(work_s, wait_s, min(spec.workers, stripes_for(spec.workers)))
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
@@ -87,7 +91,7 @@ def demand_of(
         memory_bytes += spec.drawn * activation_bytes + (spec.workers - spec.drawn) * idle_bytes
     cold_s = spec.drawn * COLD_INPUT_S if is_small and width == 1 and not gpus else 0.0
     cores = (work_s + cold_s) / (step_s + cold_s / mean_cores)
-    return Demand(Resources(cores, memory_bytes, gpus=gpus), width, step_s)
+    return Demand(Resources(cores, memory_bytes, gpus=gpus), width, step_s, scaling)
 
 
 def widths_for(spec: Spec, cluster: Cluster) -> range:
@@ -219,6 +223,8 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
         job.setbacks if is_resuming else 0,
         start_s=min(pace.ran_s - pace.worked_s, LONGEST_START_S) if pace.worked_s else 0.0,
         is_small=job.steps * job.step_s <= SMALL_S and remaining_s + silent_s <= SMALL_OVERRUN_S,
+        scaling=job.scaling,
+        borrowed=max(0, min(job.borrowed, len(job.placed(machines)) - job.width)),
     )
 
 

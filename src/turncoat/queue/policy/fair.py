@@ -34,6 +34,7 @@ BRIEF_S = 60.0
 SMALL_LOAD = 0.25  # a light user's job that takes no more of its machines counts as brief
 BRIEF_LIMIT = 1.25  # the load up to which a brief job may fill a machine
 LIGHT_LIMIT = 1.5  # the same for a light user's
+EXTRA_LOAD = 0.8  # a light user's small job of no more joins any machine that is within `BRIEF_LIMIT`
 
 
 @dataclass
@@ -209,8 +210,8 @@ class _Round:
         small = task.need.cores <= SMALL_LOAD * task.width * sum(cores) / len(cores)
         light = self._heaviest > self._threshold(task)
         limit = LIGHT_LIMIT if light and (brief or small or task.is_small) else BRIEF_LIMIT if brief else 1.0
-        if light and task.is_small:  # which then need not wait for a heavier user's to end
-            load = min(1.0, task.need.cores * len(cores) / (task.width * sum(cores)))
+        load = task.need.cores * len(cores) / (task.width * sum(cores))
+        if light and task.is_small and load <= EXTRA_LOAD:  # it need not wait for a heavier user's to end
             limit = max(limit, BRIEF_LIMIT + load)
         return {
             machine: 1.0 if machine in self._claimed else limit for machine in self._capacity.memory_bytes

@@ -16,6 +16,7 @@ from turncoat.queue.policy.pool import Capacity, ScheduledJob
 
 MAX_TASKS = 160
 MAX_ROUNDS = 120
+MAX_PLACINGS = 480  # in all rounds, each of which tries one for each researcher
 LEAST_STRIDE_S = 5.0  # a claim can ripen while no job ends, so time passes by this much at most,
 STRIDE_SHARE = 0.2  # or by this share of what has passed
 
@@ -53,7 +54,7 @@ def _run_ahead(
     waiting: list[ScheduledJob], running: list[ScheduledJob], capacity: Capacity, usage: Mapping[str, float]
 ) -> dict[str, float]:
     now_s, starts_s, unstarted = 0.0, {}, {task.id for task in waiting}
-    for _ in range(MAX_ROUNDS):
+    for _ in range(min(MAX_ROUNDS, 1 + MAX_PLACINGS // (1 + len({task.owner for task in waiting})))):
         decided = fair.plan(waiting, running, [], capacity, usage)
         starts_s.update(dict.fromkeys(unstarted & decided.start.keys(), now_s))
         unstarted -= decided.start.keys()

@@ -29,13 +29,17 @@ from turncoat.queue.policy.demand import (
 )
 from turncoat.queue.policy.forecast import forecast
 from turncoat.queue.policy.pool import MachinePool, ScheduledJob
+from turncoat.queue.policy.resizing import Resize, returns_for, with_borrowed
 from turncoat.queue.policy.spares import Swap
+from turncoat.queue.releases import release_of
 from turncoat.queue.table import QueueTable, Sighting
 from turncoat.results.causes import cause_of
+from turncoat.system.release import RELEASE
 
 FORECAST_SHARE = 0.03  # of a core
 FRESH_FORECAST_S = 1.0
-FRONT_EACH = 32  # of a researcher's queued jobs
+FRONT_EACH, LEAST_FRONT_EACH = 32, 2  # of a researcher's queued jobs
+FRONT = 128  # of all, if that leaves each the least
 NO_MACHINE = "no machine is up"
 MAX_SCORED_EACH = 32  # of a researcher's ended jobs, whose scorers take memory that nothing books
 
@@ -54,7 +58,13 @@ class Outlook:
         running = [job for job in begun if job.phase == "running"]
         leaving = [job for job in begun if job.phase == "paused" and job.id in hosted]
         experience = Experience(*table.jobs_and_last_id(), paces)
-        self._task = task = partial(task_of, machines=len(cluster.machines), experience=experience)
+        cores = [machine.cores for machine in cluster.machines]
+        self._own_task = partial(task_of, machines=len(cores), experience=experience)
+
+        def task(job: Job, pace: Pace | None) -> ScheduledJob:
+            return with_borrowed(self._own_task(job, pace), cores)
+
+        self._task = task
         self._usage, self._jobs, self._hosted = table.board.usage, jobs, hosted
         self._cluster, self._healths, self._paces = cluster, healths, paces
         self.capacity = capacity_of(cluster, healths, [*running, *leaving], paces.values())
@@ -78,11 +88,12 @@ class Outlook:
         )
         self._excesses: dict[Hashable, str] = {}
         self.front: list[Job] = []  # all jobs but the queued ones that cannot be next
-        places: Counter[str] = Counter()
+        places, owners = Counter[str](), {job.owner for job in jobs}
+        most = min(max(LEAST_FRONT_EACH, FRONT // max(1, len(owners))), FRONT_EACH)
         for job in jobs:
             if job.phase != "queued":
                 self.front.append(job)
-            elif places[job.owner] < FRONT_EACH and not self._bar(job):
+            elif places[job.owner] < most and not self._bar(job):
                 self.front.append(job)
                 places[job.owner] += 1
 
@@ -97,6 +108,26 @@ class Outlook:
             in_the_way = (it.id for it in stuck if set(it.machines).intersection(decided.start[job_id]))
             decided.pause.update({key: job_id for key in in_the_way if key not in decided.pause})
         return decided
+
+    def returns(self, decided: fair.Decisions) -> list[Resize]:
+        """The borrowed machines without which a waiting job does not start, or only after a pause."""
+        borrowers = [job for job in self.front if job.id in self.running and self.running[job.id].borrowed]
+        if not (borrowers and decided.waits and self.capacity.memory_bytes):
+            return []
+        narrowed = dict(self.running)
+        for job in borrowers:
+            own = self._own_task(job, self._paces.get(job.id))
+            narrowed[job.id] = dataclasses.replace(own, machines=own.machines[: -own.borrowed], borrowed=0)
+        waiting = self._tasks(self.front)
+        starts = fair.plan(waiting, [*narrowed.values()], self._leaving, self.capacity, self._usage).start
+        new = {key: machines for key, machines in starts.items() if key not in decided.start}
+        return returns_for(new, self.running.values())
+
+    def idle(self) -> set[int]:
+        """The sound machines that have no job."""
+        booked = {machine for task in (*self.running.values(), *self._leaving) for machine in task.machines}
+        free = self.capacity.memory_bytes.keys() - booked - set(self.capacity.ailing)
+        return {machine for machine in free if not self._healths[machine].jobs}
 
     def starts_now(self, decided: fair.Decisions) -> dict[str, tuple[int, ...]]:
         """The planned starts that need not wait to see what memory earlier ones leave."""
@@ -238,15 +269,17 @@ def view_machines(cluster: Cluster, table: QueueTable) -> list[MachineView]:
             machine=index,
             url=url_of(listed, index),
             up=index in up,
-            leaving=index in cluster.removed,
+            leaving=index in cluster.removed and index not in cluster.dropped,
             keeper=machine.keeper,
-            scheduler=index == table.board.machine and index in up,
+            scheduler=index == table.board.machine and index in up and release_of(table.board) == RELEASE,
             cores=machine.cores,
             gpus=machine.gpus or 0,
             slow=[each for each in slow if each.machine == index],
         )
         for index, machine in enumerate(cluster.machines[: len(listed.machines)])  # more may be added
-        if index not in cluster.removed or table.jobs_on(index, len(cluster.machines))
+        if index not in cluster.removed
+        or (index in cluster.dropped and not machine.joined)  # somebody may have to mend it
+        or table.jobs_on(index, len(cluster.machines))
     ]
 
 

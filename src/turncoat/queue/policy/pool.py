@@ -16,6 +16,7 @@ MAX_HOSTS = 24  # on one machine, which has 32 ports for them
 LONG_S = 600.0  # a job with this much to do also takes machines that are down, if too few are up
 STUCK_S = 300.0  # a job that commits nothing for this long gives way to any other
 PAYBACK = 5.0  # a job is paused only with this many times its restart's cost behind it, and ahead of it
+HOST_STEP_S = 0.008  # processor time of a step on each machine, whatever the job's size
 SMALL_S = 60.0  # a job is small if it was estimated to take no longer in all
 SMALL_OVERRUN_S = 300.0  # and counts so until it is seen to have more than this left
 
@@ -29,6 +30,17 @@ class Resources(Struct, frozen=True, array_like=True):
     host_disk_bytes: float = 0.0  # not over all, but on each of a job's machines that is no keeper
     bundle_bytes: float = 0.0  # the part of `disk_bytes` that is taken once the job is prepared
     gpus: bool = False  # whether it takes all those of its machines
+
+
+class Scaling(Struct, frozen=True, array_like=True):
+    """How a job's step is estimated to follow from its machines."""
+
+    work_s: float  # processor time
+    wait_s: float
+    most: int  # machines that it can use
+
+    def step_s(self, cores: Sequence[float]) -> float:
+        return self.wait_s + (self.work_s + len(cores) * HOST_STEP_S) / sum(cores)
 
 
 @dataclass(frozen=True)
@@ -49,6 +61,8 @@ class ScheduledJob:
     setbacks: int = 0  # how often it was paused for being stuck, if it is still starting or recovering
     start_s: float = 0.0  # what its last start has really taken
     is_small: bool = False
+    scaling: Scaling | None = None  # if it may borrow machines
+    borrowed: int = 0  # how many of its machines it has, which are the last
 
     @property
     def stuck(self) -> bool:

@@ -1,9 +1,9 @@
 """When a spare should take a machine's place in a running job. It does no I/O.
 
 A job's hosts move an absent machine's workers to the others by themselves, and take them back when it
-returns. A spare restarts all of them, which stops the job for seconds and throws away any replay of
-parents. So it comes only when it pays: the job has had its chance to mend itself, or has long to go.
-Never while machines are coming back, as they do one by one after a partition or a power loss.
+returns. A spare is for good, and restarts the hosts of a job that has one machine or plays faults. So it
+comes only when it pays: the job has had its chance to mend itself, or has long to go. Never while machines
+are coming back, as they do one by one after a partition or a power loss.
 """
 
 import math
@@ -77,4 +77,7 @@ def _restart_pays(task: ScheduledJob, pace: Pace, lost: int) -> bool:
         max(task.restart_s, START_S + RESTART_STEPS / pace.steps_per_s) if pace.steps_per_s else math.inf
     )
     limit_s = LONGEST_RESTART_S if len(task.machines) - lost < SAFE_WIDTH else QUICK_RESTART_S
-    return restart_s <= limit_s and task.remaining_s * lost / len(task.machines) >= PAYBACK * restart_s
+    follows = task.scaling is not None and len(task.machines) > 1  # then only the spare's host starts
+    return (follows or restart_s <= limit_s) and task.remaining_s * lost / len(
+        task.machines
+    ) >= PAYBACK * restart_s

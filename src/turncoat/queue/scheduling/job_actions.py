@@ -32,8 +32,9 @@ from turncoat.protocol.manifest import FormatError, Manifest, read_manifest
 from turncoat.protocol.statements import Signer, key_seed
 from turncoat.queue.access import name_of_secret
 from turncoat.queue.errors import NotNow
-from turncoat.queue.files import job_logs
+from turncoat.queue.files import job_logs, outputs
 from turncoat.queue.files.job_files import JobFiles
+from turncoat.queue.files.peers import Peers
 from turncoat.queue.job import OUTCOMES, Job, Measure, Outcome, Pace, Speed
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.disks import disk_of_job
@@ -57,6 +58,7 @@ from turncoat.system.failures import Failure
 
 PREPARE_TRIES = 3  # for a process that dies, as it does when memory runs short
 LASTING_ERRORS = (*OF_A_PATH, errno.ENOENT, errno.EACCES, errno.EINVAL)  # on a disk that works
+GATHER_S = 120.0  # for a machine that reports, and does not hand over a job's outputs
 WEIGH_EVERY = 500  # steps at most
 
 
@@ -72,6 +74,7 @@ class JobActions:
         self._scorers: dict[str, SupervisedScorer] = {}  # by run
         self._at_rest: dict[str, int] = {}  # by run: the turn after which its logs were saved whole
         self._weighed: dict[str, int] = {}  # by run that is scored: the last step that was
+        self._gathered_from: dict[str, float] = {}  # by job
         self._lock = threading.Lock()
 
     def prepare(self, job: Job) -> None:
@@ -315,6 +318,7 @@ class JobActions:
             raise NotNow("its results are scored again")
         outcome, reason = _ending(job, summary, self.trouble_of(job))
         state: State = "stopped" if outcome == "cancelled" else outcome
+        packs, lacking = self._outputs(job) if job.has_outputs else ({}, "")
         if summary is None:
             write_status(folder, state, step, reason)
         with files.blobs.scratch() as scratch:
@@ -335,9 +339,22 @@ class JobActions:
                 "measure": measure,
                 "speed": _speed_of(job, summary, folder),
             }
+        results, reason = results | packs, "; ".join(filter(None, [reason, lacking]))
         self._close(
             job, results.values(), step=step, results=results, outcome=outcome, reason=reason, **figures
         )
+
+    def _outputs(self, job: Job) -> tuple[dict[str, str], str]:
+        """Those of every machine that works, and what they lack."""
+        able = sorted(machine for machine, health in self._table.up().items() if health.can_host)
+        packs, cut, silent = outputs.gather(self._job_files, Peers(self._cluster, self._index), job, able)
+        if silent and time.monotonic() - self._gathered_from.setdefault(job.id, time.monotonic()) < GATHER_S:
+            raise NotNow(f"its outputs are being gathered ({min(silent.values())})")
+        self._gathered_from.pop(job.id, None)
+        away = sorted({*job.machines} - {*able} | silent.keys())
+        lacks = [f"those of machine {machine}, which is away" for machine in away]
+        lacks += [f"what is beyond {outputs.MOST_BYTES >> 20} MiB on machine {m}" for m in sorted(cut)]
+        return packs, f"its outputs lack {', and '.join(lacks)}" if lacks else ""
 
     def _close(self, job: Job, names: Collection[str] = (), **fields: Any) -> None:
         fields |= {"phase": "closed", "logs": (), "closed": latest_time(self._cluster, self._table)}

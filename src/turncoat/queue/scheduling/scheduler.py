@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 
 from msgspec.structs import replace
@@ -29,7 +30,9 @@ from turncoat.queue.job import Board, Health, Job, Pace
 from turncoat.queue.policy import fair
 from turncoat.queue.policy.demand import is_full, starts_allowed
 from turncoat.queue.policy.outlook import Outlook, plan_around_errors
+from turncoat.queue.policy.resizing import Resizer
 from turncoat.queue.policy.spares import STALLED_S, Absences, Swap
+from turncoat.queue.roster import MachineRoster
 from turncoat.queue.scheduling.blocked_leaders import BlockedLeaders
 from turncoat.queue.scheduling.job_actions import JobActions
 from turncoat.queue.table import SILENT_S, QueueTable
@@ -43,6 +46,7 @@ SAVE_LOGS_EVERY_S = 5.0
 OWN_SILENCE_S = 10.0  # of a node's reports, after which it is unfit for the office
 AWAIT_OTHERS_S = 60.0  # for machines that are away, once a job has failed on all that could take it
 MAX_JOB_ACTIONS = 1024
+GONE_S, JOINED_GONE_S = 3600.0, 600.0  # of silence, before a machine of the file, or another, is dropped
 MAX_CLEANUPS_EACH = 16  # of one researcher's jobs that are being closed or deleted
 MAX_PREPARES_EACH = 3  # and prepared with plug-ins, which leaves one of the builder's processes to others
 BUG_TRIES = 3  # of a preparation that fails in a way that nothing foresees
@@ -105,7 +109,7 @@ class Scheduler:
         self._sent_at: dict[str, float] = {}  # by job
         self._bugs: Counter[str] = Counter()
         self._turns: dict[str, Turn] = {}
-        self._absences = Absences()
+        self._absences, self._resizer = Absences(), Resizer()
         self._failures = JobFailures()
         self._blocked = BlockedLeaders(cluster, table)
         self._stranded_since: dict[str, float] = {}  # by job
@@ -117,6 +121,7 @@ class Scheduler:
         fit, now = self._is_fit(), time.monotonic()
         if table.board.machine != index or now - self._ticked_at > BLIND_S:
             self._watching_since, self._absences, self._stranded_since = now, Absences(), {}
+            self._resizer = Resizer()
         self._ticked_at = now
         if table.board.machine != index or not fit:
             self._turns.clear()
@@ -152,8 +157,10 @@ class Scheduler:
         for job_id, error in errors.items():
             self._failures.note(job_id, "placing it", error)
         jobs = outlook.front
-        if not self._mend(outlook, [job for job in running if job.id not in errors], paces):
+        placed = [job for job in running if job.id not in errors]
+        if not (self._mend(outlook, placed, paces) or self._resize(outlook, decided, placed, paces)):
             self._share_out(outlook, decided, paces)
+        self._drop_the_gone()
         self._prepare_ahead(jobs)
         self._clean_up(jobs)
         self._save_logs(jobs)
@@ -289,13 +296,52 @@ class Scheduler:
                         )
         return has_moved
 
-    def _move(self, job: Job, outlook: Outlook, machines: tuple[int, ...], step: int) -> None:
+    def _resize(
+        self, outlook: Outlook, decided: fair.Decisions, running: list[Job], paces: dict[str, Pace]
+    ) -> bool:
+        """Lend idle machines, or take them back. Returns whether any job's have changed."""
+        jobs, up, resizer = {job.id: job for job in running if job.scaling}, self._table.up(), self._resizer
+        tasks = sorted(map(outlook.running.__getitem__, jobs), key=lambda it: self._usage_of(it.owner))
+        hosting = {key: {m for m, health in up.items() if key in health.jobs} for key in jobs}
+        seen = [(task, paces[task.id], hosting[task.id] == {*task.machines}) for task in tasks]
+        resizer.note(time.monotonic(), outlook.idle(), seen)
+        resizes = outlook.returns(decided)
+        for each in resizes:
+            resizer.on_taken_back(each.job)
+        may_take = not any(job.waiting for job in outlook.front)
+        for task, pace, _ in seen:
+            if not resizes and (resize := resizer.resize(task, pace, outlook.capacity, may_take)):
+                resizes = [resize]
+        for key, machines, borrowed in resizes:
+            with self._failures.noted(key, "changing its number of machines"):
+                self._move(jobs[key], outlook, machines, paces[key].step, borrowed)
+        return bool(resizes)
+
+    def _usage_of(self, owner: str) -> float:
+        return self._table.board.usage.get(owner, 0.0)
+
+    def _drop_the_gone(self) -> None:
+        """Jobs then keep no places for them. Their nodes take them back, should they return."""
+        table, cluster = self._table, self._cluster
+        for number in (
+            set(cluster.members).intersection(table.healths).difference(cluster.keepers, table.up())
+        ):
+            if number not in table.up(JOINED_GONE_S if cluster.machines[number].joined else GONE_S):
+                log.info("machine %d is dropped, as it has long been silent", number)
+                drop = partial(MachineRoster.with_dropped, number=number, known=cluster.machines)
+                table.change_roster(drop, None)
+
+    def _move(
+        self, job: Job, outlook: Outlook, machines: tuple[int, ...], step: int, borrowed: int | None = None
+    ) -> None:
+        """With `borrowed`, a machine that it leaves is sound, and is given back."""
         log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
         givers = {machine for machine, works in outlook.capacity.removed.items() if works}
+        givers |= {*job.leaving, *(() if borrowed is None else job.machines)} & self._table.up().keys()
         unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
         leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
-        left_at = step + WINDOW_STEPS
-        self._table.change(job, machines=machines, leaving=leaving, left_at=left_at, unfit=tuple(unfit))
+        change = partial(self._table.change, job, borrowed=job.borrowed if borrowed is None else borrowed)
+        change(machines=machines, leaving=leaving, left_at=step + WINDOW_STEPS, unfit=tuple(unfit))
 
     def _why_stranded(self, job: Job, outlook: Outlook) -> str:
         """What it failed of, if it has no machine left. One that is unsuited may suit one that is away."""
@@ -342,7 +388,7 @@ class Scheduler:
         for job in jobs:
             if job.waiting:
                 firsts.setdefault(job.owner, []).append(job)
-        owners = sorted(firsts, key=lambda owner: self._table.board.usage.get(owner, 0.0))
+        owners = sorted(firsts, key=self._usage_of)
         ahead = [job for depth in (0, 1) for owner in owners for job in firsts[owner][depth : depth + 1]]
         for job in ahead[:PREPARED_AHEAD]:
             if job.bundle is None:

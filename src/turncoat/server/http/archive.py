@@ -9,6 +9,7 @@ import logging
 import tarfile
 import time
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import filterfalse
 from pathlib import Path
 
 import msgspec
@@ -21,6 +22,7 @@ from turncoat.ledger.files.history import Buffer, History
 from turncoat.ledger.files.store import store_folder
 from turncoat.protocol.manifest import FormatError, read_manifest
 from turncoat.queue.errors import BEING_STORED, FETCHED_EARLY, NotNow
+from turncoat.queue.files import outputs
 from turncoat.queue.files.job_logs import LOGS
 from turncoat.queue.job import Job
 from turncoat.results.files import BUNDLE, METRICS_FILE, STATUS_FILE, STEPS_FILE, RunStatus, reconcile
@@ -79,6 +81,9 @@ def _archive(
         yield from _member(Path(name), len(data), [data])
     for name, blob in sorted(bundle.items()):
         yield from _member(Path(name), (folder / name).stat().st_size, _read(folder / name, blob))
+    for name in filter(outputs.is_pack, job.results):
+        for path, data in outputs.files_in(folder / name):
+            yield from _member(path, len(data), [data])
     manifest, genesis = read_manifest(folder / BUNDLE)
     store = store_folder(Path("machines", "0"), manifest.run)
     for path, stored in copied_files(history, genesis, manifest.spec.storage, store):
@@ -89,7 +94,7 @@ def _archive(
 def _results(job: Job, step: int, folder: Path) -> dict[str, bytes]:
     status = RunStatus(state="stopped", step=step, reason=f"{FETCHED_EARLY} {job.id} was {job.phase}")
     results = {STATUS_FILE: msgspec.json.encode(status) + b"\n"}
-    for name in LOGS if job.live else job.results:
+    for name in LOGS if job.live else filterfalse(outputs.is_pack, job.results):
         if not job.live or (folder / name).exists():
             data = (
                 (folder / name).read_bytes()

@@ -5,8 +5,6 @@ says so instead of answering from the past. Blocking work runs in threads.
 """
 
 import asyncio
-import threading
-import time
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -21,13 +19,12 @@ from turncoat.queue.errors import NotFound
 from turncoat.queue.files.job_files import JobFiles
 from turncoat.queue.files.upkeep import Upkeep
 from turncoat.queue.job import Job, JobView
-from turncoat.queue.kept import Kept
 from turncoat.queue.machine.bundle_builder import BundleBuilder
 from turncoat.queue.policy.outlook import Forecasts, view_jobs
 from turncoat.queue.table import QueueTable
+from turncoat.server.http.waiting_views import WaitingViews
 
 OPEN_HISTORIES = 32
-LISTING_SHARE, LONGEST_LISTED_S = 0.1, 1.0  # of a core; of the views of waiting jobs
 
 
 class Context:
@@ -49,9 +46,7 @@ class Context:
         self.url = url_of(cluster, index)
         self.bundle_builder = BundleBuilder(partial(for_a_job, cluster.path, folder.parent))
         self._forecasts = Forecasts()
-        self._listing = threading.Lock()  # guards the next three
-        self._listed: Kept | None = None
-        self._listed_until, self._waiting = 0.0, dict[str, JobView]()
+        self._waiting = WaitingViews(partial(view_jobs, cluster, table, forecasts=self._forecasts))
         self.archives = 0  # being sent
         self._ledger_of = lru_cache(OPEN_HISTORIES)(lambda run: Ledger(cluster, run, index))
         self._history_of = lru_cache(OPEN_HISTORIES)(lambda run: self._ledger_of(run).history())
@@ -86,19 +81,8 @@ class Context:
             closed = sorted((job for job in jobs if not job.live), key=lambda job: -(job.ended or 0))
             jobs = [job for job in jobs if job.live] + closed[:ended]
         jobs.sort(key=lambda job: int(job.id))
-        waiting = self._views_of_waiting(kept) if any(job.waiting for job in jobs) else {}
-        return [waiting.get(job.id) or self.view_now(job) for job in jobs]
-
-    def _views_of_waiting(self, kept: Kept) -> dict[str, JobView]:
-        """Listings share them while no job changes, for the longer the more they cost."""
-        with self._listing:
-            if self._listed is not kept or time.monotonic() >= self._listed_until:
-                began_s, jobs = time.thread_time(), [job for job in kept.live if job.waiting]
-                views = view_jobs(self.cluster, self.table, jobs, self._forecasts)
-                self._listed, self._waiting = kept, {view.id: view for view in views}
-                lasts_s = min(LONGEST_LISTED_S, (time.thread_time() - began_s) / LISTING_SHARE)
-                self._listed_until = time.monotonic() + lasts_s
-            return self._waiting
+        waiting = self._waiting.of(kept) if any(job.waiting for job in jobs) else {}
+        return [waiting[job.id] if job.waiting else self.view_now(job) for job in jobs]
 
     def ledger(self, job_id: str) -> Ledger:
         """Its calls block."""

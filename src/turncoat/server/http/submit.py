@@ -17,7 +17,7 @@ from aiohttp import web
 from turncoat.faults.script import machines_needed
 from turncoat.queue import submission
 from turncoat.queue.access import Grant, hash_of_text
-from turncoat.queue.errors import BadRequest, WrongState
+from turncoat.queue.errors import BadRequest, NotNow, WrongState
 from turncoat.queue.files.old_examples import examples_of
 from turncoat.queue.job import FORMAT, Job
 from turncoat.queue.machine.bundle_builder import Checked
@@ -26,6 +26,7 @@ from turncoat.queue.parts import EXAMPLES, FOUND, Parts
 from turncoat.queue.policy.demand import Demand, demand_of, most_memory, widths_for
 from turncoat.queue.policy.disks import Disks
 from turncoat.queue.policy.widths import Widths, kind_of
+from turncoat.queue.releases import why_waiting
 from turncoat.queue.scheduling.retention import latest_time
 from turncoat.queue.table import Receipt
 from turncoat.server.http.checking import TURNS, asker_of, check
@@ -65,6 +66,8 @@ def _accept(
     if receipt and receipt.package != name and _may_be_before_0_6(context, receipt):
         name = submission.earlier_identity(package.read_bytes())
     if receipt is None:
+        if waiting := why_waiting(context.table, context.index):
+            raise NotNow(waiting)
         checked = check(context, asker, package)
         parts |= _far_examples(sent, checked)
         disks = Disks(context.cluster, context.table.healths, context.table.live_jobs())
@@ -90,6 +93,7 @@ def _accept(
                     submission=str(first),
                     package=stored,
                     plugins=each.plugins,
+                    has_outputs=not all(it.startswith(("/", "~/")) for it in each.spec.outputs),
                     whole_by_default=True,
                     defaults_of_0_4=True,
                     edition=EDITION,
@@ -99,6 +103,7 @@ def _accept(
                     width=demand.width,
                     exact=each.machines is not None,
                     step_s=demand.step_s,
+                    scaling=demand.scaling,
                     kind=kind_of(each.spec, each.size),
                     submitted=now,
                 )

@@ -1,0 +1,50 @@
+"""The views of waiting jobs, which listings share, since each goes over the whole queue."""
+
+import threading
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from turncoat.queue.job import Job, JobView
+from turncoat.queue.kept import Kept
+
+SHARE, LONGEST_S = 0.05, 3.0  # of a core; for which views are kept
+LONG_QUEUE = 200
+
+
+class _Made(NamedTuple):
+    kept: Kept
+    views: dict[str, JobView]
+    until: float
+
+
+class WaitingViews:
+    """They last the longer the more they cost. In a short queue that is only while no job changes.
+
+    In a long one some job always does, so there it is while all waiting jobs have a view in their state. Nor
+    does a listing then wait for another that makes new ones.
+    """
+
+    def __init__(self, view: Callable[[list[Job]], list[JobView]]) -> None:
+        self._view, self._making = view, threading.Lock()
+        self._made = _Made(Kept(), {}, 0.0)
+
+    def of(self, kept: Kept) -> dict[str, JobView]:
+        jobs = [job for job in kept.live if job.waiting]
+        if not self._making.acquire(blocking=not self._serves(made := self._made, kept, jobs)):
+            return made.views
+        try:
+            if time.monotonic() >= self._made.until or not self._serves(self._made, kept, jobs):
+                began_s = time.thread_time()
+                views = {view.id: view for view in self._view(jobs)}
+                lasts_s = min(LONGEST_S, (time.thread_time() - began_s) / SHARE)
+                self._made = _Made(kept, views, time.monotonic() + lasts_s)
+            return self._made.views
+        finally:
+            self._making.release()
+
+    @staticmethod
+    def _serves(made: _Made, kept: Kept, jobs: list[Job]) -> bool:
+        if len(jobs) < LONG_QUEUE:
+            return made.kept is kept and time.monotonic() < made.until
+        return all((view := made.views.get(job.id)) and view.state == job.phase for job in jobs)

@@ -1,0 +1,5 @@
+"""This installation's release."""
+
+from importlib.metadata import version
+
+RELEASE = version("turncoat")
