@@ -21,6 +21,9 @@ Every host knows the report alike, as it follows from the figures by which all d
 - **Slices report nothing.** A sum of weights over hosts would depend on their number, and would take a vector from each.
 - **Stored runs report nothing** (`unreported_suspects`). One that went on would have a delay counted from strikes that nobody could flag.
 
+For 512 inputs, making and packing the report took 46 µs in the host, and its figures 123 µs in the scorer, each timed alone on a loaded machine. That is about 0.1% of the main job's step.
+The whole job was not timed with and without it.
+
 ## The search
 
 It is a grid, a compass search and a bisection, in about 120 lines with no I/O. A library for Bayesian optimization was not taken: with 12 runs on one or two keys it has little to fit,
@@ -31,5 +34,8 @@ and its proposals depend on its version. These plans follow from the results alo
 - A stalled run bounds the range. As a failure, it would make every search exit 1 in which a third of the workers are absent.
 - The loss is paired by seed. The bisection goes by its mean, and a note says when its interval includes the threshold.
 
-**What stands in the way:** each round checks its cells in a new process, and each run stores and probes its task anew. For the study's small runs that is about half of their time.
+**A wrong guess:** the study first gave ALIE three points, z = 0.5, 2.5 and 4.5. Against Multi-Krum all three looked harmless, so the search closed in on IPM and named Min-Max the strongest, at 78.2%.
+With points at 1 and 1.5 it finds z = 1.375, at 70.9%, and the breakdown falls from 30% to 20%. A rule that filters has a cliff, and the search closes in only on its best point. It should also look into the widest gaps of the other tables.
+
+**What stands in the way:** each round checks its cells in a new process, and each run stores and probes its task anew. Going over the study's 210 finished runs again took 37 s.
 `verify` checks a search's runs, and not yet `search.json`.

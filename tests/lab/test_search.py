@@ -43,6 +43,7 @@ def test_the_search_moves_in_the_most_harmful_family_and_past_settings_without_a
     found = tried(families, 40, harm)
     best = max(filter(harm, found), key=harm)
     assert len(found) == 40 and {"name": "c"} in found and best["n"] == 6 and 2 < best["x"] < 4
+    assert wide.has(best) and not wide.has(best | {"n": 10}) and not families[0].has(best)
     assert len(tried([Family({}, {"n": Range(1, 3, True)})], 12, lambda it: (0,))) == 3
     assert len(tried(families, 40, lambda it: None)) < 40
 

@@ -217,7 +217,7 @@ class _Search:
                 and (ends := trial.loss.interval)
                 and ends[0] < loss < ends[1]
             ):
-                yield f"With {count} attackers the loss's interval includes {loss:g}: other seeds may differ."
+                yield f"At {count} of {workers} the loss's interval spans {loss:g}: other seeds may differ."
 
     def _notes_on_trials(self) -> Iterator[str]:
         trials = list(map(self._trial, self._tried))

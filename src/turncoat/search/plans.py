@@ -44,7 +44,8 @@ class Family(NamedTuple):
     ranges: dict[str, Range]
 
     def has(self, settings: Settings) -> bool:
-        return settings.keys() == {*self.fixed, *self.ranges} and settings | self.fixed == settings
+        is_like = settings.keys() == {*self.fixed, *self.ranges} and settings | self.fixed == settings
+        return is_like and all(it.low <= settings[key] <= it.high for key, it in self.ranges.items())
 
     def at(self, point: Point) -> Settings:
         return self.fixed | {
