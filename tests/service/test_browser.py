@@ -41,7 +41,9 @@ def test_a_report_shows_its_table_and_figures_and_saves_csv(page, tmp_path):
     page.goto(write_report([tmp_path], tmp_path / "report.html").as_uri())
 
     expect(page.locator("h1")).to_have_text(AWKWARD)
-    expect(page.locator(".heat").first.locator("tr").last).to_have_text("ipm 80.0 ± 14.1 2 seeds")
+    expect(page.locator(".heat").first.locator("tr").last).to_have_text(
+        "ipm 80.0 ± 14.1 2 seeds[-47.1, 207.1]"
+    )
     expect(page.locator("#run1-timeline svg")).to_contain_text("struck, not caught")
     assert page.evaluate("document.documentElement.scrollWidth") <= 400
     with page.expect_download() as download:

@@ -37,7 +37,7 @@ def test_machines_that_report_only_once_the_job_has_stalled_are_counted(tmp_path
     log.on_totals({0: totals})
     assert "all workers" not in step_times(read_events(tmp_path)).notes[1]
     log.on_totals(dict.fromkeys(range(3), totals))
-    assert "The slowest of 3 machines" in step_times(read_events(tmp_path)).notes[1]
+    assert "None of the 3 machines is much slower" in step_times(read_events(tmp_path)).notes[1]
 
 
 def test_a_stall_in_which_the_job_gets_a_second_turn_is_one():

@@ -110,4 +110,4 @@ def test_a_lone_host_s_means_are_those_of_its_log_across_an_extension(experiment
     ]
     times = step_times(read_events(experiment.out))
     means = {PHASE_WORDS[key][0]: sum(line[key] for line in lines) / 7 for key in lines[0]}
-    assert dict(times.phases) == pytest.approx(means, abs=0.06) and "Only machine" in times.notes[1]
+    assert dict(times.phases) == pytest.approx(means, abs=0.06) and "times of machine" in times.notes[1]

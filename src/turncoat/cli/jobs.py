@@ -190,13 +190,15 @@ def note_on(job: JobView) -> str:
     notes = [job.reason.strip().rpartition("\n")[2]]
     if job.wait_s:
         notes.append(f"starts in about {_roughly(job.wait_s)}")
+    if job.takes_s:
+        notes.append(f"ends in about {_roughly((job.wait_s or 0) + job.takes_s)}")
     if job.steps_per_s and job.state == "running" and job.step < job.steps:
         notes.append(
             f"{job.steps_per_s:.1f} steps/s, about {_roughly((job.steps - job.step) / job.steps_per_s)} left"
         )
     if measure := job.measure:
         notes.append(f"{measure.name} {measure.value:{'.1%' if measure.is_share else '.4g'}}")
-    return "; ".join(filter(None, notes))
+    return "; ".join(filter(None, [*notes, job.overflow]))
 
 
 def _machines_of(job: JobView) -> str:

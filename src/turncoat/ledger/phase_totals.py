@@ -23,6 +23,12 @@ class Totals(Struct, frozen=True):
         last_step = max(self.last_step, later.last_step)
         return Totals(self.steps + later.steps, last_step, dict(phase_ms), self.inputs_ms + later.inputs_ms)
 
+    def __sub__(self, earlier: "Totals") -> "Totals":
+        phase_ms = {name: ms - earlier.phase_ms.get(name, 0.0) for name, ms in self.phase_ms.items()}
+        return Totals(
+            self.steps - earlier.steps, self.last_step, phase_ms, self.inputs_ms - earlier.inputs_ms
+        )
+
 
 class StoredTotals:
     """Its calls raise `Unavailable`."""

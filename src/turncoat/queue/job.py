@@ -93,6 +93,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     ended: float | None = None
     accuracy: float | None = None
     measure: Measure | None = None  # if that is not its accuracy
+    overflow: str = ""  # such as "rmse ∞", in place of a measure that is no number
     results: dict[str, str] = {}  # file name: blob
     logs: tuple[Segment, ...] = ()  # what a majority of keepers has of them, until it closes
     closed: float = 0.0  # by the latest of the keepers' clocks
@@ -136,11 +137,13 @@ class JobView(Struct, frozen=True, kw_only=True):
     machines: list[int] = []
     steps_per_s: float | None
     wait_s: float | None
+    takes_s: float | None = None  # once it has started, if it waits
     submitted: float
     started: float | None
     ended: float | None
     accuracy: float | None
     measure: Measure | None = None
+    overflow: str = ""
     run: str = ""  # as in its manifest
 
     @property

@@ -153,7 +153,7 @@ def metric_measures(runs: Sequence[StoredRun]) -> list[Measure]:
             f"Final {name}{', %' * each.is_share}",
             each.is_share,
             each.higher_is_better,
-            partial(_figure, each),
+            partial(figure_of, each),
             each,
         )
         for name, each in zip(names, columns.values(), strict=True)
@@ -164,7 +164,7 @@ def _identity(column: Column) -> tuple[str, str]:
     return column.name, column.code
 
 
-def _figure(column: Column, summary: Summary) -> float | None:
+def figure_of(column: Column, summary: Summary) -> float | None:
     """A built-in error or perplexity that has overflowed is the worst result, and not a missing one."""
     value = summary.figures.get(column.name)
     if value is not None or column.code or column.is_share:
@@ -392,9 +392,15 @@ def best_cells(outcomes: Mapping[tuple[str, str], Outcome], measure: Measure) ->
 
 
 def make_grids(runs: Sequence[StoredRun], places: Sequence[Place], to_read: bool = False) -> list[Grid]:
-    """One grid for each variant. `to_read`, with a single defense, the variants are the columns of one."""
+    """One grid for each variant. `to_read`, with one defense and loss, they are the columns of one."""
     variants = sorted({place.variant for place in places}, key=variant_order)
-    side_by_side = to_read and len(variants) > 1 and len({place.defense for place in places}) == 1
+    scored_by = {
+        (run.spec.loss.name, *(each.name for each in run.columns if each.ranks))
+        for run in runs
+        if not run.planned
+    }
+    is_one_kind = len(scored_by) <= 1 and len({place.defense for place in places}) == 1
+    side_by_side = to_read and len(variants) > 1 and is_one_kind
     grouped: dict[Variant, dict[tuple[str, str], Group]] = defaultdict(dict)
     for run, place in zip(runs, places, strict=True):
         variant, column = (

@@ -30,6 +30,7 @@ UNRANKED = ("#eceef1", "#111111")
 BAND_OPACITY = 0.18
 DARK_BELOW = 0.5  # the luminance under which text turns white
 LOG_ABOVE = 10  # the ratio of greatest to least value from which a log axis helps
+WILD_ABOVE = 1e6  # times the size of the smallest curve, from which one may leave the chart
 PANELS_IN_A_ROW = 3
 LEGEND_CHARS = 130  # that fit across a wide figure
 KEY_CHARS = 36  # in a line of a legend's entry
@@ -109,7 +110,14 @@ def draw_panels(grid: Grid, name: str, title: str, scale: Scale) -> Figure | Non
         axes.set(title=wrapped(attack, 120 // across), xlabel="step")
     for axes in panels[len(attacks) :]:
         axes.remove()
-    _set_scale(panels[0], scale, list(curves.values()))
+    sizes = {cell: max(1.0, *map(abs, curve.low + curve.high)) for cell, curve in curves.items()}
+    tame = [curve for cell, curve in curves.items() if sizes[cell] <= WILD_ABOVE * min(sizes.values())]
+    _set_scale(panels[0], scale, tame)
+    if wild := len(curves) - len(tame):
+        title += f" ({wild} of the curves {'leaves' if wild == 1 else 'leave'} the chart)"
+        if panels[0].get_yscale() == "log":
+            positive = [value for curve in tame for value in curve.low + curve.high if value > 0]
+            panels[0].set_ylim(min(positive) / 2, 2 * max(positive))
     figure.suptitle(title, x=0, ha="left", fontsize=11)
     draw_legend(figure, grid.columns, legend_columns)
     return figure
@@ -140,13 +148,13 @@ def draw_heat_map(grid: Grid, measure: Measure) -> Figure:
 def heat_colours(
     outcomes: Mapping[tuple[str, str], Outcome], measure: Measure
 ) -> dict[tuple[str, str], tuple[str, str]]:
-    """Each cell's fill and ink. Bright is good, and a cell that lacks a run is grey.
+    """Each cell's fill and ink. Bright is good, a diverged cell is darkest, and one that lacks a run is grey.
 
     Half of the scale goes by value and half by rank, so one collapsed cell leaves the others apart.
     Cells that read the same look the same.
     """
     values = {
-        cell: measure.rank(found.estimate.mean)
+        cell: -np.inf if found.is_ruined else measure.rank(found.estimate.mean)
         for cell, found in outcomes.items()
         if found.estimate and found.whole and not (found.is_ruined and measure is BACKDOOR)
     }

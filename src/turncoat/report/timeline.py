@@ -22,6 +22,7 @@ from turncoat.spec import Spec
 MAX_COLUMNS = 300
 MAX_ROWS = 256  # no more than the picture has pixels, or a row could vanish
 MAX_TICKS = 12
+MAX_NAMED_ROWS, ROW_INCHES = 40, 0.14  # up to which each row has its number
 
 UNDRAWN, EXPELLED, ADMITTED, LEFT_OUT, STRUCK, UNCAUGHT = range(6)
 STATES = {
@@ -66,7 +67,8 @@ def draw_timeline(
     states = np.maximum.reduceat(states, np.arange(0, len(metrics), stretch), axis=0)
     states = np.maximum.reduceat(states, np.arange(0, spec.workers, bunch), axis=1).T
 
-    figure = Figure(figsize=(10.5, 4.2 if spec.workers > 64 else 3.2))
+    names_all = spec.workers <= MAX_NAMED_ROWS
+    figure = Figure(figsize=(10.5, max(3.2, 1.2 + ROW_INCHES * spec.workers) if names_all else 4.2))
     axes = figure.subplots()
     extent = (0.5, states.shape[1] * stretch + 0.5, states.shape[0] * bunch - 0.5, -0.5)
     colours = ListedColormap(list(STATES.values()))
@@ -87,7 +89,7 @@ def draw_timeline(
         stalled_after = sorted({stall.step + 0.5 for stall in stalls})
         axes.vlines(stalled_after, -0.5, spec.workers - 0.5, colors=STALL_COLOUR, linestyles="--", lw=1)
         keys.append(Line2D([], [], color=STALL_COLOUR, linestyle="--", label="stall"))
-    ticks = range(0, spec.workers, -(-spec.workers // MAX_TICKS))
+    ticks = range(0, spec.workers, 1 if names_all else -(-spec.workers // MAX_TICKS))
     axes.set_yticks(ticks, [str(order[row]) for row in ticks])
     tick_steps(axes, MAX_TICKS)
     axes.set(xlim=(0.5, len(metrics) + 0.5), ylim=(spec.workers - 0.5, -0.5), xlabel="step")

@@ -23,13 +23,15 @@ _writing = threading.Lock()
 _unwritten: "dict[Path, deque[Event]]" = {}  # by folder
 
 
-class Timing(Struct, frozen=True):
+class Timing(Struct, frozen=True, omit_defaults=True):
     """Means over the steps so far."""
 
     phase_ms: tuple[tuple[str, float], ...]
     inputs_ms: tuple[tuple[int, float], ...]  # until a machine's last input, from the slowest machine on
     median_inputs_ms: float
     machines: int
+    after_step: int = 0  # if they are not of all
+    lately: "Timing | None" = None  # if the last steps differ
 
 
 class Event(Struct, frozen=True, kw_only=True):

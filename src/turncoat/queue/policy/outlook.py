@@ -173,6 +173,10 @@ class Outlook:
         waiting = self._tasks(job for job in self._jobs if job.phase != "queued" or not self._bar(job))
         return forecast(waiting, [*self.running.values()], self.capacity, self._usage)
 
+    def lengths_s(self) -> dict[str, float]:
+        """How long each waiting job takes from its start, if nothing pauses it."""
+        return {task.id: task.restart_s + task.remaining_s for task in self._tasks(self._jobs)}
+
     def _pace(self, task: ScheduledJob) -> Pace:
         return self._paces.get(task.id, Pace())
 
@@ -225,6 +229,7 @@ class Forecasts:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._waits_s: dict[str, float] = {}
+        self.lengths_s: dict[str, float] = {}
         self._covered: set[str] = set()
         self._made_at = self._good_until = 0.0
 
@@ -233,6 +238,7 @@ class Forecasts:
             now, began_s = time.monotonic(), time.thread_time()
             if now >= self._good_until or not waiting <= self._covered:
                 self._waits_s, self._covered, self._made_at = outlook.forecast(), outlook.waiting_ids(), now
+                self.lengths_s = outlook.lengths_s()
                 self._good_until = now + max(
                     FRESH_FORECAST_S, (time.thread_time() - began_s) / FORECAST_SHARE
                 )
@@ -248,13 +254,14 @@ def view_jobs(
     cluster: Cluster, table: QueueTable, jobs: Iterable[Job], forecasts: Forecasts | None = None
 ) -> list[JobView]:
     jobs = list(jobs)
-    waits, waits_s = {}, {}
+    waits, waits_s, forecasts = {}, {}, forecasts or Forecasts()
     if any(job.waiting for job in jobs):
         outlook, decided, errors = plan_around_errors(cluster, table, table.live_jobs(), table.board.paces)
         waits = outlook.waits(decided, [job for job in jobs if job.id not in errors])
         waiting = {job.id for job in jobs if job.id in waits and job.id not in decided.start}
-        waits_s = (forecasts or Forecasts()).waits_s(outlook, waiting) | dict.fromkeys(decided.start, 0.0)
-    return [_view(job, cluster, table, waits.get(job.id, ""), waits_s.get(job.id)) for job in jobs]
+        waits_s = forecasts.waits_s(outlook, waiting) | dict.fromkeys(decided.start, 0.0)
+    views = (_view(job, cluster, table, waits.get(job.id, ""), waits_s.get(job.id)) for job in jobs)
+    return [it if it.wait_s is None else replace(it, takes_s=forecasts.lengths_s.get(it.id)) for it in views]
 
 
 def view_machines(cluster: Cluster, table: QueueTable) -> list[MachineView]:
@@ -351,5 +358,6 @@ def _view(job: Job, cluster: Cluster, table: QueueTable, wait: str, wait_s: floa
         started=job.started,
         ended=job.ended,
         accuracy=job.accuracy,
+        overflow=job.overflow,
         measure=job.measure or (None if job.accuracy is None else Measure("accuracy", job.accuracy, True)),
     )

@@ -42,6 +42,7 @@ from turncoat.queue.policy.widths import TIMED_STEPS
 from turncoat.queue.scheduling.retention import latest_time
 from turncoat.queue.scheduling.scorer import PATIENCE_S, SupervisedScorer, write_ending
 from turncoat.queue.table import QueueTable
+from turncoat.report.compare import LOSS, figure_of
 from turncoat.results.events import Event, read_events
 from turncoat.results.files import (
     STATUS_FILE,
@@ -333,10 +334,9 @@ class JobActions:
             results = {file.name: files.blobs.adopt(file) for file in sorted(scratch.iterdir())}
         figures = {}
         if summary:
-            measure = _measure_of(summary, self._manifest(job))
             figures = {
                 "accuracy": summary.accuracy,
-                "measure": measure,
+                **_measure_of(summary, self._manifest(job)),
                 "speed": _speed_of(job, summary, folder),
             }
         results, reason = results | packs, "; ".join(filter(None, [reason, lacking]))
@@ -364,12 +364,14 @@ class JobActions:
             self._table.change(job, **fields)
 
 
-def _measure_of(summary: Summary, manifest: Manifest) -> Measure | None:
+def _measure_of(summary: Summary, manifest: Manifest) -> dict[str, object]:
     """As in a report: the metric that ranks, or else the loss if there is no accuracy."""
-    name, value, is_share = "loss", summary.loss if summary.accuracy is None else None, False
+    name, value, is_share = "loss", LOSS.of(summary) if summary.accuracy is None else None, False
     if column := next((each for each in manifest.columns if each.ranks), None):
-        name, value, is_share = column.name, summary.figures.get(column.name), column.is_share
-    return None if value is None else Measure(name, value, is_share)
+        name, value, is_share = column.name, figure_of(column, summary), column.is_share
+    if value is not None and math.isinf(value):
+        return {"overflow": f"{name} {LOSS.shown(value)}"}
+    return {"measure": None if value is None else Measure(name, value, is_share)}
 
 
 def _speed_of(job: Job, summary: Summary, folder: Path) -> Speed | None:

@@ -24,6 +24,7 @@ from turncoat.server.http import (
     planned,
     submit,
     tokens,
+    usage,
 )
 from turncoat.server.http.away_keepers import AWAY_KEEPERS, AwayKeepers
 from turncoat.server.http.context import CONTEXT, Context
@@ -90,8 +91,9 @@ async def check_token(request: web.Request, handler: Handler) -> web.StreamRespo
         if not same_secret(token, node_token(context.cluster)):
             raise NoToken("only the cluster's nodes may ask this")
     elif path.startswith(GUARDED) and path != tokens.SESSION_PATH:
-        if not token and request.method == "GET":
-            token = request.app[tokens.SESSIONS].token_of(tokens.session_of(request))
+        cancels = request.match_info.handler in (jobs.cancel_job, jobs.cancel_submission)
+        if not token and (request.method == "GET" or cancels):
+            token = request.app[tokens.SESSIONS].token_of(tokens.session_of(request), cancels)
         await tokens.identify(request, path, token)
     else:
         return await handler(request)
@@ -129,7 +131,19 @@ def make_app(context: Context, disk_problem: Callable[[], str]) -> web.Applicati
     app[tokens.SESSIONS] = Sessions()
     app.cleanup_ctx.extend([own_disk.watching, last_grants.keeping])
     app.on_response_prepare.append(add_headers)
-    for module in (jobs, submit, checking, planned, archive, curves, machines, tokens, last_grants, peers):
+    for module in (
+        jobs,
+        submit,
+        checking,
+        planned,
+        archive,
+        curves,
+        machines,
+        tokens,
+        last_grants,
+        peers,
+        usage,
+    ):
         app.add_routes(module.routes)
     dashboard.add_routes(app)
     return app

@@ -39,6 +39,7 @@ routes = web.RouteTableDef()
 class SignIn(Struct):
     token: str
     cookie: bool = True  # the dashboard declines it: a browser sends cookies to every port of a host
+    cancels: bool = False  # never with a cookie, for that reason
 
 
 async def identify(request: web.Request, path: str, token: str) -> None:
@@ -103,7 +104,7 @@ async def sign_in(request: web.Request) -> web.Response:
     await identify(request, SESSION_PATH, given.token.strip())
     holder = request[CALLER]
     sessions.end(session_of(request))
-    session = sessions.begin(holder.name, given.token.strip())
+    session = sessions.begin(holder.name, given.token.strip(), given.cancels and not given.cookie)
     response = answer({"name": holder.name, "admin": holder.admin, "session": session})
     if given.cookie:
         response.set_cookie(COOKIE, session, httponly=True, samesite="Strict", secure=request.secure)

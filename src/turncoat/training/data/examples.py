@@ -209,7 +209,8 @@ def from_arrays(
             y, where, keeps_ids, None if counts_all else ignore_label, is_loose, theirs
         )
     if unused:
-        remarks["data.unused"] = f"the arrays {', '.join(unused)} are not used"
+        some = f"arrays {', '.join(unused)} are" if unused[1:] else f"array {unused[0]} is"
+        remarks["data.unused"] = f"the {some} not used"
     if test is None:
         if count < 2:
             raise SpecError(where, "has too few examples to hold any out for testing.")

@@ -15,7 +15,8 @@ export class Refusal extends Error {
   }
 }
 
-export const describe = (error) => (error instanceof Refusal ? error.message : "This node does not answer.");
+const sentence = (text) => text + (/[.!?]$/.test(text) ? "" : ".");
+export const describe = (error) => (error instanceof Refusal ? sentence(error.message) : "This node does not answer.");
 
 export const session = () => localStorage.getItem(SESSION) ?? "";
 
@@ -36,7 +37,7 @@ export async function request(path, method = "GET", body = undefined) {
 }
 
 export async function signIn(token) {
-  localStorage.setItem(SESSION, (await request("session", "POST", { token, cookie: false })).session);
+  localStorage.setItem(SESSION, (await request("session", "POST", { token, cookie: false, cancels: true })).session);
 }
 
 /** The browser forgets the session at once, and the node is told as soon as it answers. */

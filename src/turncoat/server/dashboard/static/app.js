@@ -54,7 +54,7 @@ async function open() {
   const [, kind, encoded = ""] = location.hash.split("/");
   const name = new URLSearchParams(`name=${encoded}`).get("name");
   clear();
-  const mine = (page = kind === "job" ? runPage(name) : queuePage(kind, name));
+  const mine = (page = kind === "job" ? runPage(name, () => me) : queuePage(kind, name, () => me));
   main.replaceChildren(...mine.nodes);
   let shownAt = null;
   while (page === mine) {

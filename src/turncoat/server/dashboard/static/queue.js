@@ -1,6 +1,6 @@
 // The first page: machines and jobs. It can be narrowed to one researcher or one submission.
 
-import { NOT_FOUND, Refusal, request } from "./api.js";
+import { NOT_FOUND, Refusal, describe, request } from "./api.js";
 import { MISSING, badge, bar, count, duration, el, link, moment, note, number, part, percent, table } from "./dom.js";
 
 const ENDED_STATES = ["finished", "diverged", "failed", "cancelled"];
@@ -10,11 +10,38 @@ const GIB = 2 ** 30;
 
 export const hasEnded = (job) => ENDED_STATES.includes(job.state);
 
+/** Null if that is not known. */
+function secondsLeft(job) {
+  if (job.wait_s != null) return job.takes_s == null ? null : job.wait_s + job.takes_s;
+  return job.steps_per_s ? (job.steps - job.step) / job.steps_per_s : null;
+}
+
 export function timeLeft(job) {
-  if (job.wait_s != null) return `starts in about ${duration(job.wait_s)}`;
+  if (job.wait_s != null) {
+    const start = job.wait_s ? `starts in about ${duration(job.wait_s)}` : "starts now";
+    return job.takes_s == null ? start : `${start}, ends in about ${duration(secondsLeft(job))}`;
+  }
   if (job.state !== "running" || !job.steps_per_s) return "";
   if (job.step >= job.steps) return "scoring its last steps";
-  return `about ${duration((job.steps - job.step) / job.steps_per_s)} left`;
+  return `about ${duration(secondsLeft(job))} left`;
+}
+
+function allLeft(live) {
+  const known = live.map(secondsLeft).filter((seconds) => seconds != null);
+  if (!known.length) return "";
+  const time = duration(Math.max(...known));
+  return known.length < live.length ? `The last job ends in ${time} or later.` : `The last job ends in about ${time}, if nothing more is submitted.`;
+}
+
+export const mayCancel = (me, job) => Boolean(me && (me.admin || me.name === job.owner) && !hasEnded(job));
+
+/** It keeps its element, so that a click is never lost to a redraw. */
+export function cancelButton(path, label, question, refresh) {
+  async function click() {
+    if (!confirm(`${question} That cannot be undone. Committed steps stay.`)) return;
+    await request(`${path}/cancel`, "POST").then(refresh, (error) => alert(describe(error)));
+  }
+  return el("button", { click, hidden: "" }, label);
 }
 
 export const progress = (job) =>
@@ -34,7 +61,7 @@ function machineCard(machine, quorum) {
   const roles = [machine.keeper && "keeper", machine.scheduler && "scheduler", machine.leaving && "leaving", gpus].filter(Boolean);
   const jobs = machine.jobs.length === 1 ? "1 job" : `${machine.jobs.length} jobs`;
   const gauges = () => [
-    gauge("CPU", machine.load, `${Math.round(100 * machine.load)}% of ${number(machine.cores)} cores`),
+    gauge("CPU", machine.load, `${Math.round(100 * machine.load)}% of ${number(machine.cores)} core${machine.cores === 1 ? "" : "s"}`),
     space("Memory", machine.memory_free_bytes, machine.memory_bytes),
     space("Disk", machine.disk_free_bytes, machine.disk_bytes),
   ];
@@ -57,9 +84,9 @@ const identity = (job) => [
   badge(job.state),
   progress(job),
 ];
-function result({ measure, state, step }) {
-  if (!measure) return MISSING;
-  const figure = `${measure.name} ${(measure.is_share ? percent : number)(measure.value)}`;
+function result({ measure, overflow, state, step }) {
+  if (!measure && !overflow) return MISSING;
+  const figure = overflow || `${measure.name} ${(measure.is_share ? percent : number)(measure.value)}`;
   return state === "finished" ? figure : `${figure} at step ${count(step)}`;
 }
 const reason = (job) => el("span", { class: "reason", title: job.cause }, job.cause);
@@ -105,7 +132,18 @@ function heading(kind, name) {
   return el("div", { class: "heading" }, el("h1", {}, `Submission ${name}`), report);
 }
 
-export function queuePage(kind, name) {
+function drawUsage(researchers) {
+  if (!researchers.length) return [];
+  const share = (value) => el("span", { class: "progress" }, bar(value, 1), percent(value));
+  const row = (each) => [link("owner", each.owner, each.owner), share(each.booked), share(each.recent), count(each.running), count(each.waiting)];
+  const booked = researchers.reduce((sum, each) => sum + each.booked, 0);
+  return [
+    el("h2", {}, "Researchers ", el("small", {}, `${Math.round(100 * booked)}% of the pool is booked`)),
+    table(["Name", "Booked now", "Over about an hour", "Running", "Waiting"], researchers.map(row)),
+  ];
+}
+
+export function queuePage(kind, name, me) {
   const filter = ["owner", "submission"].includes(kind) ? { [kind]: name } : null;
   const machines = part("machines", ({ machines: all, quorum }) => [
     el("h2", {}, "Machines ", el("small", {}, `${all.filter((machine) => machine.up).length} of ${all.length} up`)),
@@ -114,6 +152,8 @@ export function queuePage(kind, name) {
   ]);
   const [running, waiting, ended] = Object.keys(LISTS).map((list) => jobList(list, showJobs));
   const top = filter ? heading(kind, name) : machines.node;
+  const [usage, end] = [part("usage", drawUsage), part("end", (text) => [text ? note(text) : null])];
+  const cancel = cancelButton(`submissions/${encodeURIComponent(name)}`, "Cancel all", `Cancel every job of submission ${name}?`, showJobs);
 
   async function showJobs() {
     const { jobs, total } = await request(`jobs?${new URLSearchParams(filter ?? { ended: ended.rows })}`);
@@ -123,6 +163,8 @@ export function queuePage(kind, name) {
     const live = jobs.filter((job) => !hasEnded(job));
     const waits = (job) => WAITING_STATES.includes(job.state);
     const soonest = (a, b) => (a.wait_s ?? Number.MAX_VALUE) - (b.wait_s ?? Number.MAX_VALUE);
+    end.show(filter ? allLeft(live) : "");
+    cancel.hidden = kind !== "submission" || !live.some((job) => mayCancel(me(), job));
     running.show(live.filter((job) => !waits(job)));
     waiting.show(live.filter(waits).sort(soonest));
     ended.show(jobs.filter(hasEnded).sort((a, b) => b.ended - a.ended), (filter ? jobs.length : total) - live.length);
@@ -130,9 +172,14 @@ export function queuePage(kind, name) {
 
   const showMachines = async () => machines.show(await request("machines"));
 
+  async function showUsage() {
+    const { researchers } = await request("usage");
+    usage.show(researchers.filter(({ owner }) => !filter || owner === name));
+  }
+
   return {
-    nodes: [top, running.node, waiting.node, ended.node],
-    refresh: () => Promise.all([showJobs(), filter ? null : showMachines()]),
+    nodes: [top, end.node, cancel, usage.node, running.node, waiting.node, ended.node],
+    refresh: () => Promise.all([showJobs(), filter ? null : showMachines(), me()?.admin && kind !== "submission" && showUsage()]),
     title: () => "",
   };
 }

@@ -3,7 +3,7 @@
 import { NOT_STARTED, UNAUTHORIZED, describe, request } from "./api.js";
 import { chart } from "./chart.js";
 import { badge, bar, count, duration, el, link, moment, note, number, part, percent, table } from "./dom.js";
-import { hasEnded, progress, timeLeft } from "./queue.js";
+import { cancelButton, hasEnded, mayCancel, progress, timeLeft } from "./queue.js";
 
 const REASONS = {
   false_input: "signed a false input",
@@ -137,7 +137,7 @@ function workerGrid(path) {
     }
     const [late, struck] = [new Set(stalled ? view.holding_up : view.left_out), new Set(view.struck)];
     const [uncaught, striking] = [new Set(view.result?.never_caught), `struck in step ${count(view.struck_at)}`];
-    const convicted = new Set(view.convicted.map((conviction) => conviction.worker));
+    const convicted = new Map(view.convicted.map((conviction) => [conviction.worker, conviction.step]));
     const expelled = new Set(view.convicted.filter((each) => view.expel && each.step < step).map((each) => each.worker));
     const [states, mark] = [legend(view, count(step), stalled), view.void ? "void" : "convicted"];
     const drawn = new Set(view.drawn);
@@ -146,7 +146,8 @@ function workerGrid(path) {
       const rests = view.drawn && (stalled || !drawn.has(worker));
       const input = expelled.has(worker) ? null : late.has(worker) ? "late" : rests ? "resting" : "admitted";
       if (input) totals[input] += 1;
-      const facts = [states[input], convicted.has(worker) && states[mark], struck.has(worker) && striking];
+      const verdict = () => `${view.void ? states[mark] : "convicted"} in step ${count(convicted.get(worker))}`;
+      const facts = [states[input], convicted.has(worker) && verdict(), struck.has(worker) && striking];
       cell.className = `worker ${convicted.has(worker) ? mark : input}${struck.has(worker) ? " struck" : ""}${uncaught.has(worker) ? " uncaught" : ""}`;
       cell.title = `Worker ${worker}: ${facts.filter(Boolean).join(", ")}`;
     });
@@ -177,13 +178,14 @@ function drawStalls({ stalls, isStalled }) {
   ];
 }
 
-function drawTimes({ phases, meanings, notes, slow }) {
+function drawTimes({ phases, meanings, notes, slow, lately }) {
   if (!phases.length && !slow.length) return [];
-  const total = phases.reduce((sum, [, ms]) => sum + ms, 0);
-  const row = ([phase, ms]) => [phase, `${number(ms)}\u00a0ms`, bar(ms, total), meanings[phase] ?? ""];
+  const [columns, heads] = Object.keys(lately).length ? [[lately, Object.fromEntries(phases)], ["Lately", "Over all steps"]] : [[Object.fromEntries(phases)], ["Takes"]];
+  const total = Object.values(columns[0]).reduce((sum, ms) => sum + ms, 0);
+  const row = ([phase]) => [phase, ...columns.map((each) => `${number(each[phase])}\u00a0ms`), bar(columns[0][phase] ?? 0, total), meanings[phase] ?? ""];
   return [
     el("h2", {}, "Where a step's time goes"),
-    phases.length ? table(["Phase", "Takes", "", "What happens"], phases.map(row)) : null,
+    phases.length ? table(["Phase", ...heads, "", "What happens"], phases.map(row)) : null,
     ...notes.map(note),
     ...slow.map((line) => el("p", {}, line)),
   ];
@@ -203,9 +205,10 @@ function drawConvictions(path, { convicted, isVoid }) {
   ];
 }
 
-export function runPage(id) {
+export function runPage(id, me) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const head = part("job", (data) => drawJob(path, data));
+  const cancel = cancelButton(path, "Cancel", `Cancel job ${id}?`, refresh);
   const result = part("result", drawResult);
   const workers = workerGrid(path);
   const charts = part("charts", (all) => all.map(chart));
@@ -222,6 +225,7 @@ export function runPage(id) {
 
   async function refresh() {
     job = await request(path);
+    cancel.hidden = !mayCancel(me(), job);
     try {
       if (job.started == null) settings.show((planned ??= await request(`${path}/settings`)));
       if (complete || job.started == null) return;
@@ -244,5 +248,5 @@ export function runPage(id) {
   }
 
   const lists = el("div", { class: "pair" }, stalls.node, convictions.node);
-  return { nodes: [head.node, result.node, workers.node, charts.node, times.node, lists, settings.node], refresh, title: () => job?.name };
+  return { nodes: [head.node, cancel, result.node, workers.node, charts.node, times.node, lists, settings.node], refresh, title: () => job?.name };
 }
