@@ -226,7 +226,7 @@ def test_a_worst_case_says_that_it_leaves_out_the_control_and_each_cell_its_seed
     show_report(page, tmp_path / "runs")
     worst = page.locator(".heat .worst").first
     assert worst.locator("th").inner_text() == "worst case, without the control"
-    assert worst.locator("small").all_inner_texts() == ["alie, 2 seeds", "alie, 1 seed"]
+    assert worst.locator("small:not([class])").all_inner_texts() == ["alie, 2 seeds", "alie, 1 seed"]
     [row] = [
         line for line in exported(tmp_path / "runs", "grid-accuracy.tex").splitlines() if "worst" in line
     ]
