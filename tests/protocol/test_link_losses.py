@@ -41,6 +41,17 @@ def test_a_lossy_link_is_named_alone(machines, is_lossy):
     assert named(machines, is_lossy, watched=7 if machines == 8 else 6) == {(2, "link")}
 
 
+def test_the_probation_of_a_lossy_link_runs_from_its_last_loss():
+    relief = Relief(Setting(Spec(workers=16, steps=10), 16, [1] * 4, [0, 1, 2]), Timing(), [], 0.0)
+    for report in range(20 + round(Timing.probation_s / Timing.vitals_s)):
+        assert relief.slow or report < 10
+        for machine in range(4):
+            segments = {peer: (SENT, 50 * (machine == 2 and report < 20)) for peer in range(4)}
+            vitals = Vitals(Timing.vitals_s, 0.0, 0.001, 0.001, 0.01, 0.5, 0.001, segments)
+            relief.on_vitals(machine, vitals, report * Timing.vitals_s, CALM_S, CALM_S)
+    assert not relief.slow
+
+
 def test_losses_blame_nobody_if_all_share_them_or_only_one_pair_has_them():
     assert named(4, lambda *_: True) == named(4, lambda *pair: set(pair) == {1, 2}) == set()
 
