@@ -166,10 +166,6 @@ class Contacts:
         theirs, mine = self.pings[machine], self.pings[self.machine]
         return theirs.leading or (mine.leading and theirs.epoch >= mine.epoch)
 
-    def is_dead(self, machine: int) -> bool:
-        """Whether not even its kernel answers, which no wait for a core explains."""
-        return machine in self._dead
-
     def is_ready(self) -> bool:
         return self.pings[self.machine].ready
 

@@ -31,7 +31,6 @@ class _Link:
     counts_from: float = math.inf
     stills_s: deque[float] = field(default_factory=lambda: deque([0.0], LOOKS_BACK))  # of both ends
     lost_at: float | None = None  # while an outage lasts
-    was_dead: bool = False  # in that outage
     missed_at: float = -math.inf
     outages_at: list[float] = field(default_factory=list)
     regained_at: float = -math.inf
@@ -67,7 +66,6 @@ class LinkOutages:
             is_over = link.was_back_unseen(contacts.regained_at.get(machine, -math.inf))
             if (machine in missing and not is_over) or is_own_fault:
                 link.lost_at, link.missed_at = link.lost_at or now, now
-                link.was_dead |= contacts.is_dead(machine)
                 link.boot = None if is_own_fault else link.boot
             elif is_over or now - link.missed_at >= OVER_S:
                 is_news = self._on_touch(link, ping.boot, still_s, now) or machine in at_odds
@@ -78,9 +76,9 @@ class LinkOutages:
         """Whether that ends an outage which no restart or pause explains."""
         lost_at, link.lost_at = link.lost_at, None
         paused_s = still_s - link.stills_s[0]
-        paused_s, link.was_dead = paused_s / (1 + link.was_dead), False  # only a frozen machine excuses that
+        paused_s *= 1 if self._contacts.grace_s else 2  # on crowded cores every outage has some pauses
         link.stills_s.append(still_s)
-        if boot != link.boot or (lost_at and 2 * paused_s > link.missed_at - lost_at + Timing.dead_s):
+        if boot != link.boot or (lost_at and paused_s > link.missed_at - lost_at + Timing.dead_s):
             link.boot, link.counts_from = boot, now + SETTLING_S
         if lost_at is None or lost_at < link.counts_from:
             return False
