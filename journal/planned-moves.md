@@ -50,3 +50,21 @@ Hosts still restart for a change to or from a single machine, with scripted faul
 - **A slow thread.** The leader gave up any seal after 10 s, unless a plug-in was at work. A host now also says when its own threads have used a core since it last looked. One that only waits for a frame uses none.
 - **A displaced store.** A keeper's thread holds one waiting job. When the leader gave an earlier step to a host that had a later one waiting, the later was dropped, and nobody heard. That needs a keeper whose machine takes no part,
   as just after `replace-keeper`, so it fits the step of 12 s. That step itself was not reproduced.
+
+## Many machines at once
+
+The hosts' logs of the gap of 3.8 s, with five of 16 machines cut off, show the new attempt after 0.5 s. The rest was one step that took ten times as long beside the replays of 120 parents,
+while hypervisors withheld up to half of some machines' time. A quarter of those parents had their copy on another of the five, and so took the full replay over 83 steps. Copies now go a third of the way around the ring or further.
+
+## A large model's crash
+
+A new host got all its memory for inputs at once, and can give none back. So a replay beside it had no room. A lone host whose inputs are large now gets that memory only once it has its parents.
+
+With 64 workers and 10M parameters, and both that rule and the replay forced, a run held 4.09 GiB. After a kill of its host the peak was 4.89 GiB before, and 4.17 and 4.28 GiB now.
+In proportion, examples/real.toml's 116 GiB would become 139 before, and 118 to 121 now. That run itself was not tried.
+
+## What stands in the way
+
+- **An attempt begins on a committed step.** Its first commit needs a step's whole latency, where others overlap with the step before. So a planned change still costs about one step more.
+  The seal could name the members of the next step instead. But a newcomer has only committed states, and would need the candidate. That was not built.
+- **A silent loss takes 0.2 to 0.3 s to notice,** before its step is made again.

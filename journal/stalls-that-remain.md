@@ -8,16 +8,12 @@ A sync of each log in each step was measured: 512 appends of 21 bytes, synced by
 main job takes about 0.15 s, and etcd syncs to the same disk. Rarer syncs would still lose the last entries. One file that the host syncs would
 not be the workers' own evidence. So the logs stay a true beginning of the steps, and a rejoin says where each goes on.
 
-## A removal restarts the hosts
-
-A host fixes its links, its workers' homes, its room for stripes and its turns at keeping models as it starts. To change them in place,
-each would need a change that all hosts make at one step. To leave the removed machine as an absent one would bring in no spare. Neither was built.
-
 ## A returning machine holds up a step
 
 Its new workers are awaited for up to 3 s, which grow with the model. The simulator shows that with workers whose first input takes 2 s.
 Not awaiting them would drop honest inputs that the other machines were delivering, which changes the experiment to save time.
-Workers that warm up before their host is admitted would avoid both. That was not built.
+Workers that warm up before their host is admitted would avoid both. That was not built: in the main job on 16 machines, the first inputs took only 1 to 18 ms longer than later ones
+on three machines of four. The step is late because [an attempt begins](planned-moves.md#what-stands-in-the-way).
 
 ## A replay that meets a corrupt copy
 

@@ -28,7 +28,7 @@ class Setting:
     machines: Sequence[int] = ()  # the run's own, in the order of their workers. Empty if it has them all
     leaving: Sequence[int] = field(default=(), kw_only=True)  # removed, and so home to no worker
     ends: Sequence[int] = field(default=(), kw_only=True)  # its last step, and those before each extension
-    first: First = field(default=nobody, kw_only=True)  # in a step's line
+    first: First = field(default=nobody, kw_only=True, repr=False)  # in a step's line
     alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
     is_on_one_computer: bool = field(default=False, kw_only=True)  # all of the run's machines
     keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
