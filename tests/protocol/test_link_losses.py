@@ -46,7 +46,7 @@ def test_the_probation_of_a_lossy_link_runs_from_its_last_loss():
     for report in range(20 + round(Timing.probation_s / Timing.vitals_s)):
         assert relief.slow or report < 10
         for machine in range(4):
-            segments = {peer: (SENT, 50 * (machine == 2 and report < 20)) for peer in range(4)}
+            segments = dict.fromkeys(range(4), (SENT, 50 * (machine == 2 and report < 20)))
             vitals = Vitals(Timing.vitals_s, 0.0, 0.001, 0.001, 0.01, 0.5, 0.001, segments)
             relief.on_vitals(machine, vitals, report * Timing.vitals_s, CALM_S, CALM_S)
     assert not relief.slow

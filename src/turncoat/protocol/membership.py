@@ -123,11 +123,8 @@ class Membership:
     def _connected(self, admit: bool, keep: bool, barred: set[int]) -> dict[int, int]:
         """A newcomer that seems slow, or whose workers are just moving, stays out unless it is needed."""
         now, staying = self._ports.now(), self._keeping_up() if keep else {}
-        waiting = (self.relief.ailing() | self.moves.too_early(now)) - {
-            *staying,
-            *self._recalled,
-            self._contacts.machine,
-        }
+        needed = {*staying, *self._recalled, self._contacts.machine}
+        waiting = (self.relief.ailing() | self.moves.too_early(now)) - needed
         if waiting and self.begin and self.has_enough_workers():
             barred = barred | waiting
         staying = {machine: boot for machine, boot in staying.items() if machine not in barred}
@@ -171,9 +168,8 @@ class Membership:
     def _givers(self) -> set[int]:
         contacts, now = self._contacts, self._ports.now()
         heard = {m: ping.boot for m, ping in contacts.pings.items() if contacts.hears(m, now)}
-        return {
-            m for m, boot in (self.members or heard).items() if heard.get(m) == boot
-        } - self._unfit_to_send
+        same = {m for m, boot in (self.members or heard).items() if heard.get(m) == boot}
+        return same - self._unfit_to_send
 
     @property
     def _unfit_to_send(self) -> set[int]:
