@@ -25,6 +25,7 @@ from turncoat.kernels.buffers import (
 from turncoat.kernels.isa import native
 from turncoat.kernels.parallel import lend_threads, parallel, runs_for
 from turncoat.spec.layout import ALIGN, Floats
+from turncoat.system.right_of_way import lending
 
 Array = NDArray[Any]
 Doubles = NDArray[np.float64]
@@ -146,7 +147,8 @@ class Block:
         out = self._vector()
         arguments = *self._subsets(subsets), keep, by_value, *span(out)
         runs = runs_for(self.slices, self.slices * self.rows * self.width, long=True)
-        call(order_lib.middle_mean, self._seen_by(order_ffi), self.slices, runs, *arguments)
+        with lending():
+            call(order_lib.middle_mean, self._seen_by(order_ffi), self.slices, runs, *arguments)
         return out
 
     def pair_distances(self, indexes: range, fine: bool = False, again: Doubles | None = None) -> Doubles:

@@ -9,12 +9,13 @@ import os
 import queue
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import copy_context
 from functools import partial
 from typing import Any, Generic, TypeVar
 
 from turncoat.kernels.isa import native
+from turncoat.system.right_of_way import lending
 
 T = TypeVar("T")
 _ffi, _lib = native("threads")
@@ -81,8 +82,9 @@ def parallel(
     batch = _Batch(work, count, runs)
     for _ in range(runs_for(count, values) - 1):
         _calls.put(partial(copy_context().run, batch.take_runs))
-    batch.take_runs()
-    return batch.results()
+    with lending() if long or values is None else nullcontext():
+        batch.take_runs()
+        return batch.results()
 
 
 class _Batch(Generic[T]):

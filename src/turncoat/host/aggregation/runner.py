@@ -296,11 +296,11 @@ class Runner:
             if not job.group.others and services.lab.may_craft_in_vain:
                 work.when_sealed = job.reporter(guess.report, waits=False)
             guess.holds_back = job.group.is_on_one_computer
-        self._run(job, work, goes_first=guess.holds_back and not job.group.others)
+        self._run(job, work)
 
-    def _run(self, job: TicketJob, work: Work, goes_first: bool = False) -> None:
+    def _run(self, job: TicketJob, work: Work) -> None:
         job.group.on_joining, work.await_lull = self.lull.begin, self.lull.wait
-        job.start(partial(self._take_step, work), goes_first)
+        job.start(partial(self._take_step, work), self._asks_early and job.group.is_on_one_computer)
 
     def _go_on(self, guess: Guess) -> None:
         """Once it has its preview: release the held workers, and ask for the next inputs on its state."""
