@@ -30,6 +30,7 @@ class Context:
     seed: bytes | int = 0  # for what a plug-in draws. `combine` sets it
     reach: float = 1.0  # a worker's own model is the run's less so many times its input. `combine` sets it
     has_true_slices: bool = True  # not so an attack's tries, whose numbers depend on the host
+    only_adds: bool = False  # what follows this stage measures and adds whole vectors, and does no more
     twins: Twins = ()
     start: Floats | None = None  # all slices of it, if they are at hand
     model: Callable[[], Floats] = _not_given  # perhaps padded

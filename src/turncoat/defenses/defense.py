@@ -391,9 +391,12 @@ def _rounded(defense: Defense, pieces: Pieces, start: Floats, f: int, context: C
 def _chain(defense: Defense, pieces: LocalPieces, start: Floats, f: int, context: Context) -> Combined:
     pulls, workers = [], pieces.workers
     memory: dict[str, Buffer] = {}
+    only_adds = defense.rule.weighted_mean and defense.scope == "whole" and "made_means" not in defense.flaws
+    only_adds &= context.has_true_slices and pieces.layout.group > 0
     for index, stage in enumerate(defense.stages):
         store = defense.store if index < defense.stored_stages else None
-        staged = stage.apply(pieces, start, f, defense.scope, context, store)
+        told = replace(context, only_adds=only_adds and index == len(defense.stages) - 1)
+        staged = stage.apply(pieces, start, f, defense.scope, told, store)
         pieces = staged.pieces
         pulls.append(staged.pull)
         memory |= staged.memory

@@ -323,6 +323,19 @@ def nearest(matrix: Doubles, count: int) -> tuple[Marks, Doubles]:
     return marks, sums
 
 
+def add_within(matrix: Doubles, marks: Marks) -> Doubles:
+    """For each of (sets, rows) marks, the total over the pairs of marked rows."""
+    (count, rows), sums = marks.shape, np.empty(len(marks))
+    given = *input_span(matrix, np.float64, rows, rows), rows
+
+    def add(first: int, end: int) -> None:
+        some = input_span(marks[first:end], np.bool_, end - first, rows)
+        call(pairs_lib.add_within, *given, *some, end - first, *span(sums[first:end]))
+
+    parallel(add, count, count * rows * rows // 8)
+    return sums
+
+
 def select_in_turn(matrix: Doubles, neighbours: int, count: int) -> Marks:
     """Mark `count` rows, each Krum's winner among those left, with one neighbour fewer each time."""
     rows = len(matrix)

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from turncoat.spec.layout import SHARED_SLICES
+from turncoat.spec.layout import SHARED_SLICES, WEIGHTED_MEANS
 from turncoat.spec.schema import TASK_TABLES, AttackSpec, Spec
 
 Part = Literal["model", "data", "loss", "optimizer", "defense", "attack"]
@@ -67,6 +67,10 @@ def _has_keys_of_no_schedule(spec: Spec) -> bool:
 def _sees_coalition(table: AttackSpec) -> bool:
     """A plug-in may do so by default."""
     return str(table.settings.get("sees", "coalition" if table.file else "all")).lower() == "coalition"
+
+
+def _adds_neighbours_means(spec: Spec) -> bool:
+    return spec.defense.name in WEIGHTED_MEANS and "nnm" in str(spec.defense.settings.get("before")).lower()
 
 
 def adds_integers(spec: Spec) -> bool:
@@ -517,6 +521,7 @@ FLAWS = (
         lambda spec: spec.defense.name not in BY_COORDINATE or bool(spec.defense.file),
         "",
     ),
+    Flaw("made_means", "defense", _adds_neighbours_means, ""),  # arithmetic version 2
 )
 EDITION = len(FLAWS)
 EDITION_0_6 = 36

@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 
 from turncoat.defenses.context import Context
 from turncoat.defenses.local import LocalPieces
-from turncoat.defenses.neighbours import decide_on_neighbours, drown_cut, nearest
+from turncoat.defenses.neighbours import Distances, decide_on_neighbours, drown_cut, nearest
 from turncoat.defenses.pieces import Doubles, Scope
 from turncoat.defenses.rule import Honest, Stage, Staged
 from turncoat.defenses.store import Store
+from turncoat.defenses.unmade_means import UnmadeMeans, spreads_of
 from turncoat.kernels.combine import pack_buckets, pack_subsets, unpack_subsets
 from turncoat.spec.layout import Floats
 from turncoat.spec.schema import Positive
@@ -71,10 +72,16 @@ class NearestNeighbourMixing(Stage, frozen=True):
     def apply(
         self, pieces: LocalPieces, start: Floats, f: int, scope: Scope, context: Context, store: Store | None
     ) -> Staged:
-        count = len(pieces) - f
-        subsets = decide_on_neighbours(
-            pieces, scope, context, partial(drown_cut, count), lambda d: pack_subsets(nearest(d, count)[0])
-        )
+        count, may_stay_unmade = len(pieces) - f, context.only_adds and not pieces.block.is_float
+
+        def choose(distances: Distances) -> NDArray[np.uint32]:
+            """With each subset's spread in two more words."""
+            marks = nearest(distances, count)[0]
+            spreads = spreads_of(distances, marks) if may_stay_unmade else np.full(len(marks), np.nan)
+            return np.vstack((pack_subsets(marks), spreads.view(np.uint32).reshape(-1, 2).T))
+
+        decision = decide_on_neighbours(pieces, scope, context, partial(drown_cut, count), choose)
+        subsets, spreads = decision[:, :-2], decision[0, -2:].T.ravel().view(np.float64)
 
         def pull_one(weights: Doubles, packed: NDArray[np.uint32]) -> Doubles:
             return np.asarray((unpack_subsets(packed, len(pieces)) * (weights / count)[:, None]).sum(axis=0))
@@ -83,6 +90,8 @@ class NearestNeighbourMixing(Stage, frozen=True):
             slices = range(max(len(weights), len(subsets)))
             return np.stack([pull_one(weights[k % len(weights)], subsets[k % len(subsets)]) for k in slices])
 
+        if not np.isnan(spreads).any():
+            return Staged(UnmadeMeans(pieces, unpack_subsets(subsets[0], len(pieces)), spreads), pull)
         mixed = pieces.mixed(subsets, store)
         mixed.workers = pieces.workers
         return Staged(mixed, pull)

@@ -11,5 +11,8 @@ Status pair_distances(const struct block *block, int64_t first, int64_t end, int
 Status unfold(const double *pairs, End pairs_end, int64_t rows, double *matrix, End matrix_end);
 Status mark_nearest(const double *matrix, End matrix_end, int64_t rows, int64_t count, uint8_t *marks, End marks_end,
                     double *sums, End sums_end);
+/* For each of `count` sets of marks, the sum of the matrix's entries between marked rows, with each pair once. */
+Status add_within(const double *matrix, End matrix_end, int64_t rows, const uint8_t *marks, End marks_end, int64_t count,
+                  double *sums, End sums_end);
 Status select_in_turn(const double *matrix, End matrix_end, const int64_t *order, End order_end, int64_t rows,
                       int64_t neighbours, int64_t count, uint8_t *chosen, End chosen_end);

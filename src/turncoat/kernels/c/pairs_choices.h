@@ -10,6 +10,21 @@ Status unfold(const double *pairs, End pairs_end, int64_t rows, double *matrix, 
     return DONE;
 }
 
+Status add_within(const double *matrix, End matrix_end, int64_t rows, const uint8_t *marks, End marks_end, int64_t count,
+                  double *sums, End sums_end) {
+    REQUIRE(rows <= MOST_ROWS && HOLDS(matrix, rows, rows) && HOLDS(marks, count, rows) && HOLDS(sums, count));
+    double by_column[MOST_ROWS];
+    for (int64_t set = 0; set < count; set++, marks += rows) {
+        memset(by_column, 0, rows * sizeof *by_column);
+        for (int64_t i = 0; i < rows; i++)
+            if (marks[i])
+                for (int64_t j = 0; j < i; j++) by_column[j] += matrix[i * rows + j];
+        sums[set] = 0;
+        for (int64_t j = 0; j < rows; j++) sums[set] += marks[j] ? by_column[j] : 0;
+    }
+    return DONE;
+}
+
 /* A row's window is the start of its distances in order, less the rows already chosen. Its score is
  * the window's sum, kept by subtracting, and added afresh before subtracting could cancel.
  */

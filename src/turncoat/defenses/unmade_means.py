@@ -1,0 +1,61 @@
+"""Means of equally large subsets of 8-bit inputs, for a rule that only measures and adds them.
+
+They are never made. A weighted sum of them is one of the inputs. And a mean's squared distance from a point
+is that of its members on average, less their *spread*: their average squared distance from that mean.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from turncoat.defenses.local import LocalPieces
+from turncoat.defenses.pieces import Array, Doubles, Scope, total
+from turncoat.defenses.refining import refined
+from turncoat.defenses.rounding import EXACT, Rounding
+from turncoat.kernels.combine import Marks, add_within
+from turncoat.spec.layout import Floats
+
+MOST_SPREAD = 2.0**24  # times the least. Beyond it, taking one off may leave too few digits
+
+
+def spreads_of(distances: Array, marks: Marks) -> Doubles:
+    """From the (m, m) squared distances between inputs. They are NaN if the means have to be made."""
+    if distances.dtype == np.float64:
+        spreads = add_within(distances, marks) / int(marks[0].sum()) ** 2
+        if spreads.max() / MOST_SPREAD < spreads.min():
+            return spreads
+    return np.full(len(marks), np.nan)
+
+
+class UnmadeMeans(LocalPieces):
+    """Of whole vectors."""
+
+    def __init__(self, inputs: LocalPieces, marks: Marks, spreads: Doubles) -> None:
+        self.layout, self.slices, self.link = inputs.layout, inputs.slices, inputs.link
+        self.workers, self._size = inputs.workers, int(marks[0].sum())
+        self._inputs, self._marks, self._spreads = inputs, marks, spreads
+
+    def decide_on_distances(
+        self, scope: Scope, point: Callable[[], Floats | None], choose: Callable[[Doubles], Array]
+    ) -> Array:
+        def choose_from(distances: Doubles) -> Array:
+            members = total(np.where(self._marks, distances, 0)) / self._size
+            return choose(np.maximum(members - self._spreads, 0)[None])
+
+        return self._inputs.decide_on_distances(scope, point, choose_from)
+
+    def weighted_sum(
+        self,
+        weights: Doubles,
+        point: Floats | None = None,
+        keep: Doubles | None = None,
+        rounding: Rounding = EXACT,
+        scope: Scope = "whole",
+    ) -> Floats:
+        """Large inputs may cancel in a mean, so it is made as finely as its result needs."""
+        pulled = np.where(self._marks, weights.T / self._size, 0).sum(axis=0)[None]
+
+        def add(rounding: Rounding) -> Floats:
+            return self._inputs.weighted_sum(pulled, point, keep, rounding)
+
+        return refined(self._inputs, rounding, None, (), add, np.asarray)
