@@ -17,6 +17,7 @@ from turncoat.exchange.last_sent import LastSent
 from turncoat.exchange.round_times import RoundTime, RoundTimes
 from turncoat.ledger.network.parcels import checksum_of
 from turncoat.protocol.messages import Ticket
+from turncoat.system.right_of_way import lending
 
 REQUEST = "request"  # the purpose of frames that say what their members are about to do
 
@@ -127,13 +128,14 @@ class Mailbox:
             keys = [(call, machine) for machine in machines]
             box.missing, box.may_miss = set(keys) - box.arrays.keys(), max(0, len(keys) - least)
             box.last, since = None, time.monotonic()
-            self._changed.wait_for(
-                lambda: (
-                    self._boxes.get(ticket) is not box
-                    or box.is_at_odds(call, purpose)
-                    or len(box.missing) <= box.may_miss
-                )
-            )
+
+            def is_over() -> bool:
+                is_lost = self._boxes.get(ticket) is not box or box.is_at_odds(call, purpose)
+                return is_lost or len(box.missing) <= box.may_miss
+
+            if not is_over():
+                with lending():
+                    self._changed.wait_for(is_over)
             if self._boxes.get(ticket) is not box:
                 raise Abandoned
             if box.is_at_odds(call, purpose):

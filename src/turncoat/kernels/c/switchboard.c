@@ -39,18 +39,16 @@ static PyObject *board_start(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "y#iO&O&", &given.keys, &key_bytes, &threads, as_pointer, &given.open_signed, as_pointer,
                           &given.examine))
         return NULL;
-    given.count = key_bytes / HASH_BYTES;
+    given.count = key_bytes / HASH_BYTES, given.epoll_count = Py_MAX(1, Py_MIN(threads / THREADS_AN_EPOLL, MOST_EPOLLS));
     Board *board = malloc(sizeof given + given.count * sizeof(Line));
     if (!board) return PyErr_NoMemory();
     *board = given, board->asked_end = &board->asked, board->due_end = &board->due, board->news_end = &board->news;
     board->keys = copy_of(given.keys, key_bytes);
     for (int i = 0; i < board->count; i++) board->lines[i] = (Line){PTHREAD_MUTEX_INITIALIZER, .socket = -1, .timer = -1};
-    if ((board->epoll = epoll_create1(EPOLL_CLOEXEC)) < 0 || (board->work_bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0 ||
+    if ((board->work_bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0 ||
         (board->now_bell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0 ||
         (board->soon_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) < 0 ||
-        (board->pace_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0 ||
-        watch(board, EPOLL_CTL_ADD, board->pace_bell, EPOLLIN | EPOLLET, NULL) ||
-        watch(board, EPOLL_CTL_ADD, board->work_bell, EPOLLIN | EPOLLET, NULL))
+        (board->pace_bell = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0 || open_epolls(board))
         return PyErr_SetFromErrno(PyExc_OSError);
     sigset_t all, before; /* signals are for the threads of Python */
     sigfillset(&all);

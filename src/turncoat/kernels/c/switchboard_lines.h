@@ -1,6 +1,7 @@
 /* The threads of switchboard.c. They never take the GIL, and touch no Python object.
  *
- * All wait on one epoll. Whichever is woken for an answer also checks it, so an answer costs one wake-up.
+ * A few share each epoll, since all of them would spin on its mutex. Whichever is woken for an answer also
+ * checks it, so an answer costs one wake-up.
  * Only a few processes for each core are woken at a time: among hundreds, the host's own threads would starve.
  * A line's lock is taken before the board's, and neither is held during a check.
  */
@@ -27,6 +28,8 @@
 #define LINES_ALONE 8          /* that a thread serves in a row before it calls for another */
 #define GATHER_NS 4000000      /* the longest that an answer waits for others, before Python is told */
 #define PACE_NS 6000000        /* after which a process that has not answered holds up no other */
+#define THREADS_AN_EPOLL 6
+#define MOST_EPOLLS 64
 #define FRAMES_AT_ONCE 32      /* in one system call */
 #define FRAMES_IN_A_TURN 512   /* which is more than a socket holds */
 #define JUNK_PER_REQUEST 256   /* unasked frames that do not yet make a flood */
@@ -72,7 +75,9 @@ typedef struct Line {
 } Line;
 
 typedef struct {
-    int epoll, work_bell, pace_bell, now_bell, soon_bell; /* the last two are for Python */
+    int epolls[MOST_EPOLLS], epoll_count;
+    _Atomic int threads;
+    int work_bell, pace_bell, now_bell, soon_bell; /* the last two are for Python */
     _Atomic int64_t flood_frame_ns;
     const uint8_t *keys; /* one for each line */
     int (*open_signed)(uint8_t *, unsigned long long *, const uint8_t *, unsigned long long, const uint8_t *);
@@ -103,7 +108,18 @@ static void set_timer(int timer, int64_t at_ns) {
 }
 
 static int watch(Board *board, int operation, int descriptor, uint32_t events, Line *line) {
-    return epoll_ctl(board->epoll, operation, descriptor, &(struct epoll_event){events, {.ptr = line}});
+    int epoll = board->epolls[(line - board->lines) % board->epoll_count];
+    return epoll_ctl(epoll, operation, descriptor, &(struct epoll_event){events, {.ptr = line}});
+}
+
+/* Each ring wakes one thread, of whichever epoll has one that waits. */
+static int open_epolls(Board *board) {
+    struct epoll_event ring = {EPOLLIN | EPOLLET | EPOLLEXCLUSIVE};
+    for (int *epoll = board->epolls; epoll < board->epolls + board->epoll_count; epoll++)
+        if ((*epoll = epoll_create1(EPOLL_CLOEXEC)) < 0 || epoll_ctl(*epoll, EPOLL_CTL_ADD, board->work_bell, &ring) ||
+            epoll_ctl(*epoll, EPOLL_CTL_ADD, board->pace_bell, &ring))
+            return -1;
+    return 0;
 }
 
 /* Python is woken once half of a kind's open calls have ended. So it wakes seldom, and the last finds it idle. */
@@ -156,7 +172,7 @@ static Call *match(Board *board, Line *line, const Answer *answer, size_t bytes)
 }
 
 static void disconnect(Board *board, Line *line) {
-    if (line->socket >= 0) watch(board, EPOLL_CTL_DEL, line->socket, 0, NULL);
+    if (line->socket >= 0) watch(board, EPOLL_CTL_DEL, line->socket, 0, line);
     line->socket = -1;
 }
 
@@ -289,11 +305,11 @@ static Line *next_due(Board *board) {
     return line;
 }
 
-/* A ring of the bell wakes one thread. To wake them all would cost more than the sending. */
 static void *serve(void *argument) {
     Board *board = argument;
+    int epoll = board->epolls[board->threads++ % board->epoll_count];
     for (struct epoll_event event;;) {
-        if (epoll_wait(board->epoll, &event, 1, -1) < 1) continue;
+        if (epoll_wait(epoll, &event, 1, -1) < 1) continue;
         if (event.data.ptr) serve_line(board, event.data.ptr, event.events);
         int served = 0;
         for (Line *line; (line = next_due(board)); serve_line(board, line, 0))
