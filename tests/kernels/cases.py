@@ -256,6 +256,9 @@ def choosing(random):
         chosen = combine.select_in_turn(distances, int(random.integers(rows)), count)
         assert (marks.sum(axis=1) == count).all() and chosen.sum() == count
         yield from (marks, totals, chosen)
+    whole = combine.unfold(random.integers(99, size=rows * (rows - 1) // 2).astype(float), rows)
+    expect(within := combine.add_within(whole, marks), ((marks @ whole) * marks).sum(axis=1) / 2)
+    yield within
 
 
 @case
