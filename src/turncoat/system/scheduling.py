@@ -5,7 +5,7 @@ import ctypes
 import os
 import platform
 import struct
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 TURN_NS = 20_000_000  # longer than most requests take, so each is done in one go with its data in cache
@@ -13,6 +13,7 @@ SHORTEST_TURN_NS = 4_000_000  # still longer than a host's
 FULL_TURN_WORKERS = 512
 NICENESS = 4  # more loses too much to other programs, and less to hosts: see journal/fair-share.md
 LEAST_HOME = 4  # processors
+CORES_PER_SPARED, MOST_SPARED, CROWD = 16, 2, 8  # the last counts workers for each core
 
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}  # system calls; glibc has a wrapper only from 2.41
 _ATTRIBUTES = struct.Struct("=IIQiIQQQ")  # of sched_setattr(2)
@@ -44,6 +45,31 @@ def homes_for(machines: int) -> list[list[int]]:
     if len(usable) < LEAST_HOME * machines:
         return [[] for _ in range(machines)]
     return [usable[k * len(usable) // machines : (k + 1) * len(usable) // machines] for k in range(machines)]
+
+
+def spared_for_host(cores: int, workers: int) -> list[int]:
+    """Processors that a crowd of workers leaves to their host's Python. See journal/right-of-way.md."""
+    count = min(MOST_SPARED, cores // CORES_PER_SPARED) if workers >= CROWD * cores else 0
+    return sorted(os.sched_getaffinity(0))[:count]
+
+
+def keep_off(processors: Collection[int]) -> None:
+    """This thread, and all that it starts."""
+    if processors:
+        with contextlib.suppress(OSError):  # the others have been taken away
+            os.sched_setaffinity(0, os.sched_getaffinity(0).difference(processors))
+
+
+@contextlib.contextmanager
+def starting_off(processors: Collection[int]) -> Iterator[None]:
+    """Threads that start inside keep off these."""
+    before = os.sched_getaffinity(0)
+    keep_off(processors)
+    try:
+        yield
+    finally:
+        if processors:
+            os.sched_setaffinity(0, before)
 
 
 def confine_threads(processors: Collection[int]) -> None:

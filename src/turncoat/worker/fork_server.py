@@ -29,6 +29,7 @@ from turncoat.system.floats import make_usual
 from turncoat.system.milestones import reached, start_log
 from turncoat.system.packets import receive_whole
 from turncoat.system.processes import fork
+from turncoat.system.scheduling import keep_off
 from turncoat.training import arithmetic
 from turncoat.training.probes import unlike_parts
 from turncoat.worker import understudy
@@ -105,6 +106,8 @@ def _serve(
     gc.freeze()  # or the children's collections would copy every page of objects that they share
     if plan.spec.workers >= MANY_WORKERS:
         gather_own_pages()
+    if task.is_stack:
+        keep_off(plan.spared)
     reached("the fork server has passed the probe")
     host.send(READY)
     host.setblocking(False)

@@ -38,6 +38,7 @@ class ForkServerSetup(Struct):
     plugins: list[str] = []  # as `Lab.plugins` gives them
     probes: dict[str, bytes] = {}
     cores: int = 1
+    spared: list[int] = []  # processors, which are left to the host if inputs are quick to compute
 
 
 class FirstFrame(Struct, array_like=True):

@@ -294,7 +294,7 @@ class Runner:
         if self._asks_early and guess.sealed:
             work.on_guessed = job.reporter(on_guessed, waits=False, goes_first=True)
             if not job.group.others and services.lab.may_craft_in_vain:
-                work.when_sealed = job.reporter(guess.report, waits=False)
+                work.when_sealed = job.reporter(guess.report)
             guess.holds_back = job.group.is_on_one_computer
         self._run(job, work)
 

@@ -120,6 +120,7 @@ class AuditRequests:
             self._borrowers[key] = ask
 
     def ask_owners(self, ticket: Ticket, claims: Sequence[Statement], then: Hearer) -> None:
+        self._services.host_workers.flush()  # the audits, after which a referee may have to follow
         self._lent = {lent: data for lent, data in self._lent.items() if lent.ticket >= ticket}
         self._handed_out = self.handouts.pop(ticket)
         self._claims += claims

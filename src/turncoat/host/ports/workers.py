@@ -17,12 +17,13 @@ from turncoat.host.requests.workers import Workers
 from turncoat.host.services import Services
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.draw import without_secrets
+from turncoat.protocol.placement import working_machines
 from turncoat.protocol.timing import Timing
-from turncoat.system.scheduling import confine_threads
+from turncoat.system.scheduling import confine_threads, spared_for_host, starting_off
 from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, begin_logs
 from turncoat.worker.frames import FirstFrame, ForkServerSetup
 
-AWAKE_PER_CORE = 2  # workers
+AWAKE_PER_CORE, LEAST_AWAKE = 1.25, 8  # workers
 
 
 class WorkerPorts(BasePorts):
@@ -36,6 +37,8 @@ class WorkerPorts(BasePorts):
         self._workers = set[int]()
         descriptors = self._arena.read_only_descriptor, outboxes.descriptor
         bulletin = self._arena.share(np.zeros(BULLETIN_BYTES, np.uint8))
+        is_alone = len(working_machines(self._setting)) == 1
+        spared = spared_for_host(config.cores, spec.workers) if is_alone else []
         plan = ForkServerSetup(
             public,
             manifest.size,
@@ -47,13 +50,15 @@ class WorkerPorts(BasePorts):
             self._lab.plugins(),
             manifest.probes,
             config.cores,
+            spared,
         )
         self.fork_server = fork_server = ForkServer(config.fork_server_command, plan, leave)
         begin_logs(config.folder / ADOPTED_FOLDER)
         if config.home:  # only now, or the workers would inherit it
             confine_threads(config.home)
-        switchboard = Switchboard(manifest.public_keys, config.cores)
-        switchboard.pace(AWAKE_PER_CORE * max(config.cores, 4))
+        with starting_off(spared):
+            switchboard = Switchboard(manifest.public_keys, config.cores)
+        switchboard.pace(max(LEAST_AWAKE, int(AWAKE_PER_CORE * config.cores)))
         if spec.exchange.late == "drop":  # or else the step would wait for the answer behind the flood
             switchboard.slow_floods(Timing.flood_frame_s)
         posted = Bulletin(bulletin.data)
