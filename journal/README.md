@@ -94,6 +94,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [every-input](every-input.md) | Why does a sound cluster leave honest inputs out? |
 | [planned-moves](planned-moves.md) | How can workers and machines come and go without stalling a step? |
 | [last-step-packing](last-step-packing.md) | What can the rounds between computers be spared? |
+| [three-rounds](three-rounds.md) | Can a step wait less often for its slowest core? |
 | [mesh](mesh.md) | How do frames move between hosts, without a thread for each peer? |
 | [packet-loss](packet-loss.md) | How does a step keep its speed when every link loses packets? |
 | [commit-cost](commit-cost.md) | Where did etcd's and the keepers' time go? |

@@ -97,6 +97,19 @@ def test_a_language_models_logits_are_booked_for_each_worker(tmp_path, width):
     assert 3 <= (booked - without) / (16 * 128 * 8 * 50_000 * 4) < 4
 
 
+@pytest.mark.parametrize(("defense", "more_bytes"), [("centered_clip", 4 * 16), ("median", 512)])
+def test_machines_that_are_apart_are_booked_for_what_packing_takes(defense, more_bytes):
+    spec = spec_from_dict(
+        {"workers": 512, "steps": 9, "defense": {"name": defense}, "exchange": {"encoding": "int8"}}, Path()
+    )
+    near = cluster_of([8] * 4)
+    apart = Cluster(
+        Path(), [replace(each, address=f"127.0.0.{k}") for k, each in enumerate(near.machines, 1)], b""
+    )
+    together, packing = (demand_of(spec, *COST, each, 4).need.memory_bytes for each in (near, apart))
+    assert packing - together == pytest.approx(more_bytes * COST[0], rel=0.05)
+
+
 def test_jobs_that_are_starting_or_have_just_stalled_hold_up_more_starts_on_their_machines():
     cluster, starts = cluster_of([1, 1, 1]), {"a": [1, 2], "b": [0], "c": [0], "d": [2]}
     settled = [([0], Pace(state="running")), ([0], Pace(state="stalled", silent_s=99))]

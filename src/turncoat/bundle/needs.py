@@ -14,7 +14,7 @@ from turncoat.lab.company import copies_company
 from turncoat.ledger.cluster import local_keepers
 from turncoat.protocol.model_turns import kept_bytes, shifts_for
 from turncoat.spec import Spec, SpecError
-from turncoat.spec.layout import layout_of
+from turncoat.spec.layout import layout_of, shares_slices
 from turncoat.system.processes import raise_open_files_limit
 from turncoat.system.room import free_disk_bytes, free_memory_bytes
 from turncoat.training.state import state_rows
@@ -29,6 +29,7 @@ WORKER_BYTES = 8 * MIB  # a forked process's own pages
 MACHINE_BYTES = 300 * MIB  # host, referees, keeper and etcd
 KEEPER_BYTES = 60 * MIB  # keeper and etcd, on a machine with no host
 STATES_PER_MACHINE = 3
+KEPT_SUM_BYTES = 16  # for each parameter: two sets of 32 bits, as sent and as received
 INTERLEAVED_BYTES = 32 * MIB  # of activations. Such a gradient takes many turns on a core, so all overlap
 ETCD_DISK_BYTES = 130 * MIB  # two preallocated log segments
 FILES_PER_WORKER = 2
@@ -67,6 +68,16 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keeper
         disk_bytes += (machines + 1) * inputs_bytes  # its bundle holds the workers' parents
 
     return Needs(memory_bytes, disk_bytes, open_files(spec, machines))
+
+
+def packing_bytes(spec: Spec, size: int, machines: int) -> int:
+    """What hosts on different computers take besides: the last sums, or the pieces' frames at both ends."""
+    layout = layout_of(spec, size)
+    if machines < 2 or layout.encoding != "int8":
+        return 0
+    if shares_slices(spec.defense) and spec.exchange.path != "stripes":
+        return machines * KEPT_SUM_BYTES * layout.padded
+    return spec.drawn * layout.input_bytes
 
 
 def open_files(spec: Spec, hosts: int) -> int:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from turncoat.bundle.needs import estimate
+from turncoat.bundle.needs import estimate, packing_bytes
 from turncoat.ledger.cluster import Cluster
 from turncoat.protocol.record import quorum
 from turncoat.protocol.stalls import AWAITS_SCORER, CATCHING_UP, RECOVERING
@@ -86,6 +86,8 @@ def demand_of(
     work_s += width * HOST_STEP_S
     step_s = wait_s + work_s / (width * mean_cores)
     memory_bytes = estimate(spec, size, width).memory_bytes * MEMORY_MARGIN
+    if len({cluster.machines[machine].address for machine in cluster.members}) > 1:
+        memory_bytes += packing_bytes(spec, size, width)
     if spec.compute.device == "cpu":  # all who are drawn compute at once
         idle_bytes = min(activation_bytes, KEPT_HEAP_BYTES)
         memory_bytes += spec.drawn * activation_bytes + (spec.workers - spec.drawn) * idle_bytes
