@@ -33,6 +33,7 @@ KEPT_SUM_BYTES = 16  # for each parameter: two sets of 32 bits, as sent and as r
 INTERLEAVED_BYTES = 32 * MIB  # of activations. Such a gradient takes many turns on a core, so all overlap
 ETCD_DISK_BYTES = 130 * MIB  # two preallocated log segments
 FILES_PER_WORKER = 2
+FILES_PER_PEER = 18  # twelve connections, and a second descriptor for each that it sends on
 FILES_PER_HOST = 200
 
 
@@ -81,7 +82,7 @@ def packing_bytes(spec: Spec, size: int, machines: int) -> int:
 
 
 def open_files(spec: Spec, hosts: int) -> int:
-    return FILES_PER_WORKER * -(-spec.workers // hosts) + FILES_PER_HOST
+    return FILES_PER_WORKER * -(-spec.workers // hosts) + FILES_PER_PEER * (hosts - 1) + FILES_PER_HOST
 
 
 def _dense_vectors(spec: Spec) -> int:

@@ -1,7 +1,7 @@
 """The slices' owners, in the engine's pool. Each runs the defense on the pieces of its slice, and signs."""
 
-from collections.abc import Callable, Iterator, Sequence
-from itertools import groupby
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, groupby
 
 import numpy as np
 from msgspec import Struct
@@ -12,13 +12,13 @@ from turncoat.defenses.plans import redo_slice
 from turncoat.protocol.statements import Signed, Statement, hash_of
 from turncoat.replay.engine import Engine, Place
 
-CLAIMS_AT_ONCE = 16  # for one process, since the plans travel with each batch
+SLICES_AT_ONCE = 16  # for one process, since the plans travel with each batch
 
 
 class _Batch(Struct, array_like=True):
     place: Place
     plans: list[tuple[str, tuple[int, ...], bytes]]
-    claims: Sequence[Statement]
+    claims: dict[int, list[Statement]]  # by slice. Those who share one share its recomputation
 
 
 class Owners:
@@ -34,26 +34,40 @@ class Owners:
             self._engine.place_of(workers),
             [(p.dtype.str, p.shape, p.tobytes()) for p in map(np.asarray, plans)],
         )
-        count = min(CLAIMS_AT_ONCE, -(-len(claims) // self._engine.cores))
-        batches = [_Batch(place, packed, claims[at : at + count]) for at in range(0, len(claims), count)]
+        by_slice: dict[int, list[Statement]] = {}
+        for claim in claims:
+            by_slice.setdefault(claim.subject, []).append(claim)
+        slices, count = [*by_slice.items()], min(SLICES_AT_ONCE, -(-len(by_slice) // self._engine.cores))
+        batches = [
+            _Batch(place, packed, dict(slices[at : at + count])) for at in range(0, len(slices), count)
+        ]
         finish = self._engine.pool.start(self.answer, batches)
-        return lambda: [signed for done in finish() for signed in done.result]
+
+        def in_order() -> list[Signed | None]:
+            answers = (signed for done in finish() for signed in done.result)
+            said = dict(zip(chain(*by_slice.values()), answers, strict=True))
+            return [said[claim] for claim in claims]
+
+        return in_order
 
     def answer(self, batch: _Batch) -> list[Signed | None]:
         """Runs in the pool."""
         engine, answers = self._engine, []
         plans = [np.frombuffer(data, dtype).reshape(shape) for dtype, shape, data in batch.plans]
-        for claims in _runs(batch.claims) if self._joins else ([claim] for claim in batch.claims):
-            at, count, step = claims[0].subject, len(claims), claims[0].step
-            pieces, start = engine.read(batch.place, range(at, at + count))
+        for run in _runs(batch.claims) if self._joins else ([index] for index in batch.claims):
+            step = batch.claims[run[0]][0].step
+            pieces, start = engine.read(batch.place, range(run[0], run[-1] + 1))
             honest = redo_slice(engine.defense, pieces, start, step, plans)
-            for claim, truth in zip(claims, honest.reshape(count, -1), strict=True):
-                result = engine.conducts[claim.signer].own(step, truth)
-                answers.append(None if result is None else self._say(replace(claim, result=hash_of(result))))
+            for index, truth in zip(run, honest.reshape(len(run), -1), strict=True):
+                for claim in batch.claims[index]:
+                    result = engine.conducts[claim.signer].own(step, truth)
+                    answers.append(
+                        None if result is None else self._say(replace(claim, result=hash_of(result)))
+                    )
         return answers
 
 
-def _runs(claims: Sequence[Statement]) -> Iterator[list[Statement]]:
-    """Of claims about consecutive slices."""
-    for _, run in groupby(enumerate(claims), lambda each: each[1].subject - each[0]):
-        yield [claim for _, claim in run]
+def _runs(slices: Iterable[int]) -> Iterator[list[int]]:
+    """Of consecutive ones."""
+    for _, run in groupby(enumerate(slices), lambda each: each[1] - each[0]):
+        yield [index for _, index in run]
