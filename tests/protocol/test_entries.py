@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_standing, make_spec, truth
-from turncoat.protocol.audit import Case
+from turncoat.protocol.audit import ESCALATED_AT_ONCE, Case
 from turncoat.protocol.entries import Entry, EntryTable, contents_of
 from turncoat.protocol.parents import MOST_LISTED
 from turncoat.protocol.record import Standing, decode_record, decode_snapshot, encode_record, encode_snapshot
@@ -59,3 +59,20 @@ def test_a_record_holds_an_abandoned_seal_once_for_all_who_lied_about_it():
     assert len(data) < 3 * len(msgspec.msgpack.encode(first))
     assert decode_record(data) == replace(record, entries=first[90:])
     assert all(each.seal == first for each in decode_record(data).convictions)
+
+
+def test_a_large_escalation_comes_in_turns_and_leaves_nobody_out():
+    spec, liars = (
+        make_spec(workers=3 * ESCALATED_AT_ONCE, peers=0, spot=16),
+        range(0, 3 * ESCALATED_AT_ONCE, 4),
+    )
+    case, turns = Case(spec, first_standing(spec)), []
+    case.seal(entries(range(spec.workers), false=liars))
+    while not case.settled:
+        turns.append(len(wanted := case.wanted()))
+        for recheck in wanted:
+            case.on_recomputed(recheck, truth(recheck.subject.worker), True)
+    assert (sorted(case.convictions), case.must_reseal) == ([*liars], True)
+    assert max(turns) < 1.5 * ESCALATED_AT_ONCE
+    case.seal([entry for entry in case.entries if entry.worker not in case.barred])
+    assert (case.wanted(), case.settled, case.must_reseal) == ([], True, False)

@@ -15,6 +15,7 @@ from turncoat.protocol.host import Host
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.leader import Leader
 from turncoat.protocol.messages import (
+    Arrived,
     Attempt,
     Begin,
     Committed,
@@ -29,6 +30,7 @@ from turncoat.protocol.messages import (
     Propose,
     Recompute,
     Relayed,
+    Report,
     Seal,
     Serve,
     Stored,
@@ -186,6 +188,8 @@ class Agent:
             case Ping():
                 self._contacts.on_ping(machine, message, self._ports.now())
                 self._see_epoch(message.epoch)
+            case Arrived() | Report() if self.leader:  # these are most of the rest
+                self.leader.on_message(machine, message)
             case Probe():
                 self._monitor.on_probe(machine, message)
             case Trial():

@@ -32,6 +32,8 @@ from turncoat.spec.schema import Spec
 from turncoat.system.failures import carried
 
 MALFORMED_CHECKS = 2  # malformed inputs recomputed per seal, to tell a model that raises from a broken worker
+ESCALATED_AT_ONCE = 1024  # inputs. Tens of thousands would silence the leader for longer than hosts bear
+MOST_OPEN = 8 * ESCALATED_AT_ONCE  # and so would as many turns in a row
 NOT_REPEATABLE = "does not repeat itself"  # in the reason of every run that fails for that
 
 
@@ -83,6 +85,7 @@ class Case:
         self.escalated = False
         self._convicted_before = set(standing.convicted)
         self._truths: dict[Subject, list[bytes]] = {}  # what referees got; all equal
+        self._cleared: dict[int, bytes] = {}  # the digests of inputs that they have found true
         self._overflowing: set[int] = set()  # workers whose true input is malformed
         self.top_up(0)
 
@@ -106,6 +109,7 @@ class Case:
         self._asked: set[Recheck] = set()
         self._answered: set[Recheck] = set()
         self._false_inputs: set[int] = set()
+        self._unquestioned: list[int] = []  # the rest of an escalation
 
     @property
     def expelled(self) -> set[int]:
@@ -121,7 +125,7 @@ class Case:
     @property
     def settled(self) -> bool:
         """Whether every drawn audit, dispute and escalation of this seal has its verdict."""
-        return not self._peers and not self._open
+        return not (self._peers or self._open or self._unquestioned)
 
     @property
     def must_reseal(self) -> bool:
@@ -130,6 +134,7 @@ class Case:
     def seal(self, entries: Iterable[Entry], malformed: Iterable[Subject] = ()) -> Draw:
         self.suspend()
         if self.spec.exchange.late == "wait" and not self.entries:
+            self._cleared.clear()
             self._truths.clear()  # an input examined in a stall must not be audited more than in a calm run
         self.entries = (
             entries if isinstance(entries, EntryTable) else EntryTable.joined([EntryTable.of([*entries])])
@@ -137,7 +142,9 @@ class Case:
         self.contents, self._listed = self.entries.contents(), []
         self.draw = make_draw(self.spec, self.step, self.entries, self._convicted_before, self.contents)
         self._peers = dict(self.draw.peers)
-        for worker in self.entries.ids if self.escalated else self.draw.spot + self.draw.outliers:
+        if self.escalated:
+            self._escalate()
+        for worker in () if self.escalated else self.draw.spot + self.draw.outliers:
             self._question(worker)
         self._malformed = subjects = {subject.worker: subject for subject in malformed}
         chosen = shuffled(subjects, self.draw.seed, "malformed")[:MALFORMED_CHECKS]
@@ -172,19 +179,25 @@ class Case:
 
     def wanted(self) -> list[Recheck]:
         """Give every verdict that can be given, and return the recomputations not yet asked for."""
+        if self._unquestioned and len(self._open) < MOST_OPEN:
+            for worker in self._unquestioned[:ESCALATED_AT_ONCE]:
+                self._question(worker)
+            del self._unquestioned[:ESCALATED_AT_ONCE]
         if not self._news:
             return []
         escalated, news, self._news = self.escalated, self._news, set()
-        needed = filter(
-            None, map(self._judge, sorted(filter(self._open.__contains__, news), key=self._turns.__getitem__))
-        )
-        fresh = [recheck for recheck in needed if recheck not in self._asked]
+        in_turn = sorted(filter(self._open.__contains__, news), key=self._turns.__getitem__)
+        fresh = [recheck for recheck in map(self._judge, in_turn) if recheck and recheck not in self._asked]
         self._asked.update(fresh)
-        if self.escalated and not escalated:
-            for worker in self.entries.ids:
-                self._question(worker)
+        if has_escalated := self.escalated and not escalated:
+            self._escalate()
+        if has_escalated or (self._unquestioned and not self._open):  # which no answer would go on with
             fresh += self.wanted()
         return fresh
+
+    def _escalate(self) -> None:
+        sealed = zip(self.entries.ids, self.entries.digests.tolist(), strict=True)
+        self._unquestioned = [worker for worker, digest in sealed if self._cleared.get(worker) != digest]
 
     def on_peer(self, auditor: int, signed: Signed | None) -> None:
         """Take a drawn auditor's authentic answer to its request, or its silence."""
@@ -307,7 +320,8 @@ class Case:
                 return beside_accuser
         if first_offences and len(truths) < 2:
             return Recheck(subject, again=True)
-        del self._open[subject]
+        if any(each.statement.kind == "input" and each not in false for each in self._open.pop(subject)):
+            self._cleared[subject.worker] = truths[0]
         for signed in false:
             self._convict(Conviction(self._reason(signed), signed, truths[0]))
             if signed.statement.kind == "input":

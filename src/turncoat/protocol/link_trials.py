@@ -77,6 +77,9 @@ class LinkTrials:
     def suspects(self) -> list[int]:
         return [machine for machine, link in self._links.items() if link.is_on_trial]
 
+    def is_on_trial(self, machine: int) -> bool:
+        return machine in self._links and self._links[machine].is_on_trial
+
     def is_in_doubt(self, machine: int) -> bool:
         return self._links[machine].is_on_trial and not self._links[machine].acquittals
 

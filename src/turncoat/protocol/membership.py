@@ -263,7 +263,8 @@ class Membership:
         serves = machine in self._setting.keepers and now < self._keepers_serve_until
         self.relief.grace_s = self._contacts.grace_s
         self.relief.on_vitals(machine, vitals, now, step_s, wait_s, vitals.recovers or serves)
-        if machine in (suspects := self.relief.suspects):
+        if self.relief.is_on_trial(machine):
+            suspects = self.relief.suspects
             for each in machine, *self.relief.witnesses():
                 self._ports.send(each, Trial(suspects))
 

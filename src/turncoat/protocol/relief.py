@@ -139,6 +139,9 @@ class Relief:
         """Those whose link is on trial."""
         return self._trials.suspects
 
+    def is_on_trial(self, machine: int) -> bool:
+        return self._trials.is_on_trial(machine)
+
     def witnesses(self) -> list[int]:
         since = self._usual_at - 2 * self._timing.vitals_s
         charts = self._charts.items()
