@@ -95,14 +95,18 @@ def test_a_robbed_machine_that_holds_no_step_up_keeps_its_work_for_long(monkeypa
     assert cluster.begin.attempt == (1, 1)
 
 
-def test_a_third_of_the_machines_may_be_cut_off_while_others_are_relieved(monkeypatch):
+@pytest.mark.parametrize("leader_s", [0.0, 0.8])  # for which the leader alone still hears them
+def test_a_third_of_the_machines_may_be_cut_off_while_others_are_relieved(monkeypatch, leader_s):
     cluster = Cluster(monkeypatch, 16)
     plain = cluster.plain(9)
     cluster.robbed = dict.fromkeys(plain[5:], 2.5)
     cluster.longest_gap_s(6)
     assert len(cluster.begin.members) == 12
+    world = cluster.world
+    others = world.nodes.keys() - {*plain[:5], world.ledger.lead.leader}
     for machine in plain[:5]:
-        cluster.world.take_down(machine, 3.0, saves_inputs=False)
+        world.network.cut([pair for other in others for pair in ((machine, other), (other, machine))])
+        world.clock.after(leader_s, world.take_down, machine, 3.0, False)
     assert cluster.longest_gap_s(REPLAY_S + 1) < REPLAY_S
 
 

@@ -134,7 +134,7 @@ class Membership:
     def _recall_if_needed(self, boots: Boots) -> None:
         """If the next step would have to await a replay, the machines that are in reserve step in."""
         if reserves := self._reserves():
-            spec, there = self._setting.spec, self._givers().union(boots)
+            spec, there = self._setting.spec, self._givers_beside(boots)
             lost = {w for w, machine in enumerate(self._placed) if machine not in there} | self._replayed
             if spec.workers - len(lost) < quorum(spec.drawn):
                 self._recalled = set(reserves)
@@ -171,6 +171,10 @@ class Membership:
         same = {m for m, boot in (self.members or heard).items() if heard.get(m) == boot}
         return same - self._unfit_to_send
 
+    def _givers_beside(self, boots: Boots) -> set[int]:
+        """These, and any that is only relieved. One that is put out may yet be heard here for a moment."""
+        return (self._givers() & self._benched).union(boots)
+
     @property
     def _unfit_to_send(self) -> set[int]:
         return {slow.machine for slow in self.relief.slow if slow.part != "processor"}
@@ -190,8 +194,8 @@ class Membership:
         self.moves.on_gone(gone, before, self._ports.now())
         if placement != before:
             self.preparations.on_moved()
-            givers = self._givers()
-            self._replayed |= {w for w, was in enumerate(before) if was not in givers and was != placement[w]}
+            there = self._givers_beside(boots)
+            self._replayed |= {w for w, was in enumerate(before) if was not in there and was != placement[w]}
         own, run = self._own, Counter(placement)
         self._running, self._planned = run, {}
         self.relief.burdens = {machine: run[machine] / max(1, own[machine]) for machine in run - own}
