@@ -35,6 +35,9 @@ Sixteen machines can lose five. With any one relieved the others run more worker
 Instead a relieved machine, whose cores are idle, goes on following its workers' parents. If a loss leaves too few workers with a parent, it is forgiven and takes them home in the same attempt.
 And the lost workers move at once whenever they would have without relief. That wait of 5 s was most of the 7.2 s.
 
+Two things passed in the simulator and failed with processes. Hosts are put out one by one, while the leader still hears them, so they did not count as lost. And the relieved host awaited its share of the last aggregate
+from a lost machine for 3 s, and was put out for lagging. With both mended, pausing two of seven small machines beside a relieved one cost 0.73 and 0.78 s, on shared cores.
+
 ## A job's machines
 
 A host's links, homes and shifts were fixed at its start, and the list of machines was part of each connection's name, so that hosts with different lists never met. Now its node tells it of a change by a file.

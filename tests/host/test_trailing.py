@@ -23,10 +23,10 @@ def version_at(step):
 
 
 class Donors:
-    def __init__(self, step):
+    def __init__(self, step, lag_s=None):
         self.shares, self.down = [Shares(LAYOUT, 1000.0) for _ in range(DONORS)], set()
         self.adopt(step)
-        self._trailing = Trailing(LAYOUT.slices, self, list(range(DONORS)))
+        self._trailing = Trailing(LAYOUT.slices, self, list(range(DONORS)), lag_s)
         eventually(lambda: all(each._wanted_until for each in self.shares))
 
     def adopt(self, step):
@@ -65,3 +65,10 @@ def test_the_keepers_stand_in_for_a_donor_that_fails(flaw):
     for machine, each in enumerate(donors.shares):
         each.on_adopted(wrong if machine == 1 else version_at(6))
     assert not donors.gives(6)
+
+
+def test_a_donor_that_is_lost_without_a_word_is_not_awaited_once_the_others_have_sent():
+    donors = Donors(5, lag_s=0.01)
+    donors.shares[0].on_adopted(version_at(6))
+    assert not donors.gives(6)
+    donors.adopt(6)

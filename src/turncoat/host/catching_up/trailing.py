@@ -82,7 +82,9 @@ class Shares:
 class Trailing:
     """The other side, for one thread and one spell of catching up. It ends at its first failure."""
 
-    def __init__(self, slices: int, holders: Holders, donors: list[int]) -> None:
+    def __init__(self, slices: int, holders: Holders, donors: list[int], lag_s: float | None = None) -> None:
+        """A donor whose share comes `lag_s` after the first may have been lost."""
+        self._lag_s = lag_s
         donors = donors[: min(MOST_DONORS, slices)]
         self._cuts = dict(zip(donors, pairwise(borders(slices, [1] * len(donors))), strict=True))
         self._holders, self._pool = holders, ThreadPoolExecutor(MOST_DONORS)
@@ -95,7 +97,11 @@ class Trailing:
             return None
         shares = [self._pool.submit(partial(self._share, step), donor) for donor in self._cuts]
         if all(each.result() is not None for each in wait(shares, return_when=FIRST_COMPLETED).done):
-            digest, parts = digest_of(step), [each.result() for each in shares]
+            digest = digest_of(step)
+            if wait(shares, self._lag_s).not_done:
+                self._cuts = {}
+                return None
+            parts = [each.result() for each in shares]
             if all(part is not None for part in parts) and hash_of(log := np.concatenate(parts)) == digest:
                 reached("the host has an aggregate from the other hosts")
                 return log.data
