@@ -21,13 +21,17 @@ LONG = replace(LONG, step_s=SCALING.step_s([1] * 3), scaling=SCALING, owner="ann
 
 
 class Pool:
-    """Machines of one core. A step really takes `link_s` more for each machine, and a move `move_s`."""
+    """Machines of one core. A step really takes `link_s` more for each machine, and a move `move_s`.
 
-    def __init__(self, monkeypatch, jobs, count=8, link_s=0.0, move_s=4.0):
+    New machines work only after `join_s`.
+    """
+
+    def __init__(self, monkeypatch, jobs, count=8, link_s=0.0, move_s=4.0, join_s=0.0):
         self.cluster = Cluster(Path(), [Machine(keeper=k < 3) for k in range(count)], b"")
         self.now, self.jobs, self.board, self.moves = 0.0, {job.id: job for job in jobs}, Board(), []
         self.healths, self.heard_at = dict.fromkeys(range(count), SOUND), dict.fromkeys(range(count), 0.0)
         self.silent, self.roster = set(), MachineRoster(FORMAT)
+        self._join_s, self._before = join_s, {}
         self._link_s, self._move_s, self._steps, self._moved_at = link_s, move_s, {}, {}
         monkeypatch.setattr(scheduler, "time", SimpleNamespace(monotonic=lambda: self.now))
         self._office = scheduler.Scheduler(self.cluster, self, SimpleNamespace(index=0), None)
@@ -41,7 +45,7 @@ class Pool:
     def change(self, job, **fields):
         self.jobs[job.id] = new = replace(job, **fields)
         if new.machines != job.machines:
-            self._moved_at[job.id] = self.now
+            self._moved_at[job.id], self._before[job.id] = self.now, job.machines
             self.moves.append((self.now, job.id, new.machines))
 
     def start(self, job, machines):
@@ -76,16 +80,18 @@ class Pool:
                     self.change(self.jobs[job.id], phase="closed")
 
     def _pace(self, job):
-        working = len(set(job.machines) - self.silent)
+        moved_s = self.now - self._moved_at.get(job.id, -99)
+        working = len(set(self._before[job.id] if moved_s < self._join_s else job.machines) - self.silent)
         speed = 1 / (SCALING.step_s([1] * working) + self._link_s * working)
-        if (moved_s := self.now - self._moved_at.get(job.id, -99)) < self._move_s:
+        if moved_s < self._move_s:
             return Pace(int(self._steps[job.id]), "stalled", silent_s=moved_s)
         self._steps[job.id] = self._steps.get(job.id, 0) + speed
         return Pace(int(self._steps[job.id]), "running", "", speed, self.now + 2, 0.0, self.now)
 
 
-def test_a_job_takes_five_idle_machines_within_a_minute_in_one_move(monkeypatch):
-    (pool := Pool(monkeypatch, [LONG])).run(300)
+@pytest.mark.parametrize(("move_s", "join_s"), [(4, 0), (0, 30)], ids=["by a restart", "as they are ready"])
+def test_a_job_takes_five_idle_machines_within_a_minute_in_one_move(monkeypatch, move_s, join_s):
+    (pool := Pool(monkeypatch, [LONG], move_s=move_s, join_s=join_s)).run(300)
     [(at, _, machines)] = pool.moves
     assert at < 30 and machines == tuple(range(8)) and pool.jobs["1"].borrowed == 5
 

@@ -16,12 +16,16 @@ from typing import NamedTuple
 
 import msgspec
 
+from turncoat.protocol.timing import Timing
 from turncoat.queue.job import Pace
 from turncoat.queue.policy.pool import PAYBACK, Capacity, ScheduledJob, memory_of
 
 IDLE_S, MOST_IDLE_S = 10.0, 640.0  # before a machine is borrowed
 CALM_S = 12.0  # of commits, so that the job's speed is known. The scheduler times the last 10 s
-TIMED_STEPS = 20  # at least, on the new machines
+TRIAL_S, TIMED_STEPS = (
+    Timing.muster_s + CALM_S,
+    20,
+)  # before a trial fails: new hosts join once they are ready
 GOES_ON_S = 4.0  # since its last commit
 LEAST_GAIN = 0.15  # of a step, as estimated
 LEAST_SPEED_UP = 1.03  # as measured
@@ -95,7 +99,10 @@ class Resizer:
         if not (task.scaling and pace.steps_per_s) or self._now - course.calm_since < CALM_S:
             return None
         if (trial := course.trial) and trial.machines == task.machines:
-            if pace.step - course.calm_step < TIMED_STEPS:
+            is_timed = (
+                self._now - course.calm_since >= TRIAL_S and pace.step - course.calm_step >= TIMED_STEPS
+            )
+            if not is_timed and (1 - LEAST_GAIN) * pace.steps_per_s < trial.steps_per_s:
                 return None
             if pace.steps_per_s < LEAST_SPEED_UP * trial.steps_per_s:
                 course.most = len(trial.before.machines)
@@ -103,7 +110,10 @@ class Resizer:
         course.trial = None
         if not may_take or pace.slow:
             return None
-        idle = [m for m, since in self._idle_since.items() if self._now - since >= course.idle_s]
+        idle_s = {machine: self._now - since for machine, since in self._idle_since.items()}
+        if max(idle_s.values(), default=0.0) < course.idle_s:
+            return None
+        idle = [machine for machine in idle_s if idle_s[machine] >= course.idle_s / 4]  # they come in bunches
         if (machines := _widened(task, idle, capacity, course.most)) == task.machines:
             return None
         course.trial = _Trial(machines, Resize(task.id, task.machines, task.borrowed), pace.steps_per_s)
