@@ -64,3 +64,11 @@ from the reason fails beyond twelve. So the leader's heartbeat carries the worke
 - Only all is 100%, and only none is 0%. Only a finished job has final figures.
 - The time left follows the last 10 seconds' steps, leaving out any stall.
 - A node keeps its latest 8 reports, and draws an ended job's as soon as its `view` is asked for.
+
+## Recent times, and cancelling
+
+A job that fell from 29 to 1.4 steps a second showed its old phases, and the wrong machine, for 90 s. The log had only means since the start, written whenever the steps had grown by a quarter.
+A window in every event would have been logged no sooner. A file of its own, rewritten every 5 s, would have needed its own way from the scorer's machine to each node.
+So the same events carry the last 10 s when those differ by half, and one is written when that changes. A limit on their rate keeps a flickering job's log small, at the price of figures that are up to two minutes old.
+
+A session could only read, since a cookie goes to every port of a host, and its value also works as the header. So only a session that has no cookie, and asks for it, can cancel.

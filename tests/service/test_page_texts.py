@@ -59,8 +59,8 @@ class TestInABrowser:
         TimingLog(folder, [], None).on_totals({0: Totals(1, 9, {"craft": 1, "extension": 500}, 8)})
         show_run(page, self.cluster, folder)
         expect(page.locator("#times td:first-child")).to_have_text(["preview", "seal"])
-        expect(page.locator("#times tr").last).to_contain_text("late workers")
-        assert "late workers" in render_report([folder])
+        expect(page.locator("#times tr").last).to_contain_text("if any are late")
+        assert "if any are late" in render_report([folder])
 
     def test_twelve_lines_all_look_different_and_like_their_keys(self, page, tmp_path):
         columns = [
