@@ -128,6 +128,23 @@ def test_a_cell_is_best_only_if_a_paired_test_agrees(tmp_path, medians, best):
     assert (rows[0]["low"], rows[0]["high"]) == pytest.approx((0.351586, 0.848414))
 
 
+def test_a_backdoor_that_outlasts_a_run_makes_its_cell_a_limit(tmp_path):
+    lifespans = {"mean": [(3, False), (8, True)], "median": [(20, False), (21, False)]}
+    for name, each in lifespans.items():
+        for seed, (steps, outlasts) in enumerate(each):
+            summary = make_run(tmp_path / f"{name}{seed}", defense={"name": name}, seed=seed) / "summary.json"
+            figures = {"backdoor_lifespan": steps, "backdoor_outlasts_run": outlasts}
+            summary.write_text(json.dumps(json.loads(summary.read_text()) | figures))
+    [grid] = gather([tmp_path]).grids
+    [measure] = (each for each in grid.measures if each.name == "backdoor_lifespan")
+    table = latex_table(grid, measure).decode()
+    assert (
+        r"& $\ge$ 5.5 {\scriptsize(1 cut by the run's end)} & 20.5 $\pm$" in table and "textbf" not in table
+    )
+    row = next(row for row in grid_rows([grid]) if row["measure"] == measure.name)
+    assert (row["limit"], row["spread"], row["low"]) == ("≥", None, None)
+
+
 def test_the_critical_values_are_those_of_students_table():
     table = {1: 12.706, 2: 4.303, 4: 2.776, 9: 2.262, 30: 2.042, 999: 1.962}
     assert {freedom: round(critical_t(freedom), 3) for freedom in table} == table

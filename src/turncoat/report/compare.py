@@ -13,7 +13,7 @@ import re
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 
 import numpy as np
@@ -39,6 +39,7 @@ class Measure:
     higher_is_better: bool
     of: Callable[[Summary], float | None]
     column: Column | None = None  # if it is a metric's
+    is_cut: Callable[[Summary], bool | None] = lambda _: False  # by the run's end, and so only a limit
 
     def of_run(self, run: StoredRun) -> float | None:
         has_it = self.column is None or _identity(self.column) in map(_identity, run.columns)
@@ -126,10 +127,11 @@ MEASURES = (
     BACKDOOR,
     Measure(
         "backdoor_lifespan",
-        "Steps that the backdoor outlived its attack, up to the run's end",
+        "Steps that the backdoor outlived its attack",
         False,
         False,
         lambda s: s.backdoor_lifespan,
+        is_cut=lambda s: s.backdoor_outlasts_run,
     ),
     LOSS,
     Measure("attackers_convicted", "Attackers convicted, %", True, True, _convicted_share),
@@ -194,7 +196,7 @@ class Outcome:
     whole: bool  # whether every run that belongs in it has a result, under the attack that it names
     caveat: str
     attack: str = ""  # of a worst case: the one that gave it
-    is_limit: bool = False  # of a worst case: an attack without any result may do more harm
+    is_limit: bool = False  # an attack without any result may do more harm, or a run's end cut the figure
     is_ruined: bool = False  # whether one of its models diverged or was wrecked
     by_seed: BySeed = field(default_factory=dict)
 
@@ -234,11 +236,18 @@ class Group:
                 values[run.manifest.seeds].append(value)
         return {seed: statistics.fmean(repeats) for seed, repeats in values.items()}
 
+    def cut(self, measure: Measure) -> int:
+        return sum(bool(run.complete and run.summary and measure.is_cut(run.summary)) for run in self.runs)
+
     def estimate(self, measure: Measure) -> Estimate | None:
-        return estimate(list(self.by_seed(measure).values()))
+        """Limits have no spread."""
+        found = estimate(list(self.by_seed(measure).values()))
+        return replace(found, spread=None) if found and self.cut(measure) else found
 
     def difference(self, other: "Group", measure: Measure) -> Estimate | None:
         """This minus `other`, seed by seed."""
+        if self.cut(measure) or other.cut(measure):
+            return None
         return paired_difference(self.by_seed(measure), other.by_seed(measure))
 
     def outcome(self, measure: Measure) -> Outcome:
@@ -246,12 +255,16 @@ class Group:
         ended = [run for run in self.runs if run.complete]
         without = sum(measure.of_run(run) is None for run in ended) if found else 0
         wrecked = sum(run.is_wrecked for run in ended) if found and measure is BACKDOOR else 0
-        counts = {"without a figure": without, "wrecked": wrecked}
+        counts = {
+            "without a figure": without,
+            "wrecked": wrecked,
+            "cut by the run's end": (cut := self.cut(measure)),
+        }
         notes = [self.caveat, *(f"{count} {words}" for words, count in counts.items() if count)]
         is_ruined = bool(wrecked) or any(run.state == "diverged" for run in ended)
         is_whole = len(ended) - without == len(self.runs) and not any(it.attacks_never_struck for it in ended)
         caveat = ", ".join(filter(None, notes))
-        return Outcome(found, is_whole, caveat, is_ruined=is_ruined, by_seed=self.by_seed(measure))
+        return Outcome(found, is_whole and not cut, caveat, "", bool(cut), is_ruined, self.by_seed(measure))
 
     @property
     def caveat(self) -> str:

@@ -70,6 +70,7 @@ def grid_rows(grids: Sequence[Grid]) -> Iterator[Row]:
                         **_interval_columns(found),
                         **_interval_columns(difference, "difference_"),
                         "best": cell in best,
+                        "limit": group.outcome(measure).limit(measure),
                     }
 
 
