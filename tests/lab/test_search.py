@@ -7,7 +7,9 @@ from typer.testing import CliRunner
 
 from tests.lab.small_runs import simulated, small_spec
 from turncoat.cli.main import make_app
+from turncoat.report.compare import BACKDOOR
 from turncoat.search.command import search, vet
+from turncoat.search.findings import Trial
 from turncoat.search.plans import Family, Range, bracket, toward_breakdown, toward_worst
 from turncoat.search.question import questions_of
 from turncoat.spec import SpecError, spec_to_dict
@@ -145,6 +147,24 @@ def test_a_share_that_stalls_the_run_is_no_breakdown(tmp_path):
     )
 
 
+def test_what_the_audits_did_is_not_credited_to_the_defense(tmp_path):
+    given = {"audit": {"spot": 8}, "defense": {"name": "mean"}, "attack": [{"name": "ipm", "factor": 100}]}
+    _, tables = tables_of(tmp_path, workers=8, steps=2, **given)
+    asked = {"breakdown": "attack.0.count", "most": 0.125, "loss": 0.9}
+    [finding] = search(questions_of(tables | {"search": asked}, tmp_path), tmp_path / "out", cores=2)
+    assert "the audits and the defense together hold" in finding.notes[0]
+    assert "audit.expel = false" in finding.notes[-1] and finding.breakdown.trials[0][2].expelled == 1
+
+
+def test_a_useless_model_has_not_the_worst_backdoor():
+    rest = dict.fromkeys(Trial.__struct_fields__, 0)
+    sound, *useless = (
+        Trial(**rest | it)
+        for it in ({"value": 0.6}, {"value": 0.9, "diverged": 1}, {"value": 1, "wrecked": 1})
+    )
+    assert all(sound.harm(BACKDOOR) > each.harm(BACKDOOR) for each in useless)
+
+
 def test_a_sweep_makes_one_search_for_each_defense_on_all_seeds(tmp_path):
     _, tables = tables_of(tmp_path, attack=[{"name": "alie", "count": 2}])
     sweep = {"seed": [1, 2], "defense": ["mean", "median"], "control": True}
@@ -168,6 +188,7 @@ def test_a_sweep_makes_one_search_for_each_defense_on_all_seeds(tmp_path):
         ({"worst": {"seed": [1, 2]}}, "search.worst"),
         ({"worst": {"attack.0.z": [1, 2]}, "runs": 1}, "search.runs"),
         ({"worst": {"attack.0.z": [1, 2]}, "runs": 1000, "breakdown": "attack.0.count"}, "search"),
+        ({"worst": {"optimizer.rate": [0.1, 1]}, "breakdown": "attack.0.count"}, "search.worst"),
         ({"breakdown": "attack.0.z"}, "search.breakdown"),
         ({"breakdown": "attack.0.share"}, "attack.0"),
         ({"breakdown": "attack.0.count", "most": 0.01}, "search.most"),

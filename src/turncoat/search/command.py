@@ -182,6 +182,8 @@ class _Search:
             yield from ["No setting has a result, so none is the worst."] * bool(self._trials)
         elif worst.diverged:
             yield f"Under the worst settings {worst.diverged} of {len(worst.runs)} runs diverged."
+        elif worst.wrecked:
+            yield "Every setting left a useless model, whose backdoor rate says nothing."
         else:
             family = next(each for each in self._question.families if each.has(worst.settings))
             for key, (low, high, _) in family.ranges.items():
@@ -197,7 +199,9 @@ class _Search:
         verdicts, workers, loss = self._verdicts(), self._question.spec.workers, self._asked.loss
         (low, high), found = bracket(verdicts, self._most), self._breakdown()
         if not found.attackers and low:
-            yield f"No breakdown was found: the defense holds against {low} of {workers} workers."
+            is_helped = self._trial(self._settings_for(low)).expelled
+            holds = "the audits and the defense together hold" if is_helped else "the defense holds"
+            yield f"No breakdown was found: {holds} against {low} of {workers} workers."
         if verdicts.get(high) == "stalls":
             yield f"With {high} attackers a run stalls for lack of inputs, which is no breakdown."
         if high - low > 1:
@@ -226,6 +230,11 @@ class _Search:
             yield (
                 f"{len(lacking)} of {len(trials)} settings have no result, which is neither harm nor safety. "
                 f"The first is {label_of(first.settings)} ({first.problem})."
+            )
+        if helped := sum(bool(trial.expelled) for trial in trials):
+            yield (
+                f"Under {helped} of {len(trials)} settings audits expelled attackers, whom the defense then "
+                "never met. To search the defense alone, add audit.expel = false."
             )
         if idle := sum(trial.never_struck for trial in trials):
             yield f"Under {idle} of {len(trials)} settings an attack never struck, which tests no defense."

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from turncoat.report.compare import DETECTION, Group, Measure
+from turncoat.report.compare import BACKDOOR, DETECTION, Group, Measure
 from turncoat.report.estimates import Estimate
 from turncoat.report.runs import WITH_RESULT, read_run
 from turncoat.search.plans import Harm, Settings, Verdict
@@ -25,6 +25,8 @@ class Trial(Struct, frozen=True, kw_only=True):
     value: float | None
     interval: tuple[float, float] | None
     diverged: int  # runs
+    wrecked: int  # runs that finished, if a backdoor is measured
+    expelled: int  # attackers, in the run that lost most to the audits
     problem: str  # why it has no result
     stalled: bool
     never_struck: bool
@@ -33,9 +35,11 @@ class Trial(Struct, frozen=True, kw_only=True):
     runs: list[str]
 
     def harm(self, measure: Measure) -> Harm | None:
-        """A run that diverges is worse than any score."""
+        """A run that diverges is worse than any score, but a useless model has no backdoor to speak of."""
         if self.problem:
             return None
+        if measure is BACKDOOR:
+            return -(self.diverged + self.wrecked), self.value or 0.0
         return self.diverged, math.inf if self.value is None else -measure.goodness(self.value)
 
     def verdict(self, loss: float) -> Verdict:
@@ -98,6 +102,10 @@ def trial_of(settings: Settings, endings: Sequence[Ending], measure: Measure, co
         value=found.mean if found else None,
         interval=found.interval if found else None,
         diverged=sum(ending.state == "diverged" for ending in endings),
+        wrecked=sum(run.is_wrecked for run in group.runs) if measure is BACKDOOR else 0,
+        expelled=max(
+            (len(it.summary.convicted) for it in group.runs if it.summary and it.spec.audit.expel), default=0
+        ),
         problem=problem,
         stalled=bool(lacking) and all(ending.state == "stalled" for ending in lacking),
         never_struck=any(run.attacks_never_struck for run in group.runs),

@@ -73,6 +73,10 @@ class Question:
                     "search.worst",
                     f"accepts up to {MAX_RANGES} ranges, no empty list, and no seed, workers or name.",
                 )
+            others = [key for key in table if key.lower().partition(".")[0] != "attack"]
+            if others and self.asked.breakdown:
+                advice = f'Move "{others[0]}" under [sweep], which makes a search for each value.'
+                raise SpecError("search.worst", f"accepts only attacks' keys beside `breakdown`. {advice}")
             for values in itertools.product(*choices.values()):
                 if len(families) >= self.asked.runs:
                     raise SpecError("search.runs", f"is {self.asked.runs}, and `worst` has more choices.")
