@@ -34,6 +34,7 @@ from turncoat.protocol.ports import Built, Version
 from turncoat.spec.layout import Bytes
 from turncoat.worker.hooks import Phase, Seen
 
+MANY_INPUTS = 64  # with fewer, one of several hosts has too little in its loop to slow a step's thread
 MOST_HELD_BACK_S = 0.03  # the held workers wait for the state, whose making their answers would slow
 
 
@@ -300,7 +301,8 @@ class Runner:
 
     def _run(self, job: TicketJob, work: Work) -> None:
         job.group.on_joining, work.await_lull = self.lull.begin, self.lull.wait
-        job.start(partial(self._take_step, work), self._asks_early and job.group.is_on_one_computer)
+        gains = not job.group.others or (job.group.is_on_one_computer and len(work.inputs) >= MANY_INPUTS)
+        job.start(partial(self._take_step, work), goes_first=self._asks_early and gains)
 
     def _go_on(self, guess: Guess) -> None:
         """Once it has its preview: release the held workers, and ask for the next inputs on its state."""
