@@ -28,6 +28,7 @@ CASES = {
     "jitter": (1 / 3, ("attack.0.jitter=0.1",)),
     "workers_2048": (1 / 8, ("workers=2048",)),
     **{name: (1 / 6, (f"defense={{name='{name}'}}",)) for name in ("median", "trimmed_mean", "krum")},
+    "nnm": (1 / 12, ("defense.before=['nnm']",)),
     "simulate": (1 / 3, ()),
     "first": (1, ()),
 }
