@@ -10,6 +10,7 @@ from pathlib import Path
 
 TURN_NS = 20_000_000  # longer than most requests take, so each is done in one go with its data in cache
 SHORTEST_TURN_NS = 4_000_000  # still longer than a host's
+SHORT_TURN_NS = 300_000
 FULL_TURN_WORKERS = 512
 NICENESS = 4  # more loses too much to other programs, and less to hosts: see journal/fair-share.md
 LEAST_HOME = 4  # processors
@@ -30,9 +31,25 @@ def give_way(workers: int = FULL_TURN_WORKERS) -> None:
     with contextlib.suppress(OSError):  # a sandbox may refuse it
         niceness = os.nice(NICENESS)
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-        if number := _SCHED_SETATTR.get(platform.machine()):
-            attributes = _ATTRIBUTES.pack(_ATTRIBUTES.size, os.SCHED_BATCH, 0, niceness, 0, turn_ns, 0, 0)
-            ctypes.CDLL(None).syscall(ctypes.c_long(number), 0, attributes, 0)
+        _set_turns(0, niceness, turn_ns)
+
+
+def take_short_turns(threads: Collection[int]) -> None:
+    """So that they, and those that they start, get a core as they wake. Their share stays the same."""
+    for thread in threads:
+        with contextlib.suppress(OSError):  # it has ended
+            _set_turns(thread, os.getpriority(os.PRIO_PROCESS, thread), SHORT_TURN_NS)
+
+
+def _set_turns(thread: int, niceness: int, turn_ns: int) -> None:
+    if number := _SCHED_SETATTR.get(platform.machine()):
+        policy = os.sched_getscheduler(thread)
+        attributes = _ATTRIBUTES.pack(_ATTRIBUTES.size, policy, 0, niceness, 0, turn_ns, 0, 0)
+        ctypes.CDLL(None).syscall(ctypes.c_long(number), thread, attributes, 0)
+
+
+def own_threads() -> list[int]:
+    return [int(thread.name) for thread in Path("/proc/self/task").iterdir()]
 
 
 def homes_for(machines: int) -> list[list[int]]:
@@ -74,6 +91,6 @@ def starting_off(processors: Collection[int]) -> Iterator[None]:
 
 def confine_threads(processors: Collection[int]) -> None:
     """This process's threads, and so those that they start."""
-    for thread in Path("/proc/self/task").iterdir():
+    for thread in own_threads():
         with contextlib.suppress(OSError):  # it has ended, or these processors have been taken away
-            os.sched_setaffinity(int(thread.name), processors)
+            os.sched_setaffinity(thread, processors)

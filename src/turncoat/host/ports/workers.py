@@ -19,7 +19,13 @@ from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.draw import without_secrets
 from turncoat.protocol.placement import working_machines
 from turncoat.protocol.timing import Timing
-from turncoat.system.scheduling import confine_threads, spared_for_host, starting_off
+from turncoat.system.scheduling import (
+    confine_threads,
+    own_threads,
+    spared_for_host,
+    starting_off,
+    take_short_turns,
+)
 from turncoat.worker.adoptions import ADOPTED_FOLDER, BULLETIN_BYTES, Bulletin, begin_logs
 from turncoat.worker.frames import FirstFrame, ForkServerSetup
 
@@ -56,8 +62,10 @@ class WorkerPorts(BasePorts):
         begin_logs(config.folder / ADOPTED_FOLDER)
         if config.home:  # only now, or the workers would inherit it
             confine_threads(config.home)
+        hurried = own_threads() if spared else []
         with starting_off(spared):
             switchboard = Switchboard(manifest.public_keys, config.cores)
+        take_short_turns(hurried)
         switchboard.pace(max(LEAST_AWAKE, int(AWAKE_PER_CORE * config.cores)))
         if spec.exchange.late == "drop":  # or else the step would wait for the answer behind the flood
             switchboard.slow_floods(Timing.flood_frame_s)
