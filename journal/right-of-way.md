@@ -1,4 +1,63 @@
 # Who gets the GIL while all cores wait?
 
-From a step's last honest input to the first request for the next one, 32 Zen 3 cores waited 86 ms for one thread of the host.
-NumPy gives up the GIL in every operation on over 500 values, and so does each kernel. Beside a busy loop the thread had to win it back a hundred times.
+From a step's last honest input to the first request for the next one, the *series*, 32 Zen 3 cores waited 86 ms. Its one long pass needs 15.
+[head-start](head-start.md) had blamed the host's Python, and planned to replace the series by a few native calls.
+
+## What a trace showed
+
+The series has only about 12 ms of Python. But NumPy gives up the GIL in every operation on over 500 values, and so does each kernel. Beside a busy loop,
+the step's thread had to win it back a hundred times, each after the switch interval and a wake-up. The loop was busy there with the owners' answers and the last step's commit.
+
+So the loop now *stands by* while that thread is in Python, for at most 40 ms a step, and goes on during long passes and waits for frames (`system/right_of_way.py`).
+That serves every defense and attack, where prepared native calls would have served one pair of them.
+
+## Method
+
+Variants took turns of five or six steps in one run, in random order. A figure is the median of 20 to 48 steps, and is good to about 5 ms. Each letter is another
+computer of 32 virtual Zen 3 cores, so compare only within a cell. On A to C, changing the variant disturbed up to one counted step in four. Nothing was timed on Intel.
+
+| Change | Median step, ms: without, and with |
+| --- | --- |
+| The right of way | B: 186, 173. The pass begins after 8 ms in place of 31 |
+| ... with attackers who differ; four hosts; 32 workers and a small model | C: 224, 211; C: 217, 212; E: 32.7, 30.7 |
+| Workers and the switchboard keep off two processors | A: 182, 170, with the host's Python pinned there. B: 173, 177. E: 157, 148 |
+| 1.25 workers are woken for each core, and not 2 | A: 182, 179. C: 200, 196. D: 174, 170. E: 148, 142 |
+| Both of those | B: 173, 160. C: 200, 193. D: 175, 162. E: 157, 142 |
+| Turns of 0.3 ms for the host's threads, so that they get a core as they wake | D: 175, 168. E: 142, 142, and as means 149, 143 |
+
+- **Five epolls** in place of one took the switchboard's time in the kernel from 135 core-ms a step to between 49 and 81. Its threads had spun on that epoll's mutex.
+  The first guess was that the bell woke all threads. Ringing it for one at a time changed nothing.
+- **A worker who waits for its turn is not watched.** On four cores, reading `/proc` for the attackers had taken the loop 32 ms a step. Steps of 180 ms were too short for that.
+- Not timed alone: a lone host checks and measures before the seal, audits go to the head of the queue, and the held workers are asked before the next inputs.
+  The first is 62a8ab37 again, without its cycle of references. A test now bounds a host's memory with the collector off.
+
+## What lost
+
+| Tried | Median step, ms |
+| --- | --- |
+| The kernels' threads spin during the series; spin and yield | C: 200 against 204; 189, but with a series no shorter |
+| The switchboard's threads give way like workers | B: 173 against 176. D: 168 against 174 |
+| A switch interval of 3 ms | D: 174 against 176, and the checks end 40 ms later |
+| The checks' passes on all threads | D: 170 against 178 |
+| Room for a second uncommitted step, which takes 1 GB | E: 142 against 141 |
+
+## What stands in the way
+
+Busy cores on E, from `perf`, in a step of 143 ms with 3,100 core-ms:
+
+| ms since the pass began | 0 to 20 | 20 to 45 | 45 to 60 | 60 to 115 | 115 to 143 |
+| --- | --- | --- | --- | --- | --- |
+| What runs | The pass | Short passes, and the first requests | The first inputs | Inputs | The last inputs, owners, and the Python before the pass |
+| Busy cores | 19 | 8 | 20 | 30 | 19 |
+
+- **The work alone is 97 ms on 32 cores,** and the target was a step of 100. The kernels are 2,170 core-ms of it. So the target needs less arithmetic, and no order of work can reach it.
+- **The series still takes 46 ms:** 6 before the pass, 15 in it, 15 in a dozen short passes and the Python between them, and 10 until the first request. Fused native calls could save about 10.
+- **A step's checks take about as long as a step.** They may begin only once the step before has its record, and each of their five hops waits for the loop.
+  In a fifth to two fifths of the steps the commit then comes too late for an early request.
+- Not built: hashing the inputs after their use, which could fill the series with 320 core-ms, and one signature for a slice and an input, which would save about 70.
+
+## Neighbours' means
+
+`nnm` before a weighted mean made up to 512 inputs of float32, and each owner made its slice of them again. `defenses/unmade_means.py` gets their distances from those
+between the inputs, and adds the inputs once. On C a step with `centered_clip` took about 500 ms in place of 900, in two runs of ten steps. The pairs are now half of it.
+Where the subsets' spreads differ by over 2^24, a difference could lose its digits, and the means are made as before. Before a median or a trimmed mean nothing has changed.
