@@ -85,7 +85,7 @@ def starting_off(processors: Collection[int]) -> Iterator[None]:
     try:
         yield
     finally:
-        if processors:
+        if os.sched_getaffinity(0) != before:
             os.sched_setaffinity(0, before)
 
 
