@@ -19,6 +19,7 @@ has one file for each bug: who found it, its cause, its fix and its test.
 | [checks-made-once](checks-made-once.md) | Why did a language model wait minutes for step 1, and what may be kept of its check? |
 | [models-state](models-state.md) | How are late state, kept views and a model's threads ruled out? |
 | [repeaters](repeaters.md) | How is an input caught that depends on its process? |
+| [plugin-costs](plugin-costs.md) | What does a researcher's own code cost? |
 | [repeats-paid-ahead](repeats-paid-ahead.md) | How does a plug-in's first dispute not stall the run? |
 | [stalls-that-remain](stalls-that-remain.md) | Which stalls and gaps were left, and why? |
 | [step-speed](step-speed.md) | Where does a step's time go? |

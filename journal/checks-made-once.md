@@ -30,7 +30,26 @@ Nothing is kept if one changed during the trial, or if a data plug-in wrote file
 
 The shortcuts' trial is not kept. Its result decides bits and follows the seed, so keeping it would let an earlier command change a run.
 
-## Left
+## Side by side
 
-- Three imports remain in a row. The frozen probe and the workers' load could be one process under `simulate`.
+What was left was half imports and half passes, each in its own fork and one after another. Single traces on four cores of a busy machine, in s:
+
+| Part | Before | After | Change |
+| --- | --- | --- | --- |
+| The trial's passes | 9 | about 3 | The encoding, the two tests of memory and the other checks run at once. The search for views skips strings and numbers, since a plug-in's audit hook hears every `id` |
+| The shortcuts, the probe and the trial evaluation | 11 | about 5 | All four run at once. The probe assumes that the shortcuts will pass, and is made again if not |
+| The probe on the frozen files | 7 | 0 | Under `simulate` the pool's own load is that probe. If it fails, the new folder is removed |
+
+The first step of a spec that had been checked came after 25 s for 55, with the same model hash. Forks run side by side only with two cores, and free memory for 32 times the model and its activations.
+
+At first the trial's own process made passes beside its forks. Only forks read back their own files, so a model that saves and loads one got a sibling's. That process now only waits.
+
+## What stands in the way
+
+The aims were 25 s, 10 s when checked before, and 60 s for four cells. [plugin-costs.md](plugin-costs.md) has the figures.
+
+- Three imports remain in a row: the trial, the bundle and the workers. Each takes 5 to 8 s. The scorer makes a fourth, and `run` a fifth.
+- The libraries cannot be imported once before the forks. `huggingface_hub` reads the place of its cache as it is imported, which is another in a check and in a run, and a plug-in's first lines may set variables before its imports.
+- The trial and the bundle could share an import. But the bundle runs the file's first lines under the run's seed, and a kept trial must follow none.
+- 10 s needs a kept bundle, which for distilgpt2 is 650 MB. One import, one load and one step already take about 10 s.
 - A job's node and `submit` keep nothing. `submit` learns what to upload by watching the trial, and a job must not share files with others.

@@ -73,6 +73,7 @@ All three were first written from memory, and then held against their sources. T
 | Robust learning rate | TinfoilHat0/Defending-Against-Backdoors-with-Robust-Learning-Rate | Only that its mean is weighted by examples, which with equal shards is the same |
 | FLAME | No code by its authors was found. Quotations of the paper, and zhmzm/FLAME | Cosines are between the workers' models, and were between their updates. That kept an update that was only 20 times too long. They come from the inputs' distances and products with the model, since cosines of models are all 1 to six digits |
 
+- Rounding to 8 bits changed the robust learning rate's decision in 2.7% of the coordinates, or 1.7% with momentum (20 workers, θ = 8, step 20 of an MLP).
 - FLAME's HDBSCAN comes down to single linkage. On 300 random cases it gave the same members as scikit-learn's, so the project needs no such library, whose last bits might differ between hosts.
 - FLDetector at first also predicted the inputs of workers who had missed steps, from their last. Their errors were larger, and in a test with no attacker three of them were dropped. Only consecutive steps count now,
   so partial participation would leave most attackers without a score, and is refused.

@@ -1,0 +1,24 @@
+# What does a researcher's own code cost?
+
+`python bench/plugin_steps.py --steps 36` at 14372b64, on 32 virtual EPYC cores, one run each. The built-in's step was 186 ms in the first group and 156 in the second, so a ratio may be off by a fifth.
+
+| Case | Result | Aim |
+| --- | --- | --- |
+| examples/nearest_mean.py | 1.14 times the built-in | 1.5 |
+| Centered clipping; ALIE | 1.13; 1.19 | 1.25 |
+| The main job's MLP; with `compute.once` | 1.67; 1.66 | 1.4; 1.05 |
+| Three lines on whole `rows` | 1,932 ms, and 1,099 alone | 1,475 |
+| examples/winsorized_mean.py, 128 workers on 8 cores | 634 ms | 500 |
+| The longest gap at a first dispute in step 20 | 2.3 calm steps | 3 |
+| LoRA on distilgpt2: the first step; when checked before | 54 s; 31 s | 25; 10 |
+| Four cells of LoRA on DistilBERT | 102 s | 60 |
+
+## What stands in the way
+
+- **A model with its own `forward`.** In a loop on one core, an input took about 2.8 ms against the built-in's 1.45, and its repeat 1.6. The kernels are the same, and the rest is autograd and Python, in no piece larger than 0.2 ms.
+  Only a module of stock layers is computed without them, since no trace can show that a `forward` always does the same.
+- **Whole rows.** With 96 workers on four cores, the function took about 1.5 times as long in its process as alone. Two calls share the memory's bandwidth, and their rows lie on small pages of shared memory.
+  Huge pages there were not tried.
+- **Coordinates.** winsorized_mean.py takes 1.2 s on one of these cores, and hosts and owners each run it. That is 300 ms on eight, beside the step.
+  Handing it 112 to 2,032 columns at a time, in either order of axes, gained nothing beyond the noise.
+- **Starting** is in [checks-made-once.md](checks-made-once.md), and **disputes** in [repeats-paid-ahead.md](repeats-paid-ahead.md).
