@@ -58,3 +58,19 @@ and otherwise `verify` says that it had no summary to check.
 
 The bundle holds code, so its hashes are checked before any of it runs. The checks without gradients also come
 before the probe. Otherwise a tampered run on another processor would read as "cannot reproduce here".
+
+## By groups
+
+A replay holds two inputs of each worker: 33 GiB for 8,192 workers of the main job, and 130 for 32,768.
+
+| Option | Cost for a step of 16,384 workers |
+| --- | --- |
+| The inputs in a file | 24 GB written, and read again for each sum, slice by slice. It needs that much disk |
+| One step at a time, recomputing each group's chain for each sum | Quadratic in the steps |
+| One batch of workers at a time through all the steps, for each sum (chosen) | Two gradients for each worker, or six in a named step |
+
+The models are stored, so an honest worker's chain needs nobody else's. The defense and the attack run unchanged on `AskedPieces`, which ends them at their first
+question without an answer. A pass answers the open questions of all steps at once, and they run again. Sums of groups are integers, so the bits are the same.
+A thinned aggregate ends such a stage, so replaying many of those by groups is quadratic. Other defenses need all pieces of a slice together, and still need the memory.
+
+GROUPS

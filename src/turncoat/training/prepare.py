@@ -29,7 +29,7 @@ from turncoat.spec.errors import PluginError, SpecError
 from turncoat.spec.frozen.boundary import only_trying
 from turncoat.spec.layout import Floats, most_shared, slices_for
 from turncoat.spec.plugins import load_plugin, running
-from turncoat.spec.schema import Column, Encoding, LossSpec, Spec
+from turncoat.spec.schema import MAX_ROWS, Column, Encoding, LossSpec, Spec
 from turncoat.spec.seeds import data_seed, derive, generator
 from turncoat.spec.task import task_of
 from turncoat.system.plugin_process import bar_threads
@@ -193,7 +193,8 @@ def prepare_task(
     with seeded(derive(spec.seed, "poison")):
         write_shards(folder, examples, shards, poison)
     note_poisoned_rows(folder, shards)
-    if spec.data.split == "dirichlet" and (few := sum(len(rows) <= spec.data.batch for rows in shards)):
+    may_be_tiny = spec.data.split == "dirichlet" or spec.workers > MAX_ROWS
+    if may_be_tiny and (few := sum(len(rows) <= spec.data.batch for rows in shards)):
         remarks["data.split"] = f"{few:,} of {len(shards):,} shards hold at most one batch, with any top-up"
     write_reading(folder, examples.reading, before)
 

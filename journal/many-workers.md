@@ -1,0 +1,47 @@
+# Tens of thousands of workers
+
+Three things grew with the n workers on every host or on the leader: a scale and fingerprints for each of n slices, a Python object for each entry, and sets of all
+workers in messages. Unless a figure says "alone", it is from a loaded computer.
+
+## At most 1,024 slices
+
+An input costs a host 4.8 core-ms with 1,024 slices, and 13 to 14 with 32,768 of 64 values each.
+
+| Option | Verdict |
+| --- | --- |
+| Blocks of slices share a scale, and each worker owns its own few columns | Not built. A result is rounded at random by a hash of its whole row, and a group's dither follows the column. So no part of a row can be recomputed alone without another arithmetic |
+| 1,024 slices for every defense | On `stripes` each of the n / 1,024 owners would run the defense on the whole slice: eight times the owners' work at 8,192 |
+| 1,024 slices for weighted means only, and every owner signs a whole slice (chosen) | An owner only adds the machines' sums, which is 1 MB on 128 machines. Other defenses keep their bits, and their limit of 8,192 |
+
+The record keeps one true signature for each slice, so it takes 114 bytes a worker in place of 182.
+The price is `audit.slices`: a drawn slice brings its holder 32 MB at 16,384 workers, where it was 2. It travels beside the next gradients, and only one owner combines it.
+
+`simulate` at first recomputed a slice from the pieces for each of its 32 owners. Sharing that took a step of a small model at 32,768 from 28.7 to 5.5 s on four cores, with the same hash.
+
+A run of 1,100 workers that 0.7.0 made on three hosts was extended, ended with the hash of 0.7.0's simulation, and verified.
+
+The outboxes, the arena and the notes were to be sized by a machine's workers. They are only address space until they are touched, so the arena's is merely capped.
+Lanes are still all opened at the start: 18 descriptors for each peer, which the check of a run now counts.
+
+## Entries as columns
+
+`python -m bench.control_plane 32768 256 --lies` has false inputs, convictions in each step and the lab's notes. The record's bytes are as before.
+
+| Change | Its own gain at 32,768 × 256 |
+| --- | --- |
+| Reports, seals and the record are columns; the leader reviews its members every 90 ms and not every 10; notes are compressed | Down to 92 ms. The review alone was a quarter of the profile after the columns. The lab's file went from 3.7 to 0.9 MB |
+| Parents are one string; senders are marks; a report that leaves others awaited is only noted | 92 to 80 ms, and a host's 8.0 to 6.7 |
+| A guess reuses the last step's `Forecast` | A dozen passes over all workers in Python leave each host's step |
+| The convicted are a bitmap in a proposal | 6.3 MB become 1.0 |
+| `Found` goes to nine hosts, with each abandoned seal once | 483 MB become 17 for a quarter convicted at once. Each false slice had carried its whole seal, in the record too |
+| An escalation judges only what has news, goes out 1,024 at a time, and is answered in batches | It was quadratic. In one piece it would also silence the leader for longer than hosts bear, and then its successor |
+
+LEADER
+
+Three sets of all workers still go to each host, as bitmaps: the shown, the held and the convicted, 3.2 MB in all. So do the digests, down the tree, since any host may take over any worker's parent.
+Dropping those needs a way to ask for a parent's digest after a fault, and was not built.
+
+## The question for real machines
+
+Does a step of the main job with 16,384 workers take 500 ms on 128 machines of 4 cores, with every honest input, and does its folder verify on one of them within 8 GiB?
+One computer holds about 2,000 worker processes and a few hosts, so it shows neither a round among 128, nor their slowest, nor a leader beside 128 workers.
