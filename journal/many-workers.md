@@ -1,7 +1,7 @@
 # Tens of thousands of workers
 
 Three things grew with the n workers on every host or on the leader: a scale and fingerprints for each of n slices, a Python object for each entry, and sets of all
-workers in messages. Unless a figure says "alone", it is from a loaded computer.
+workers in messages. A figure that was not taken alone is from a loaded computer.
 
 ## At most 1,024 slices
 
@@ -15,6 +15,8 @@ An input costs a host 4.8 core-ms with 1,024 slices, and 13 to 14 with 32,768 of
 
 The record keeps one true signature for each slice, so it takes 114 bytes a worker in place of 182.
 The price is `audit.slices`: a drawn slice brings its holder 32 MB at 16,384 workers, where it was 2. It travels beside the next gradients, and only one owner combines it.
+
+A simulated step of the main job with 8,192 workers takes 2.4 s, and 9.6 to 10.1 with a slice for each (alone on 32 cores, on bec13aac, steps 3 and 4 of one run each).
 
 `simulate` at first recomputed a slice from the pieces for each of its 32 owners. Sharing that took a step of a small model at 32,768 from 28.7 to 5.5 s on four cores, with the same hash.
 
@@ -36,7 +38,17 @@ Lanes are still all opened at the start: 18 descriptors for each peer, which the
 | `Found` goes to nine hosts, with each abandoned seal once | 483 MB become 17 for a quarter convicted at once. Each false slice had carried its whole seal, in the record too |
 | An escalation judges only what has news, goes out 1,024 at a time, and is answered in batches | It was quadratic. In one piece it would also silence the leader for longer than hosts bear, and then its successor |
 
-LEADER
+Alone on 32 cores, on bec13aac, one run of 20 steps each. The leader took 249 ms without lies in 0.7.0, on another, busy computer.
+
+| Workers × machines | The leader's ms a step | Its MB | Another host's ms |
+| --- | --- | --- | --- |
+| 16,384 × 128, `--lies` | 40 | 7.5 | 5.2 |
+| 32,768 × 256 | 65 | 14.3 | 6.2 |
+| ... `--lies` | **65: the aim of 50 is missed** | 17.1 | 6.0 |
+| ... `--expel`, with one step that convicts 8,192 | 120, so about 1.2 s for that step | 15.9 | 7.6 |
+
+The workers are no longer what it spends most on. In the last split, of 80 ms, joining, hashing and recording the entries took at most 25, with 1,000 sends. 800 reports took 15.
+Pings, vitals and ticks took 30, and follow the machines and the clock. The next gain is fewer pings, or hosts that report through others.
 
 Three sets of all workers still go to each host, as bitmaps: the shown, the held and the convicted, 3.2 MB in all. So do the digests, down the tree, since any host may take over any worker's parent.
 Dropping those needs a way to ask for a parent's digest after a fault, and was not built.

@@ -73,4 +73,19 @@ The models are stored, so an honest worker's chain needs nobody else's. The defe
 question without an answer. A pass answers the open questions of all steps at once, and they run again. Sums of groups are integers, so the bits are the same.
 A thinned aggregate ends such a stage, so replaying many of those by groups is quadratic. Other defenses need all pieces of a slice together, and still need the memory.
 
-GROUPS
+Alone on 32 cores, on bec13aac, told that 14 GiB were free: steps 1 and 2 of 3, with 16,384 workers of the main job, verified in 52 s and took 3.0 GiB. Each further step that shares the passes holds 64 MB or more, up to 3 GiB.
+
+## What the main job's seconds go to
+
+In the same sitting, on a run of 50 steps, one step took 13.9 s and all 50 took 17.1, while the machine's processors waited for others. **The aims of 4 and 8 s are missed.** From a profile of each:
+
+| Seconds | Step 1, which replays the 33 with convictions | All 50 |
+| --- | --- | --- |
+| Importing PyTorch | 1.9 | 1.9 |
+| Honest inputs | 4.2 | 4.5 |
+| Crafting and the defense | 2.3 | 2.7 |
+| The honest-only aggregate | | 1.4 |
+| Owners' signatures, then on one core, and now in the pool | | 2.4 |
+| All | 11.9 | 16.3 |
+
+Half as many steps again cost the inputs only 0.3 s, so most of their time is probably the first touch of 1.6 GB of shared memory. That could overlap the import, or be halved by writing an input over its parent. Neither was built.

@@ -4,7 +4,8 @@ All of them share one replay. Models that it passes are evaluated beside it (`re
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from turncoat.process.clean_process import tell, watched
 from turncoat.protocol.audit import NOT_REPEATABLE
 from turncoat.protocol.entries import Entry
 from turncoat.protocol.record import Record
-from turncoat.protocol.statements import hash_of, is_authentic
+from turncoat.protocol.statements import Signed, hash_of, is_authentic
 from turncoat.replay.by_groups import ReplayerByGroups
 from turncoat.replay.engine import Engine
 from turncoat.replay.plan import Goals, Work
@@ -32,19 +33,30 @@ def recheck(files: StoredFiles, named: Sequence[int], cores: int, batch: int) ->
     """With the inputs of only a `batch` of workers in memory, unless that is 0."""
     manifest = files.manifest
     fork_starter()  # for the evaluators, which then need not import PyTorch
-    with Engine(manifest, files.bundle, min(cores, manifest.spec.workers), batch=batch) as engine:
+
+    def are_authentic(statements: list[Signed]) -> list[bool]:
+        return [is_authentic(signed, manifest.public_keys) for signed in statements]
+
+    pooled = min(cores, manifest.spec.workers), lambda _: [are_authentic]
+    with Engine(manifest, files.bundle, *pooled, batch=batch) as engine:
         if hash_of(engine.state[1]) != manifest.model:
             return ["step 0: the initial model is not the one in the manifest"]
         kind = _RecheckByGroups if batch else _Recheck
-        return kind(engine, files, named, Rescoring(files, evaluators_for(files, cores))).run()
+        return kind(engine, files, named, Rescoring(files, evaluators_for(files, cores)), are_authentic).run()
 
 
 class _Recheck(Replayer):
     def __init__(
-        self, engine: Engine, files: StoredFiles, named: Sequence[int], rescoring: Rescoring
+        self,
+        engine: Engine,
+        files: StoredFiles,
+        named: Sequence[int],
+        rescoring: Rescoring,
+        are_authentic: Callable[[list[Signed]], list[bool]],
     ) -> None:
         super().__init__(engine, files.history, files.roster)
         self._files, self._named, self._rescoring = files, set(named), rescoring
+        self._are_authentic = are_authentic  # a function of the engine's pool
         self._problems: list[str] = []
         self._told_at = time.monotonic()
 
@@ -90,8 +102,11 @@ class _Recheck(Replayer):
 
     def _check_owners(self, record: Record, combined: Combined) -> None:
         files, truths = self._files, hash_slices(combined)
-        for signed in record.confirmations(files.bases[record.step], truths):
-            if not is_authentic(signed, files.manifest.public_keys):
+        owned, cores = [*record.confirmations(files.bases[record.step], truths)], self.engine.cores
+        shares = [owned[first::cores] for first in range(cores)]
+        verdicts = self.engine.pool.map(self._are_authentic, shares)
+        for signed, is_signed in zip(chain(*shares), chain(*verdicts), strict=True):
+            if not is_signed:
                 said = signed.statement
                 self._problems.append(
                     f"step {record.step}: owner {said.signer} did not sign slice {said.subject}"
