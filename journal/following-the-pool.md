@@ -17,7 +17,10 @@ researcher a start, and the rules for fair shares did not have to change. The jo
 A trickle of jobs could keep a borrower moving. So its wait for an idle machine doubles with each return. On the simulated clock of tests/service/test_resizing.py, with a job every
 half minute to two minutes and moves of 4 s, it loses under a tenth.
 
-What a scheduler has learned of a job is not stored. After a change of scheduler a job may repeat one trial, and a trial that was under way counts as a success.
+At first a trial lived in the scheduler's memory, and a model tester showed that a slower job then kept its machines after a change of scheduler. It is now stored with the job.
+New hosts join only once they are ready, so a trial fails only after 42 s.
+
+On a real cluster, a job with `late = "wait"` went from 3 machines to 6, and to 4 for a waiting job. Its longest gap was 0.6 s, and it had the bits of `simulate`.
 
 ## Dropping
 

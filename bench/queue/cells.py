@@ -234,12 +234,24 @@ def listing(_: argparse.Namespace) -> Iterator[Row]:
     yield "A listing with 2,000 waiting jobs and 40 dashboards on one node", said, "0.3 s"
 
 
+def first_commit(_: argparse.Namespace) -> Iterator[Row]:
+    with local_cluster(None) as folder:
+        admin = admin_of(folder)
+        for spec in MAIN.with_name("first.toml"), MAIN:
+            began, sets = time.time(), "--set=storage.aggregates_mb=256"
+            job = turncoat("submit", spec, sets, "--cluster", folder).stdout.split()[-1]
+            first = next(update.steps[0] for update in admin.follow(job) if update.steps)
+            yield f"From `submit {spec.name}` to its first commit", f"{first.time - began:.1f} s", "6 s"
+            admin.cancel(job) if spec == MAIN else admin.wait(job)
+
+
 PARTS: dict[str, Callable[[argparse.Namespace], Iterator[Row]]] = {
     "one": lambda flags: sweeps(flags, 1),
     "forty": lambda flags: sweeps(flags, RESEARCHERS),
     "main": beside_the_main_job,
     "idle": idle_machines,
     "listing": listing,
+    "start": first_commit,
 }
 
 

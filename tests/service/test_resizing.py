@@ -34,6 +34,9 @@ class Pool:
         self._join_s, self._before = join_s, {}
         self._link_s, self._move_s, self._steps, self._moved_at = link_s, move_s, {}, {}
         monkeypatch.setattr(scheduler, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.change_scheduler()
+
+    def change_scheduler(self):
         self._office = scheduler.Scheduler(self.cluster, self, SimpleNamespace(index=0), None)
 
     def up(self, patience_s=3.5):
@@ -42,7 +45,7 @@ class Pool:
     def jobs_and_last_id(self):
         return self.jobs, len(self.jobs)
 
-    def change(self, job, **fields):
+    def change(self, job, _by=None, **fields):
         self.jobs[job.id] = new = replace(job, **fields)
         if new.machines != job.machines:
             self._moved_at[job.id], self._before[job.id] = self.now, job.machines
@@ -106,8 +109,11 @@ def test_a_job_stays_where_it_is(monkeypatch, fields):
     assert not pool.moves
 
 
-def test_a_job_that_is_no_faster_gives_the_machines_back_for_good(monkeypatch):
-    (pool := Pool(monkeypatch, [LONG], link_s=0.1)).run(3000)
+def test_a_job_that_is_no_faster_gives_the_machines_back_for_good_under_any_scheduler(monkeypatch):
+    pool = Pool(monkeypatch, [LONG], link_s=0.1)
+    for seconds in (30, 1500, 1500):
+        pool.change_scheduler()
+        pool.run(seconds)
     assert [len(machines) for *_, machines in pool.moves] == [8, 3]
     assert (pool.jobs["1"].borrowed, pool.jobs["1"].leaving) == (0, ())
 

@@ -12,7 +12,7 @@ from typing import Literal
 from msgspec import Struct
 
 from turncoat.protocol.lead import Slow
-from turncoat.queue.policy.pool import Resources, Scaling
+from turncoat.queue.policy.pool import Resources, Scaling, Trial
 from turncoat.system.release import RELEASE
 
 FORMAT, BOARD_FORMAT = 1, 2
@@ -81,6 +81,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     leaving: tuple[
         int, ...
     ] = ()  # removed or returned ones, whose hosts stay to hand over parents and copies
+    trial: Trial | None = None
     left_at: int = 0  # the step after which no replay needs those
     unfit: tuple[int, ...] = ()  # machines that it has turned away
     turns: int = 0  # how often it was started or resumed

@@ -226,6 +226,7 @@ def task_of(job: Job, pace: Pace | None, machines: int, experience: Experience) 
         start_s=min(pace.ran_s - pace.worked_s, LONGEST_START_S) if pace.worked_s else 0.0,
         is_small=job.steps * job.step_s <= SMALL_S and remaining_s + silent_s <= SMALL_OVERRUN_S,
         scaling=job.scaling,
+        trial=job.trial,
         borrowed=max(0, min(job.borrowed, len(job.placed(machines)) - job.width)),
     )
 

@@ -43,6 +43,13 @@ class Scaling(Struct, frozen=True, array_like=True):
         return self.wait_s + (self.work_s + len(cores) * HOST_STEP_S) / sum(cores)
 
 
+class Trial(Struct, frozen=True, array_like=True):
+    """How a job did before it took its last machines, until it is known to be faster with them."""
+
+    width: int
+    steps_per_s: float
+
+
 @dataclass(frozen=True)
 class ScheduledJob:
     """A job as the scheduler sees it."""
@@ -63,6 +70,7 @@ class ScheduledJob:
     is_small: bool = False
     scaling: Scaling | None = None  # if it may borrow machines
     borrowed: int = 0  # how many of its machines it has, which are the last
+    trial: Trial | None = None
 
     @property
     def stuck(self) -> bool:

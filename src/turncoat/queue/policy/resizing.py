@@ -18,7 +18,7 @@ import msgspec
 
 from turncoat.protocol.timing import Timing
 from turncoat.queue.job import Pace
-from turncoat.queue.policy.pool import PAYBACK, Capacity, ScheduledJob, memory_of
+from turncoat.queue.policy.pool import PAYBACK, Capacity, Scaling, ScheduledJob, Trial, memory_of
 
 IDLE_S, MOST_IDLE_S = 10.0, 640.0  # before a machine is borrowed
 CALM_S = 12.0  # of commits, so that the job's speed is known. The scheduler times the last 10 s
@@ -36,12 +36,8 @@ class Resize(NamedTuple):
     job: str
     machines: tuple[int, ...]
     borrowed: int
-
-
-class _Trial(NamedTuple):
-    machines: tuple[int, ...]
-    before: Resize
-    steps_per_s: float  # before
+    scaling: Scaling | None
+    trial: Trial | None = None
 
 
 @dataclass
@@ -50,8 +46,6 @@ class _Course:
     calm_since: float = math.inf
     calm_step: int = 0
     idle_s: float = IDLE_S
-    most: float = math.inf  # machines
-    trial: _Trial | None = None
 
 
 def with_borrowed(task: ScheduledJob, cores: Sequence[float]) -> ScheduledJob:
@@ -92,40 +86,41 @@ class Resizer:
 
     def on_taken_back(self, job_id: str) -> None:
         if course := self._courses.get(job_id):
-            course.idle_s, course.trial = min(2 * course.idle_s, MOST_IDLE_S), None
+            course.idle_s = min(2 * course.idle_s, MOST_IDLE_S)
 
     def resize(self, task: ScheduledJob, pace: Pace, capacity: Capacity, may_take: bool) -> Resize | None:
         course = self._courses[task.id]
         if not (task.scaling and pace.steps_per_s) or self._now - course.calm_since < CALM_S:
             return None
-        if (trial := course.trial) and trial.machines == task.machines:
+        if trial := task.trial:
             is_timed = (
                 self._now - course.calm_since >= TRIAL_S and pace.step - course.calm_step >= TIMED_STEPS
             )
             if not is_timed and (1 - LEAST_GAIN) * pace.steps_per_s < trial.steps_per_s:
                 return None
-            if pace.steps_per_s < LEAST_SPEED_UP * trial.steps_per_s:
-                course.most = len(trial.before.machines)
-                return trial.before
-        course.trial = None
+            if pace.steps_per_s >= LEAST_SPEED_UP * trial.steps_per_s:
+                return Resize(task.id, task.machines, task.borrowed, task.scaling)
+            borrowed = max(0, task.borrowed - len(task.machines[trial.width :]))
+            narrow = msgspec.structs.replace(task.scaling, most=trial.width)
+            return Resize(task.id, task.machines[: trial.width], borrowed, narrow)
         if not may_take or pace.slow:
             return None
         idle_s = {machine: self._now - since for machine, since in self._idle_since.items()}
         if max(idle_s.values(), default=0.0) < course.idle_s:
             return None
         idle = [machine for machine in idle_s if idle_s[machine] >= course.idle_s / 4]  # they come in bunches
-        if (machines := _widened(task, idle, capacity, course.most)) == task.machines:
+        if (machines := _widened(task, idle, capacity)) == task.machines:
             return None
-        course.trial = _Trial(machines, Resize(task.id, task.machines, task.borrowed), pace.steps_per_s)
+        trial = Trial(len(task.machines), pace.steps_per_s)
         own = max(task.width, len(task.machines) - task.borrowed)
-        return Resize(task.id, machines, max(0, len(machines) - own))
+        return Resize(task.id, machines, max(0, len(machines) - own), task.scaling, trial)
 
 
-def _widened(task: ScheduledJob, idle: Collection[int], capacity: Capacity, most: float) -> tuple[int, ...]:
+def _widened(task: ScheduledJob, idle: Collection[int], capacity: Capacity) -> tuple[int, ...]:
     """One whose owner chose its width only gets back to that."""
     scaling, cores, machines = task.scaling, capacity.cores, task.machines
     assert scaling
-    most = min(most, task.width if task.exact else scaling.most)
+    most = min(scaling.most, task.width if task.exact else math.inf)
     core_bytes = memory_of(task.need, machines, cores)[machines[0]] / cores[machines[0]]
 
     def step_s(machines: Sequence[int]) -> float:
@@ -152,5 +147,5 @@ def returns_for(starts: Mapping[str, Sequence[int]], running: Collection[Schedul
     for task in running:
         if lent := wanted.intersection(task.machines[len(task.machines) - task.borrowed :]):
             kept = tuple(machine for machine in task.machines if machine not in lent)
-            returns.append(Resize(task.id, kept, task.borrowed - len(lent)))
+            returns.append(Resize(task.id, kept, task.borrowed - len(lent), task.scaling))
     return returns

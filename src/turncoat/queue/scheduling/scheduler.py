@@ -16,6 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -312,9 +313,13 @@ class Scheduler:
         for task, pace, _ in seen:
             if not resizes and (resize := resizer.resize(task, pace, outlook.capacity, may_take)):
                 resizes = [resize]
-        for key, machines, borrowed in resizes:
+        for key, machines, borrowed, scaling, trial in resizes:
             with self._failures.noted(key, "changing its number of machines"):
-                self._move(jobs[key], outlook, machines, paces[key].step, borrowed)
+                fields = {"borrowed": borrowed, "scaling": scaling, "trial": trial}
+                if machines == jobs[key].machines:
+                    self._table.change(jobs[key], None, **fields)
+                else:
+                    self._move(jobs[key], outlook, machines, paces[key].step, **fields)
         return bool(resizes)
 
     def _usage_of(self, owner: str) -> float:
@@ -331,16 +336,14 @@ class Scheduler:
                 drop = partial(MachineRoster.with_dropped, number=number, known=cluster.machines)
                 table.change_roster(drop, None)
 
-    def _move(
-        self, job: Job, outlook: Outlook, machines: tuple[int, ...], step: int, borrowed: int | None = None
-    ) -> None:
-        """With `borrowed`, a machine that it leaves is sound, and is given back."""
+    def _move(self, job: Job, outlook: Outlook, machines: tuple[int, ...], step: int, **resized: Any) -> None:
+        """If it is `resized`, a machine that it leaves is sound, and is given back."""
         log.info("job %s moves from machines %s to %s", job.id, job.machines, machines)
         givers = {machine for machine, works in outlook.capacity.removed.items() if works}
-        givers |= {*job.leaving, *(() if borrowed is None else job.machines)} & self._table.up().keys()
+        givers |= {*job.leaving, *(job.machines if resized else ())} & self._table.up().keys()
         unfit, before = {*job.unfit, *self._refusals(job)}, outlook.running[job.id].machines
         leaving = tuple(givers & {*before, *job.leaving} - {*machines, *unfit})
-        change = partial(self._table.change, job, borrowed=job.borrowed if borrowed is None else borrowed)
+        change = partial(self._table.change, job, **resized)
         change(machines=machines, leaving=leaving, left_at=step + WINDOW_STEPS, unfit=tuple(unfit))
 
     def _why_stranded(self, job: Job, outlook: Outlook) -> str:
