@@ -17,7 +17,7 @@ from turncoat.report import sweep_check
 from turncoat.report.packing import pack
 from turncoat.simulate.sweep_folder import Shard, SweepFolder
 from turncoat.spec import SpecError
-from turncoat.spec.sweep import expand, load_sweep
+from turncoat.spec.sweep import expand, experiment_of, load_sweep
 from turncoat.spec.toml_text import toml_text
 from turncoat.system.files import FolderBusy
 
@@ -95,6 +95,12 @@ def test_a_written_spec_keeps_the_order_that_names_its_cells(name):
     tables = tomllib.loads((EXAMPLES / f"{name}.toml").read_text())
     tables["name"] = 'a "name"\nof two lines\x7f'
     assert expand(tomllib.loads(toml_text(tables)), EXAMPLES) == expand(tables, EXAMPLES)
+
+
+def test_a_spec_gives_the_same_experiments_without_its_plugins(tmp_path):
+    (tmp_path / "own.py").write_text("def train(model, batches):\n    pass\n")
+    tables = {"workers": 4, "steps": 1, "worker": {"file": "own.py"}}
+    assert len({experiment_of(expand(tables, base)[0].spec) for base in (tmp_path, None)}) == 1
 
 
 def replace_in(file, old, new):

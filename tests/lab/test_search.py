@@ -1,6 +1,7 @@
 """`turncoat search`: its plans against made-up harm, and the command against plain simulations."""
 
 import json
+import tarfile
 
 import pytest
 from typer.testing import CliRunner
@@ -8,6 +9,7 @@ from typer.testing import CliRunner
 from tests.lab.small_runs import simulated, small_spec
 from turncoat.cli.main import make_app
 from turncoat.report.compare import BACKDOOR
+from turncoat.report.packing import pack
 from turncoat.search.command import search, vet
 from turncoat.search.findings import Trial
 from turncoat.search.plans import Family, Range, bracket, toward_breakdown, toward_worst
@@ -153,6 +155,8 @@ def test_what_the_audits_did_is_not_credited_to_the_defense(tmp_path):
     asked = {"breakdown": "attack.0.count", "most": 0.125, "loss": 0.9}
     [finding] = search(questions_of(tables | {"search": asked}, tmp_path), tmp_path / "out", cores=2)
     assert "the audits and the defense together hold" in finding.notes[0]
+    with tarfile.open(pack(tmp_path / "out")) as tar:
+        assert {"out/search.json", "out/breakdown.pdf"} <= set(tar.getnames())
     assert "audit.expel = false" in finding.notes[-1] and finding.breakdown.trials[0][2].expelled == 1
 
 

@@ -7,11 +7,12 @@ from pathlib import Path
 from turncoat.report.own_files import RECORD_FILE, recorded_in
 from turncoat.report.runs import find_runs, planned_files
 from turncoat.report.table_check import exports_in
-from turncoat.results.files import BUNDLE, REPORT_FILE
+from turncoat.results.files import BUNDLE, REPORT_FILE, SEARCH_FILE
 from turncoat.simulate.sweep_folder import LIBRARIES_FILE, SPEC_FILE, SweepFolder, copies_in
 from turncoat.spec import SpecError
 from turncoat.system.files import PARTIAL_SUFFIX, sync
 
+SEARCH_FIGURES = ("breakdown", "worst")
 SUFFIX = ".tar.gz"
 LEVEL = 3  # most of the bytes are weights, for which a higher one only takes longer
 
@@ -55,4 +56,9 @@ def pack(folder: Path, archive: Path | None = None) -> Path:
 def _beside_the_runs(folder: Path) -> Iterator[Path]:
     exported = [place / name for place in exports_in(folder) for name in (RECORD_FILE, *recorded_in(place))]
     named = [folder / SPEC_FILE, folder / REPORT_FILE, *sorted(folder.glob(LIBRARIES_FILE.format("*")))]
+    if (folder / SEARCH_FILE).exists():
+        named += [
+            folder / SEARCH_FILE,
+            *(it for name in SEARCH_FIGURES for it in sorted(folder.glob(f"{name}.*"))),
+        ]
     return filter(Path.is_file, [*planned_files([folder]), *named, *exported])

@@ -21,7 +21,7 @@ from blake3 import blake3
 from turncoat.spec import Spec, SpecError, parse_assignment, read_toml, set_key, spec_from_dict
 from turncoat.spec.load import without_later_defaults
 from turncoat.spec.own_settings import files_of, keywords_of, orders_of
-from turncoat.spec.schema import MAX_NAME_CHARS, OPEN_TABLES, REPEATED_TABLES
+from turncoat.spec.schema import MAX_NAME_CHARS, OPEN_TABLES, REPEATED_TABLES, WorkerSpec
 from turncoat.spec.settings import common_keys
 from turncoat.spec.signatures import settings_in
 
@@ -291,7 +291,11 @@ def _text(value: Any) -> str:
 
 
 def experiment_of(spec: Spec) -> str:
-    """The same for two cells that differ only in their names."""
+    """The same for two cells that differ only in their names, or in what was read from their plug-ins."""
+    if spec.worker.local_optimizer == "own":
+        spec = msgspec.structs.replace(
+            spec, worker=msgspec.structs.replace(spec.worker, local_optimizer=WorkerSpec().local_optimizer)
+        )
     return _fingerprint(msgspec.structs.replace(spec, name=""))
 
 
