@@ -19,6 +19,7 @@ import numpy as np
 from turncoat.host.health.phases import FILE_NAME, PHASES
 
 WARM_UP_STEPS, CLOCK_STEPS = 10, 250  # the clocks are set anew after so many
+QUICK_PERCENT = 10  # not the very quickest frames: a round that was tried again can seem to go back in time
 ROBBED_SHARE, MORE_BYTES = 0.1, 1.2  # of its cores' time beyond the median machine's; times that one's bytes
 
 
@@ -84,9 +85,12 @@ def set_clocks(steps: Sequence[Step]) -> None:
         pairs = [(step[base], step[machine]) for step in steps if base in step and machine in step]
         there = [b.at(b.rounds[0].ended) + b.offset - a.at(a.rounds[0].sent) for a, b in pairs]
         back = [a.at(a.rounds[0].ended) - b.at(b.rounds[0].sent) - b.offset for a, b in pairs]
+        offset = (
+            (np.percentile(there, QUICK_PERCENT) - np.percentile(back, QUICK_PERCENT)) / 2 if pairs else 0
+        )
         for step in steps:
             if machine in step:
-                step[machine].offset = (min(there, default=0) - min(back, default=0)) / 2
+                step[machine].offset = offset
 
 
 def moments(part: Part) -> dict[str, float]:

@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 import turncoat
 from tests.service.lasting import ENDLESS
 from tests.service.made_runs import make_run
+from tests.service.test_cluster import with_cores
 from tests.service.test_true_pages import cluster, open_job, show_run, sign_in  # noqa: F401
 from turncoat.ledger.phase_totals import Totals
 from turncoat.report.page import write_report
@@ -64,10 +65,10 @@ def test_times_that_keep_changing_log_little(tmp_path):
 
 
 @pytest.mark.cluster
-def test_the_wait_its_end_and_the_shares_are_shown_and_only_an_owner_can_cancel(page, cluster):
-    ann, url = cluster.researcher("ann"), cluster.url()
-    ids = ann.submit(cluster.spec, [ENDLESS, "workers=64", "sweep.seed=[1,2,3,4,5,6,7,8]"])
-    try:
+def test_the_wait_its_end_and_the_shares_are_shown_and_only_an_owner_can_cancel(page, tmp_path):
+    with with_cores(tmp_path, 1, cores=0.1) as cluster:
+        ann, url = cluster.researcher("ann"), cluster.url()
+        ids = ann.submit(cluster.spec, [ENDLESS, "sweep.seed=[1,2,3]"])
         cluster.await_job(ids[0], lambda job: job.steps_per_s)
         cluster.await_job(ids[-1], lambda job: job.wait_s and job.takes_s)
         sign_in(page, url, cluster.token)
@@ -90,8 +91,6 @@ def test_the_wait_its_end_and_the_shares_are_shown_and_only_an_owner_can_cancel(
         expect(page.locator("#end")).to_contain_text("The last job ends in")
         page.get_by_role("button", name="Cancel all").click()
         expect(page.locator("#ended tbody tr")).to_have_count(len(ids))
-    finally:
-        cluster.admin.cancel_all(ids[0])
 
 
 @pytest.mark.cluster
