@@ -202,3 +202,93 @@ A host sent 9.9 MB in the median step, and 10.2 on average.
 
 The tables above cover a fortieth of the job at most. Only the whole job on separate machines can say whether its steps slow down as the run ages,
 what its checkpoints and copies add to the tail, and whether memory stays level. It takes the same 16 machines, so that the tables compare.
+
+This is one run of ed89093a, with a Dirichlet split and seed 41, on 16 virtual AMD machines of 8 cores, with no fault. It is from before the three rounds, and before moves without a stall.
+It finished with 80.05% accuracy. Its whole chain and its first three steps verified.
+
+| | | How it was counted |
+| --- | --- | --- |
+| **The run** | **85 minutes**: 218 ms in the median step, 255 on average, p99 929, at worst 3,189 | Between commits. The first came 13 s after `submit` |
+| **The limit** | **16 minutes**, or 48 ms a step | As above: inputs 12, the host's passes 8, four hops 4, and 7 MB at 3.4 ms each |
+| The same with plain sockets, just before | 45 minutes, or 135 ms | 12 ms for an empty round and 79 for 9 MB. So the 20 of computing, those 9 MB, and three more rounds |
+| Honest inputs admitted | 99.998% | Six steps lacked 18 to 30 |
+
+| Steps | 1 to 4,000 | to 8,000 | to 12,000 | to 16,000 | to 20,000 |
+| --- | --- | --- | --- | --- | --- |
+| Median, ms | 226 | 218 | 215 | 233 | 202 |
+| p99, ms | 1,129 | 790 | 1,048 | 1,131 | 635 |
+
+19246 of 19990 steps, on 11.1 machines on average.
+A host sent 11.7 MB in the median step, and 12.0 on average.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 8 | 13 | 19 | 4 |
+| Has its own inputs | 38 | 51 | 68 | 14 |
+| Round 1: table | 78 | 84 | 87 | 2 |
+| Round 2: 3 sums | 132 | 142 | 148 | 4 |
+| Round 3: join | 162 | 167 | 170 | 2 |
+| Round 4: join | 208 | 213 | 217 | 2 |
+| Has the seal | 198 | 204 | 207 | 2 |
+| Has the next state | 218 | 223 | 230 | 4 |
+| Has the record | 442 | 447 | 453 | 3 |
+| Commit | 518 | 524 | 528 | 3 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A worker's input | 20 | 79 |
+| From the record to the commit | 58 | 338 |
+| The last frame of round 1, from queued to taken | 8 | 28 |
+| The last frame of round 2, from queued to taken | 8 | 52 |
+| The last frame of round 3, from queued to taken | 8 | 29 |
+| The last frame of round 4, from queued to taken | 13 | 47 |
+
+| What a host's step waits on, up to the 90% | Mean ms | Share |
+| --- | --- | --- |
+| Computing: its workers' inputs | 34 | 14% |
+| Computing: the host, beside a round or unpacking it | 9 | 4% |
+| Computing: the host, until it has sent round 1 | 5 | 2% |
+| Computing: the host, until it has sent round 2 | 30 | 13% |
+| Computing: the host, until it has sent round 3 | 8 | 4% |
+| Computing: the host, until it has sent round 4 | 14 | 6% |
+| Computing: the host, until the next state | 10 | 4% |
+| Sending: round 1 is on the links | 9 | 4% |
+| Sending: round 2 is on the links | 7 | 3% |
+| Sending: round 3 is on the links | 8 | 3% |
+| Sending: round 4 is on the links | 13 | 5% |
+| Waiting: a peer has yet to send round 1 | 36 | 15% |
+| Waiting: a peer has yet to send round 2 | 14 | 6% |
+| Waiting: a peer has yet to send round 3 | 19 | 8% |
+| Waiting: a peer has yet to send round 4 | 18 | 8% |
+| Waiting: for the leader's seal | 2 | 1% |
+
+| The cores' time | user | system | steal | idle | disk |
+| --- | --- | --- | --- | --- | --- |
+|  | 18.9% | 12.3% | 8.0% | 60.6% | 0.2% |
+
+| Why the last to send was last | Rounds |
+| --- | --- |
+| A slower machine: its cores were withheld | 52% |
+| Its own computing took longer | 22% |
+| Waiting: it got the round before late | 18% |
+| More work: it sends more | 4% |
+| More work: it leads | 3% |
+
+| Machine | Was last | Its cores' time withheld |
+| --- | --- | --- |
+| 6 | 10% | 12% |
+| 13 | 8% | 4% |
+| 8 | 8% | 9% |
+| 4 | 8% | 6% |
+
+No step waits for a disk, as before. What only the whole run shows:
+
+- **Steps do not slow down with age.**
+- **Relief kept 5 of the 16 machines out on average**, and one for five sixths of the run. Short runs had lost 1 or 2. The leader also changed 19 times.
+  The 793 steps of over half a second took 13% of the run, and many of the hosts' notes on slow steps begin with a new attempt.
+- **Every 50th step is 40% slower** (304 ms), and the few after it an eighth. That is the period of the checkpoints and of the momentum's copies, and it costs a few percent of the run.
+- **A machine's memory rose from 2.9 GiB after 10 minutes to 3.2 after 50, and 3.3 at the end.** That is the mean of what the system could not free, and includes the workers that it took over.
+- The job wants 9.5 GB on each keeper, and was refused at once on disks of 8.
+
+The first tables of this run had the slowest frames take 500 ms and the next state come after 264, which is longer than a step. The clocks were set by the one quickest frame,
+and a round that was tried again can seem to end before it was sent. They now go by the quickest tenth. The tables above this section were made the first way.
