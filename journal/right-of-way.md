@@ -41,6 +41,24 @@ computer of 32 virtual Zen 3 cores, so compare only within a cell. On A to C, ch
 | The checks' passes on all threads | D: 170 against 178 |
 | Room for a second uncommitted step, which takes 1 GB | E: 142 against 141 |
 
+## Against 0.7.0
+
+`bench/steps.py default --steps 150` on 32 Zen 3 cores, in turns, with the seeds 8842 to 8844. The other rows are one pair of runs each, of 25 or 50 steps.
+Every run admitted all honest inputs, and its chain and first 12 steps verified. 764384e5 also has the entries as columns and the new pool of threads.
+
+| | 0.7.0 | 764384e5 | Times, against a target of 1.75 |
+| --- | --- | --- | --- |
+| The main job, steps a second | 5.58, 5.83, 6.18 | 7.09, 7.42, 7.42 | 1.27, 1.27, 1.20 |
+| ... p99 step, ms | 212, 230, 198 | 251, 239, 210 | |
+| ... memory, GiB | 9.1, 9.0, 8.3 | 9.3, 9.4, 9.2 | |
+| ... busy cores | 60 to 64% | 67 to 68% | |
+| Attackers who differ | 5.20 | 5.50 | 1.06 |
+| Three iterations with odd sizes | 4.60 | 5.58 | 1.21 |
+| The median | 4.03 | 6.10 | 1.51 |
+
+**The p99 and the memory are worse.** An early request can need a fourth block for a worker's inputs, where three are prepared. Getting those is the likely cause of both:
+one traced step spent 45 ms of processor time on its early requests, in place of 9. That was not followed up.
+
 ## What stands in the way
 
 Busy cores on E, from `perf`, in a step of 143 ms with 3,100 core-ms:
@@ -50,7 +68,7 @@ Busy cores on E, from `perf`, in a step of 143 ms with 3,100 core-ms:
 | What runs | The pass | Short passes, and the first requests | The first inputs | Inputs | The last inputs, owners, and the Python before the pass |
 | Busy cores | 19 | 8 | 20 | 30 | 19 |
 
-- **The work alone is 97 ms on 32 cores,** and the target was a step of 100. The kernels are 2,170 core-ms of it. So the target needs less arithmetic, and no order of work can reach it.
+- **The work alone is 97 ms on 32 cores,** and the target was a step of 100. The kernels are 2,170 core-ms of it. So the target needs less work, or hardly an idle core.
 - **The series still takes 46 ms:** 6 before the pass, 15 in it, 15 in a dozen short passes and the Python between them, and 10 until the first request. Fused native calls could save about 10.
 - **A step's checks take about as long as a step.** They may begin only once the step before has its record, and each of their five hops waits for the loop.
   In a fifth to two fifths of the steps the commit then comes too late for an early request.
