@@ -56,8 +56,8 @@ Every run admitted all honest inputs, and its chain and first 12 steps verified.
 | Three iterations with odd sizes | 4.60 | 5.58 | 1.21 |
 | The median | 4.03 | 6.10 | 1.51 |
 
-**The p99 and the memory are worse.** An early request can need a fourth block for a worker's inputs, where three are prepared. Getting those is the likely cause of both:
-one traced step spent 45 ms of processor time on its early requests, in place of 9. That was not followed up.
+**The p99 and the memory are worse.** An early request can need a fourth block for a worker's inputs, where three are prepared. One traced step spent 45 ms
+of processor time on its early requests, in place of 9. And a commit that just misses the pass now waits for the series, which stretches one gap between commits. Neither was followed up.
 
 ## What stands in the way
 
