@@ -1,6 +1,6 @@
 # What does a researcher's own code cost?
 
-`python bench/plugin_steps.py --steps 36` at 14372b64, on 32 virtual EPYC cores, one run each. The built-in's step was 186 ms in the first group and 156 in the second, so a ratio may be off by a fifth.
+`python bench/plugin_steps.py --steps 36` at 14372b64, on 32 virtual EPYC cores, one run each and not in turns with 0.7.0. The built-in's step was 186 ms in the first group and 156 in the second, so a ratio may be off by a fifth.
 
 | Case | Result | Aim |
 | --- | --- | --- |
@@ -18,7 +18,7 @@
 - **A model with its own `forward`.** In a loop on one core, an input took about 2.8 ms against the built-in's 1.45, and its repeat 1.6. The kernels are the same, and the rest is autograd and Python, in no piece larger than 0.2 ms.
   Only a module of stock layers is computed without them, since no trace can show that a `forward` always does the same.
 - **Whole rows.** With 96 workers on four cores, the function took about 1.5 times as long in its process as alone. Two calls share the memory's bandwidth, and their rows lie on small pages of shared memory.
-  Huge pages there were not tried.
+  Huge pages there were not tried. Keeping the process's freed memory gave 501 ms for 592, in one noisy run each, and was left out: it would hold 2.7 GB twice in the main job.
 - **Coordinates.** winsorized_mean.py takes 1.2 s on one of these cores, and hosts and owners each run it. That is 300 ms on eight, beside the step.
   Handing it 112 to 2,032 columns at a time, in either order of axes, gained nothing beyond the noise.
 - **Starting** is in [checks-made-once.md](checks-made-once.md), and **disputes** in [repeats-paid-ahead.md](repeats-paid-ahead.md).
