@@ -66,6 +66,11 @@ A new host got all its memory for inputs at once, and can give none back. So a r
 With 64 workers and 10M parameters, and both that rule and the replay forced, a run held 4.09 GiB. After a kill of its host the peak was 4.89 GiB before, and 4.17 and 4.28 GiB now.
 In proportion, examples/real.toml's 116 GiB would become 139 before, and 118 to 121 now. That run itself was not tried.
 
+## On real machines
+
+What does a loss in every 15 s cost now, and five machines cut off at once? And do replays that take under half of the cores spare the steps beside them? On one computer a replay takes cores from every host,
+and no link is full. So that needs the 16 machines of the targets.
+
 ## What stands in the way
 
 - **An attempt begins on a committed step.** Its first commit needs a step's whole latency, where others overlap with the step before. So a planned change still costs about one step more.
