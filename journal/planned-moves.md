@@ -75,4 +75,6 @@ and no link is full. So that needs the 16 machines of the targets.
 
 - **An attempt begins on a committed step.** Its first commit needs a step's whole latency, where others overlap with the step before. So a planned change still costs about one step more.
   The seal could name the members of the next step instead. But a newcomer has only committed states, and would need the candidate. That was not built.
+- **A badly robbed host can be put out before its move is prepared.** In two short runs on 16 machines, one that ran under half of the time was put out within the first five steps, and its workers missed three.
+  In one of them it then fell seconds behind, so it could not have stepped in either.
 - **A silent loss takes 0.2 to 0.3 s to notice,** before its step is made again.
