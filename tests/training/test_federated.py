@@ -129,6 +129,7 @@ def test_a_flower_client_is_fedavg_and_poisoned_data_reaches_it(tmp_path, sites)
     [
         ("return [each + 1 for each in model.parameters()]", "must train the model that it is given"),
         ("model[0].bias.data += len(CALLS); CALLS.append(1)", r"train\(\) does not repeat itself"),
+        ("import copy; copy.deepcopy(model)[0].bias.data += 1", "leaves its model as it was"),
         ("model.scale += 1", "has changed scale"),
     ],
 )

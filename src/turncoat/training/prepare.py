@@ -653,7 +653,13 @@ def _probing(
 
 def _repeated_probe(spec: Spec, task: Task) -> bytes:
     if spec.worker.function == "train":
-        task.gradient(task.initial_model, 1, 0)  # which says so in its own words if it does not repeat itself
+        # A call says so in its own words if it does not repeat itself. A rate may begin and end at zero.
+        tried = ((1, 0), (spec.steps // 2 + 1, spec.workers // 2), (spec.steps, spec.workers - 1))
+        if not any(task.gradient(task.initial_model, *each)[0][: task.layout.size].any() for each in tried):
+            raise PluginError(
+                "The worker's train() leaves its model as it was. It must train the model that it is given, "
+                "or end with model.load_state_dict(copy.state_dict())."
+            )
     elif spec.worker.local_epochs:
         task.try_shortest_batch()
     probe, deadline = task.probe(), time.monotonic() + REPEATS_S
