@@ -31,7 +31,7 @@ def run(tmp_path):
     lines[4:] = [line | struck for line in lines[4:]]
     (run / "metrics.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     change_summary(run, steps_not_delivered=0, strikes=8, uncaught_strikes=8, never_caught=[3])
-    change_summary(run, attacks_never_struck=[], notes=summary.notes[2:])
+    change_summary(run, attacks_never_struck=[], notes=summary.notes[2:], never_flagged=[3])
     return run
 
 
