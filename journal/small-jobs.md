@@ -20,14 +20,45 @@ at a ninth of the rate of `simulate`. A cell has 40 workers, 25,000 parameters a
 
 Giving one machine only while others wait was considered. It keeps a lone job safe from a loss, but its width would then depend on the second in which it is submitted.
 
-## What remains
+## What a cell costs
 
-On one machine a cell still costs several times what it does in `simulate`. These are processor seconds for one, with five at once on three cores of a crowded computer, where `simulate` took 14.
+Processor seconds for one cell, by `perf`, with six at once on four cores of a shared computer, where `simulate` took 7.1. Each line is one run, so they show proportions only.
 
-| Workers | Host | etcd | Nodes | Keepers | Scorer | Starting |
+| | Workers | Host | etcd | Keepers | Nodes | Scorer |
 | --- | --- | --- | --- | --- | --- | --- |
-| 22 | 20 | 23 | 14 | 11 | 7 | 4 |
+| Before | 11.9 | 9.6 | 5.4 | 4.5 | 3.8 | 2.6 |
+| With the changes below | 11.0 | 9.8 | 4.0 | 3.7 | 3.6 | 1.5 |
+| The same, with two at once | 8.7 | 7.9 | 3.0 | 4.2 | 2.4 | 1.0 |
 
-The guess was that starting costs most. It is the least. The workers alone cost more than the whole simulation, since each is a process that signs.
-Of the calls to etcd, only one in ten commits a step. The others poll: the scorer's reads of the head, nodes' refreshes of the queue, keepers' sweeps and the leader's beats.
-Watches in place of those polls are the next thing to try. `bench/queue/cells.py` gives the rates.
+- A job's scorer reads etcd twice a second while steps commit, not ten times, and fetches the small files of 32 steps in one call.
+- An aggregate under 256 KiB goes with its record. Keepers sweep half as often, and list a folder once for a batch of steps. A lone host beats less.
+- Cells that share cores also share caches. So a small job's load is booked about twice as high, and half as many run at once. A light user's may still join them.
+
+The first two were not timed apart.
+
+## What stands in the way
+
+**Workers and host alone take over twice what `simulate` does**, so even a free ledger would give about 40%, not 67%. Each of the 40 processes wakes with cold caches.
+
+| A call, in ms | etcd's members | Its caller |
+| --- | --- | --- |
+| A linearizable read, of one key or of ten | 2.0 to 2.2 | 1.1 |
+| A read of one member | 0.5 | 1.0 |
+| A commit, with or without a watcher | 2.7 to 3.5 | 1.2 |
+
+- **Watches were not built.** An event is cheap. But etcd's [guarantees](https://etcd.io/docs/v3.5/learning/api_guarantees/) let events come arbitrarily late, or never from an unhealthy member.
+  These reads are also how nodes and scorers find a lost quorum, so a watch could only thin them out. An idle cluster of four takes 0.37 cores, of which the nodes' 20 reads a second are 0.06.
+- **Several steps in one commit were not built.** A cell's 300 transactions cost about 1.4 s, and each step's three files would still be synced. Steps of one commit would also share one time.
+- **A long listing.** With 2,000 waiting jobs and 40 dashboards on four saturated cores, a listing took 12 s: every change of any job made all views anew. They now outlast such changes, and it takes 4 s.
+  The node then gets a fifth of a core beside hundreds of workers. It would need a share of its own.
+
+## The table
+
+One run of `bench/queue/cells.py`. Four groups of 8 cores ran its parts side by side, where `simulate` ended 1,377 cells an hour.
+
+| | 0.7.0 | Now |
+| --- | --- | --- |
+| Cells from 40 researchers | None in 120 s, and 18 paused | Not measured: this part, that of one researcher and the listing were cut off after 375 s |
+| The main job beside them | | Never paused, at 45% of its speed |
+| A job on 3 machines, a minute after 5 more joined | | From 1.8 to 2.7 steps a second, as one begun on all 8 |
+| From `submit` to the first commit: first.toml, main.toml | 6.3 s, 5.9 s | 5.7 s, 10.0 s. Why the second is slower is not known |

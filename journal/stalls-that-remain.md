@@ -33,3 +33,11 @@ A run of 16 workers and 52,000 parameters on four hosts had one host paused for 
 
 The hosts' shared memory stayed at 9 MB from the twelfth pause on, and they gained two threads. So no large leak goes by the number of evictions alone. This run was too small to show one that goes by
 the model's size, as [first seen](faults-from-outside.md), and too short for the [workers' growth](long-run.md). Both are still untraced.
+
+## Disk beyond what was foreseen
+
+Both were only read through, and nothing was built.
+
+- **An extension's checkpoints.** Their intervals are in the manifest, which starts the chain, and in every keeper's label. Refusing such an extension would refuse doubling the main job.
+  A fix must give each extension intervals of its own, in the hosts, the keepers' thinning and `verify`.
+- **A plug-in's `state`.** The check could weigh it, but a state may grow with every step. The scheduler already weighs a job's steps as it runs, so only jobs that start before that are exposed.
