@@ -60,3 +60,69 @@ A first `inputs.mean()` travels with the lab's moments. examples/nearest_mean.py
 ## On real machines
 
 Only separate virtual machines can say whether fewer draws shorten the wait, which one computer's cores never show. Sixteen of 8 cores is the size that the targets name.
+
+The start of this work (e7147d67) and aa6817f5, which has other changes too, took turns on 16 virtual AMD machines: examples/main.toml with a Dirichlet split and seed 41, for 90 to 200 steps.
+The links are tunnels that use the machines' cores. Plain sockets took 5 to 9 ms for an empty round, and 31 to 69 for 9 MB. 0.7.0 was not run. In brackets is the share of the wanted time that was withheld.
+
+| Median step, ms | Before | After | Target |
+| --- | --- | --- | --- |
+| **The main job** | 170 (13%), 214 (18%), 173 (12%) | 152 (14%), 150 (15%), 231 (31%), 199 (25%) | 120, **missed** |
+| ... its p99 | 284, 1,744, 291 | 355, 390, 2,002, 518 | |
+| The median, once, for 30 to 40 steps | 352 (13%) | 254 (17%) | 210, **missed** |
+| Krum, likewise | 471 (11%) | 362 (16%) | 300, **missed** |
+| examples/nearest_mean.py, likewise | 534 (24%) | 454 (26%) | 1.5 times the built-in: it is 2 to 3, **missed** |
+
+So **the main job gains about an eighth when equally robbed**, and the tenants move it by more than that. It takes three times the limit of 48 ms.
+The main job admitted every honest input. The new runs of the median and Krum admitted 99.5%: a machine that ran for 26 to 41% of the time lost its workers within five steps of the start, and 24 inputs were missing for three steps.
+The first new run's chain and first three steps verified, and the others were not verified. With `late = "wait"`, 12 steps of the main job and 8 of the median ended with `simulate`'s hashes.
+
+The tables are of that first run: 186 steps, on 15.3 machines, with 9.1 MB from a host. The clock starts after the seal, so inputs have had a head start of about 25 ms.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 6 | 10 | 21 | 11 |
+| Has its own inputs | 9 | 23 | 49 | 24 |
+| Round 1: table | 56 | 60 | 62 | 2 |
+| Round 2: sums | 96 | 100 | 104 | 3 |
+| Round 3: crafted vector and result | 123 | 127 | 129 | 2 |
+| Has the seal | 154 | 157 | 163 | 4 |
+| Has the record | 336 | 340 | 342 | 1 |
+| Commit | 389 | 392 | 395 | 2 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| From the record to the commit | 51 | 126 |
+| The last frame of rounds 1, 2 and 3, from queued to taken | 5, 12, 9 | 14, 38, 25 |
+
+| What a host's step waits on, up to the 90%, in mean ms | The first run before | After |
+| --- | --- | --- |
+| Computing: the host, between the rounds | 54 | 26 |
+| Computing: inputs and the state, and waiting for the seal beside those | 27 | 40 |
+| Sending | 33 | 26 |
+| Waiting for a peer's table | 21 | 38 |
+| Waiting for a peer in later rounds | 41 | 25 |
+
+Cores were 19% in user code, 13% in the system, 5% withheld and 63% idle. No step waits for a disk. The last to send had its cores withheld in 39% of the rounds, computed for longer in 37%,
+got the round before late in 14%, sent more in 9% and led in 1%. So sparing the leader was not built, nor spreading the copies.
+
+### Each change alone
+
+One run of 900 steps drew its variants anew for every five, and least squares gave each one's effect on the step. All are good to about 2.4%, so **none differs from nothing**.
+
+| Variant | Step |
+| --- | --- |
+| Four rounds in place of three | −0.6% |
+| The step before is checked once the sums are sent; once the table is | −2.4%; −2.8% |
+| Passes on 4 threads; on 2 | +3.9%; +2.8% |
+| The loop stands by for the step's thread | −2.0% |
+| A switch interval of 2 ms for the GIL | +2.0% |
+| Sums and results on the lanes for large frames | +2.0% |
+
+- **A wrong guess: that a round less would gain 30 ms.** From the table to the last round takes 73 ms in place of 89 to 100. But the slowest host then has its next inputs after 72 ms in place of 54.
+  The held workers, the seal and the checks of the step before had filled the fourth round's wait, and now share that host's cores with its gradients. The gain above is so that of the passes.
+- **Sleeping cores are not shown to be the cause.** With a spinner of the idle class on every core, one run took 249 ms, just after one of 231.
+
+## What stands in the way
+
+**The slowest host's cores, from the last round to its next table.** That takes it 76 ms, and the median host 40. Four machines were that host in three quarters of the steps, and two of those lost only 3 to 4% of their time.
+They seem to have slower cores, which relief does not see. So share the workers out by measured speed, and give each host less to do in that stretch. Next come the links: 9 MB need 31 ms or more.
