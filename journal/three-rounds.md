@@ -30,7 +30,7 @@ So the pool gains a tenth of such passes, and no more when cores are taken. Burs
 
 A holder has its slices of the crafted vector and of the foreseen sum. It lacks only the vector's distance, on which no weight depends within the radius.
 So it [rehearses](../src/turncoat/exchange/rehearsal.py) the defense, and sends the result with the vector. The true run follows as before, and takes that result only if it asks for the same sum.
-The check that repeated the last adding now compares the rehearsal with the true run, so no kernel runs more often. Python does, for about 2 ms.
+The check that repeated the last adding now compares the rehearsal with the true run, so that adding runs no more often. Python takes about 2 ms more.
 The seal's trip runs beside the next inputs, which are [asked on the guess](head-start.md).
 
 | Not built | Why |
@@ -118,8 +118,8 @@ One run of 900 steps drew its variants anew for every five, and least squares ga
 | A switch interval of 2 ms for the GIL | +2.0% |
 | Sums and results on the lanes for large frames | +2.0% |
 
-- **A wrong guess: that a round less would gain 30 ms.** From the table to the last round takes 73 ms in place of 89 to 100. But the slowest host then has its next inputs after 72 ms in place of 54.
-  The held workers, the seal and the checks of the step before had filled the fourth round's wait, and now share that host's cores with its gradients. The gain above is so that of the passes.
+- **A wrong guess: that a round less would gain 30 ms.** From the table to the last round takes 73 ms in place of 89. But the slowest host then has its next inputs after 72 ms in place of 54.
+  By reading, the held workers, the seal and the checks of the step before had filled the fourth round's wait, and now share that host's cores with its gradients. So the gain above is probably that of the passes, which were not varied alone.
 - **Sleeping cores are not shown to be the cause.** With a spinner of the idle class on every core, one run took 249 ms, just after one of 231.
 
 ## What stands in the way
