@@ -56,8 +56,26 @@ Every run admitted all honest inputs, and its chain and first 12 steps verified.
 | Three iterations with odd sizes | 4.60 | 5.58 | 1.21 |
 | The median | 4.03 | 6.10 | 1.51 |
 
-**The p99 and the memory are worse.** An early request can need a fourth block for a worker's inputs, where three are prepared. One traced step spent 45 ms
-of processor time on its early requests, in place of 9. And a commit that just misses the pass now waits for the series, which stretches one gap between commits. Neither was followed up.
+**The p99 and the memory are worse.** Neither is mended. The same seeds were run again, with a log of each new block and each collection of garbage over 4 ms.
+The two columns are two computers, and others took processor time from 0.7.0's third run and from the first two of 38240bf7. These runs were not verified.
+
+| | 0.7.0 | 38240bf7 |
+| --- | --- | --- |
+| Median gap between commits, ms | 183, 174, 203 | 192, 151, 136 |
+| ... p10 | 154, 150, 167 | 131, 107, 93 |
+| ... p99 | 231, 246, 263 | 332, 252, 246 |
+| ... p99 of the mean of two gaps in a row | 212, 235, 249 | 275, 220, 201 |
+| Of the 7 longest gaps, those right after one of at most 60 ms | 0, 0, 0 | 2, 4, 4 |
+| Input blocks made after step 2 | 11, 384, 385 | about 380, 43, 19 |
+| Shared memory, GiB | 3.25, 3.95, 3.97 | 4.69, 4.07, 4.02 |
+
+- **The longest gaps follow two commits that come together.** In the quiet run the four longest were 277, 248, 246 and 237 ms, after gaps of 54, 41, 60 and 33.
+  The likely cause, not traced: the first of the two commits was late, so the host had no room for an early request, and the next step began from nothing.
+  If so, room for a second uncommitted step would shorten these gaps. It was judged above by its median alone.
+- **New blocks, checkpoints and the collector are not the cause.** None of those four steps made a block, had a long collection or was a 50th.
+  Under 0.7.0, 384 new blocks at once did fall in one gap of 442 ms.
+- **The memory is one more block for each honest worker,** 0.75 GiB. In a run of four steps, 1,281 blocks were prepared and 385 more were made at once.
+  0.7.0 took its fourth in two runs of three, and the slowest run here seems to have taken a fifth. Preparing four would save no memory.
 
 ## What stands in the way
 

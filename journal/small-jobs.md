@@ -61,4 +61,5 @@ One run of `bench/queue/cells.py`. Four groups of 8 cores ran its parts side by 
 | Cells from 40 researchers | None in 120 s, and 18 paused | Not measured: this part, that of one researcher and the listing were cut off after 375 s |
 | The main job beside them | | Never paused, at 45% of its speed |
 | A job on 3 machines, a minute after 5 more joined | | From 1.8 to 2.7 steps a second, as one begun on all 8 |
-| From `submit` to the first commit: first.toml, main.toml | 6.3 s, 5.9 s | 5.7 s, 10.0 s. Why the second is slower is not known |
+| From `submit` to the first commit: first.toml, main.toml | 6.3 s, 5.9 s | 5.7 s, 10.0 s |
+| ... main.toml again, on 8 cores with nothing beside it, three times in turns | 7.6 s, the computer's first start of it; 5.0 s, 3.9 s | 4.6 s, 5.1 s, 3.9 s. So the 10.0 s did not come back |
