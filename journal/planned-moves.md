@@ -71,6 +71,20 @@ In proportion, examples/real.toml's 116 GiB would become 139 before, and 118 to 
 What does a loss in every 15 s cost now, and five machines cut off at once? And do replays that take under half of the cores spare the steps beside them? On one computer a replay takes cores from every host,
 and no link is full. So that needs the 16 machines of the targets.
 
+The main job ran once on each version, for two minutes, with four power losses and then five machines cut off for 12 s. Plain sockets took 12 ms for an empty round and 59 for 9 MB.
+Machines were robbed throughout, and most in the first seconds, so these runs have no calm speed to compare with. The chain and first three steps of 1e30eb29 verified, which has [other changes](where-the-time-goes.md) too.
+
+| | e7147d67 | 1e30eb29 | ... with replays on 3 or 4 of 8 cores |
+| --- | --- | --- | --- |
+| A loss in every 15 s: median, p99 and longest step, ms | 248, 1,303, 2,416 | 211, 910, 1,214 | 291, 1,369, 2,066 |
+| Five cut off: the gap, s | 2.04 | 2.56 | 1.40 |
+| ... steps that lacked inputs in the next 13 s | 27 of 30 | 7 of 44 | 34 of 37 |
+| Their return: the longest step, s | 2.11 | 0.59 | 1.49 |
+| The longest step before any fault, s | 2.66 | 3.10 | 2.44 |
+
+So **neither 0.3 s nor 1 s is met.** In the gap of 2.56 s a relieved machine stepped in, but a robbed one was put out in the same moment, so the step awaited a replay for 1.4 s.
+In that of 3.10 s nothing happened for 2 s, until a robbed machine was put out. What it waited for is not known. Fewer cores for replays kept workers out for longer, and were not kept.
+
 ## What stands in the way
 
 - **An attempt begins on a committed step.** Its first commit needs a step's whole latency, where others overlap with the step before. So a planned change still costs about one step more.
