@@ -2,8 +2,8 @@
 
     python bench/phases.py RUN
 
-RUN is a run's folder, or any folder with each machine's file at machines/K/runs/*/phases.jsonl. It takes 2 to
-24 machines, whose rounds have one level. Their clocks need not agree: the quickest frames each way set them.
+RUN is a run's folder, or any folder with each machine's file at machines/K/runs/*/phases.jsonl. From 25
+machines on, a round's two levels count as two rounds. Clocks need not agree: quick frames each way set them.
 The tables leave out the first steps, and those whose rounds were not the usual ones.
 """
 

@@ -57,3 +57,83 @@ Dropping those needs a way to ask for a parent's digest after a fault, and was n
 
 Does a step of the main job with 16,384 workers take 500 ms on 128 machines of 4 cores, with every honest input, and does its folder verify on one of them within 8 GiB?
 One computer holds about 2,000 worker processes and a few hosts, so it shows neither a round among 128, nor their slowest, nor a leader beside 128 workers.
+
+**It takes 1,281 ms, with 99.8% of the honest inputs.** That is one run of 38240bf7, of 60 steps with a Dirichlet split, on 128 virtual machines of 4 cores. Its mean was 1,540 and its worst step 5,359 ms, both without the first ten.
+The first commit came after 30 s, and steps 2 and 6 stalled for many seconds. A second job of three steps began after 14 s and lacked nothing. **It verified on one of those machines, in 100 s and 2.7 GiB.** The longer one was not verified.
+
+The limit is about 155 ms: 96 inputs of 4 core-ms on 4 cores (96), the host's passes (16), five hops (5), and 11 MB at 3.4 ms each (37). Plain sockets took 86 ms for an empty round of all with all, and 166 for 9 MB.
+Rounds 1 and 2 below are the table's two levels, and 4 and 5 those of the result. Hosts ask early, so most inputs are made before "asks", and fall into the step before.
+
+35 of 50 steps, on 122.1 machines on average.
+A host sent 11.1 MB in the median step, and 12.9 on average.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 157 | 167 | 271 | 98 |
+| Has its own inputs | 163 | 177 | 322 | 152 |
+| Round 1: table | 202 | 310 | 458 | 103 |
+| Round 2: table | 454 | 462 | 515 | 26 |
+| Round 3: 3 sums | 702 | 715 | 806 | 43 |
+| Round 4: 2 joins | 732 | 775 | 938 | 92 |
+| Round 5: 2 joins | 844 | 899 | 977 | 57 |
+| Has the seal | 1070 | 1080 | 1164 | 47 |
+| Has the next state | 1072 | 1081 | 1194 | 83 |
+| Has the record | 2055 | 2064 | 2091 | 27 |
+| Commit | 2131 | 2139 | 2175 | 28 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A worker's input | 2 | 56 |
+| From the record to the commit | 92 | 301 |
+| The last frame of round 1, from queued to taken | 22 | 194 |
+| The last frame of round 2, from queued to taken | 8 | 184 |
+| The last frame of round 3, from queued to taken | 100 | 303 |
+| The last frame of round 4, from queued to taken | 14 | 212 |
+| The last frame of round 5, from queued to taken | 10 | 222 |
+
+| What a host's step waits on, up to the 90% | Mean ms | Share |
+| --- | --- | --- |
+| Computing: its workers' inputs | 11 | 1% |
+| Computing: the host, beside a round or unpacking it | 9 | 1% |
+| Computing: the host, until it has sent round 1 | 3 | 0% |
+| Computing: the host, until it has sent round 2 | 1 | 0% |
+| Computing: the host, until it has sent round 3 | 42 | 4% |
+| Computing: the host, until it has sent round 4 | 10 | 1% |
+| Computing: the host, until it has sent round 5 | 1 | 0% |
+| Computing: the host, until the next state | 3 | 0% |
+| Sending: round 1 is on the links | 31 | 3% |
+| Sending: round 2 is on the links | 20 | 2% |
+| Sending: round 3 is on the links | 105 | 11% |
+| Sending: round 4 is on the links | 22 | 2% |
+| Sending: round 5 is on the links | 21 | 2% |
+| Waiting: a peer has yet to send round 1 | 60 | 6% |
+| Waiting: a peer has yet to send round 2 | 205 | 21% |
+| Waiting: a peer has yet to send round 3 | 102 | 10% |
+| Waiting: a peer has yet to send round 4 | 26 | 3% |
+| Waiting: a peer has yet to send round 5 | 86 | 9% |
+| Waiting: for the leader's seal | 237 | 24% |
+
+| The cores' time | user | system | disk | steal | idle |
+| --- | --- | --- | --- | --- | --- |
+|  | 14.5% | 17.4% | 0.3% | 7.5% | 60.4% |
+
+| Why the last to send was last | Rounds |
+| --- | --- |
+| A slower machine: its cores were withheld | 54% |
+| Waiting: it got the round before late | 41% |
+| Its own computing took longer | 4% |
+| More work: it sends more | 1% |
+
+| Machine | Was last | Its cores' time withheld |
+| --- | --- | --- |
+| 76 | 5% | 27% |
+| 74 | 4% | 3% |
+| 21 | 4% | 22% |
+| 85 | 4% | 11% |
+
+What stands in the way:
+
+- **The leader's seal comes 230 ms after the median host has the result.** Its round trips for the preview and the held workers are the longest wait. The leader also hosts workers, and in one slow step had 44% of its time withheld.
+- **Members keep changing.** Among 128 such machines some are always robbed. The run took 84 attempts, over 60 of them in its first six steps, and each begins the uncommitted steps again. 15 steps lacked inputs, mostly one machine's.
+  Changes of members should be gathered and made seldom where machines are many. That was not built.
+- **The table's second level waits 205 ms** for the slowest of the first.

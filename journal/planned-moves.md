@@ -92,3 +92,8 @@ In that of 3.10 s nothing happened for 2 s, until a robbed machine was put out. 
 - **A badly robbed host can be put out before its move is prepared.** In two short runs on 16 machines, one that ran under half of the time was put out within the first five steps, and its workers missed three.
   In one of them it then fell seconds behind, so it could not have stepped in either.
 - **A silent loss takes 0.2 to 0.3 s to notice,** before its step is made again.
+
+## The tail without faults
+
+Moves had made the p99 of a calm run on 16 machines longer than that of 0.7.0, and the runs above had too few calm steps to say whether that is over.
+Only shared virtual machines rob their hosts so. The question for 16 of them is what the median, the p99 and the machines in use are now, in turns with 0.7.0.

@@ -23,7 +23,7 @@ def sh(cmd, check=True, **kw):
 
 
 def addr(k):
-    return f"10.77.{k}.2"
+    return f"10.91.{k}.2"
 
 
 def enter(count):
@@ -40,9 +40,9 @@ def enter(count):
         for k in range(count):
             sh(
                 f"ip -n {ns}-r link add to{k} type veth peer name eth netns {ns}-{k} && "
-                f"ip -n {ns}-r addr add 10.77.{k}.1/24 dev to{k} && ip -n {ns}-r link set to{k} up && "
+                f"ip -n {ns}-r addr add 10.91.{k}.1/24 dev to{k} && ip -n {ns}-r link set to{k} up && "
                 f"ip -n {ns}-{k} addr add {addr(k)}/24 dev eth && ip -n {ns}-{k} link set eth up && "
-                f"ip -n {ns}-{k} route add 10.77.0.0/16 via 10.77.{k}.1"
+                f"ip -n {ns}-{k} route add 10.91.0.0/16 via 10.91.{k}.1"
             )
         child = subprocess.Popen(
             ["ip", "netns", "exec", f"{ns}-r", sys.executable, *sys.argv], env={**os.environ, "REC_NS": ns}
