@@ -19,7 +19,6 @@ import numpy as np
 from turncoat.host.health.phases import FILE_NAME, PHASES
 
 WARM_UP_STEPS, CLOCK_STEPS = 10, 250  # the clocks are set anew after so many
-QUICK_PERCENT = 10  # not the very quickest frames: a round that was tried again can seem to go back in time
 ROBBED_SHARE, MORE_BYTES = 0.1, 1.2  # of its cores' time beyond the median machine's; times that one's bytes
 
 
@@ -78,6 +77,13 @@ def read(run: Path) -> dict[int, Step]:
     return {step: steps[step] for step in sorted(steps) if step > WARM_UP_STEPS}
 
 
+def most_agreed(lows: np.ndarray, highs: np.ndarray) -> float:
+    """The middle of what most of these ranges allow. A round that was tried again gives a false one."""
+    first_above = np.searchsorted(highs, lows)
+    best = np.argmax(np.arange(len(lows)) - first_above)
+    return float(lows[best] + highs[first_above[best]]) / 2
+
+
 def set_clocks(steps: Sequence[Step]) -> None:
     """No host ends a step's first round before another has sent its frame."""
     base = Counter(machine for step in steps for machine in step).most_common(1)[0][0]
@@ -85,9 +91,7 @@ def set_clocks(steps: Sequence[Step]) -> None:
         pairs = [(step[base], step[machine]) for step in steps if base in step and machine in step]
         there = [b.at(b.rounds[0].ended) + b.offset - a.at(a.rounds[0].sent) for a, b in pairs]
         back = [a.at(a.rounds[0].ended) - b.at(b.rounds[0].sent) - b.offset for a, b in pairs]
-        offset = (
-            (np.percentile(there, QUICK_PERCENT) - np.percentile(back, QUICK_PERCENT)) / 2 if pairs else 0
-        )
+        offset = most_agreed(np.sort(np.negative(back)), np.sort(there)) if pairs else 0.0
         for step in steps:
             if machine in step:
                 step[machine].offset = offset
