@@ -69,27 +69,27 @@ A host sent 11.1 MB in the median step, and 12.9 on average.
 
 | Median step, ms since the first host asked | Half | 90% | Last | Tail |
 | --- | --- | --- | --- | --- |
-| Asks for inputs | 157 | 167 | 271 | 98 |
-| Has its own inputs | 163 | 177 | 322 | 152 |
-| Round 1: table | 202 | 310 | 458 | 103 |
-| Round 2: table | 454 | 462 | 515 | 26 |
-| Round 3: 3 sums | 702 | 715 | 806 | 43 |
-| Round 4: 2 joins | 732 | 775 | 938 | 92 |
-| Round 5: 2 joins | 844 | 899 | 977 | 57 |
-| Has the seal | 1070 | 1080 | 1164 | 47 |
-| Has the next state | 1072 | 1081 | 1194 | 83 |
-| Has the record | 2055 | 2064 | 2091 | 27 |
-| Commit | 2131 | 2139 | 2175 | 28 |
+| Asks for inputs | 30 | 42 | 204 | 175 |
+| Has its own inputs | 36 | 58 | 280 | 207 |
+| Round 1: table | 104 | 193 | 353 | 106 |
+| Round 2: table | 351 | 359 | 413 | 42 |
+| Round 3: 3 sums | 591 | 601 | 686 | 52 |
+| Round 4: 2 joins | 640 | 689 | 812 | 89 |
+| Round 5: 2 joins | 750 | 792 | 868 | 62 |
+| Has the seal | 971 | 976 | 1151 | 86 |
+| Has the next state | 972 | 979 | 1198 | 164 |
+| Has the record | 1920 | 1926 | 2008 | 70 |
+| Commit | 2049 | 2054 | 2135 | 80 |
 
 | Request, ms | Typical | Slowest 1% |
 | --- | --- | --- |
 | A worker's input | 2 | 56 |
 | From the record to the commit | 92 | 301 |
-| The last frame of round 1, from queued to taken | 22 | 194 |
-| The last frame of round 2, from queued to taken | 8 | 184 |
-| The last frame of round 3, from queued to taken | 100 | 303 |
-| The last frame of round 4, from queued to taken | 14 | 212 |
-| The last frame of round 5, from queued to taken | 10 | 222 |
+| The last frame of round 1, from queued to taken | 6 | 75 |
+| The last frame of round 2, from queued to taken | 5 | 74 |
+| The last frame of round 3, from queued to taken | 24 | 165 |
+| The last frame of round 4, from queued to taken | 7 | 154 |
+| The last frame of round 5, from queued to taken | 8 | 113 |
 
 | What a host's step waits on, up to the 90% | Mean ms | Share |
 | --- | --- | --- |
@@ -100,18 +100,18 @@ A host sent 11.1 MB in the median step, and 12.9 on average.
 | Computing: the host, until it has sent round 3 | 42 | 4% |
 | Computing: the host, until it has sent round 4 | 10 | 1% |
 | Computing: the host, until it has sent round 5 | 1 | 0% |
-| Computing: the host, until the next state | 3 | 0% |
-| Sending: round 1 is on the links | 31 | 3% |
-| Sending: round 2 is on the links | 20 | 2% |
-| Sending: round 3 is on the links | 105 | 11% |
-| Sending: round 4 is on the links | 22 | 2% |
-| Sending: round 5 is on the links | 21 | 2% |
-| Waiting: a peer has yet to send round 1 | 60 | 6% |
-| Waiting: a peer has yet to send round 2 | 205 | 21% |
-| Waiting: a peer has yet to send round 3 | 102 | 10% |
-| Waiting: a peer has yet to send round 4 | 26 | 3% |
-| Waiting: a peer has yet to send round 5 | 86 | 9% |
-| Waiting: for the leader's seal | 237 | 24% |
+| Computing: the host, until the next state | 2 | 0% |
+| Sending: round 1 is on the links | 11 | 1% |
+| Sending: round 2 is on the links | 8 | 1% |
+| Sending: round 3 is on the links | 43 | 4% |
+| Sending: round 4 is on the links | 13 | 1% |
+| Sending: round 5 is on the links | 14 | 1% |
+| Waiting: a peer has yet to send round 1 | 81 | 8% |
+| Waiting: a peer has yet to send round 2 | 216 | 22% |
+| Waiting: a peer has yet to send round 3 | 164 | 17% |
+| Waiting: a peer has yet to send round 4 | 35 | 4% |
+| Waiting: a peer has yet to send round 5 | 92 | 9% |
+| Waiting: for the leader's seal | 236 | 24% |
 
 | The cores' time | user | system | disk | steal | idle |
 | --- | --- | --- | --- | --- | --- |
@@ -119,21 +119,20 @@ A host sent 11.1 MB in the median step, and 12.9 on average.
 
 | Why the last to send was last | Rounds |
 | --- | --- |
-| A slower machine: its cores were withheld | 54% |
-| Waiting: it got the round before late | 41% |
-| Its own computing took longer | 4% |
-| More work: it sends more | 1% |
+| A slower machine: its cores were withheld | 67% |
+| Waiting: it got the round before late | 31% |
+| Its own computing took longer | 2% |
 
 | Machine | Was last | Its cores' time withheld |
 | --- | --- | --- |
-| 76 | 5% | 27% |
-| 74 | 4% | 3% |
-| 21 | 4% | 22% |
-| 85 | 4% | 11% |
+| 76 | 15% | 27% |
+| 41 | 5% | 48% |
+| 57 | 4% | 39% |
+| 23 | 4% | 31% |
 
 What stands in the way:
 
-- **The leader's seal comes 230 ms after the median host has the result.** Its round trips for the preview and the held workers are the longest wait. The leader also hosts workers, and in one slow step had 44% of its time withheld.
+- **The leader's seal comes 220 ms after the median host has the result.** Its round trips for the preview and the held workers are the longest wait. The leader also hosts workers, and in one slow step had 44% of its time withheld.
 - **Members keep changing.** Among 128 such machines some are always robbed. The run took 84 attempts, over 60 of them in its first six steps, and each begins the uncommitted steps again. 15 steps lacked inputs, mostly one machine's.
   Changes of members should be gathered and made seldom where machines are many. That was not built.
-- **The table's second level waits 205 ms** for the slowest of the first.
+- **The table's second level waits 216 ms** for the slowest of the first.

@@ -97,3 +97,78 @@ In that of 3.10 s nothing happened for 2 s, until a robbed machine was put out. 
 
 Moves had made the p99 of a calm run on 16 machines longer than that of 0.7.0, and the runs above had too few calm steps to say whether that is over.
 Only shared virtual machines rob their hosts so. The question for 16 of them is what the median, the p99 and the machines in use are now, in turns with 0.7.0.
+
+Three turns of 400 steps of the main job on 16 machines of 8 cores, with a Dirichlet split and the seeds 71 to 73. Plain sockets took 5 ms for an empty round and 30 for 9 MB, just before.
+The first run of 38240bf7 verified in its chain and first three steps, and ended with the same model as 0.7.0. The others were not verified.
+
+| | 0.7.0 | 38240bf7 |
+| --- | --- | --- |
+| Median step, ms | 175, 167, 170 | **151, 136, 126** |
+| Mean | 185, 188, 175 | 169, 152, 142 |
+| p99 | 390, 578, 306 | **493, 541, 382** |
+| Honest inputs admitted | 100, 99.957, 99.984% | 100, 100, 100% |
+| From `submit` to the first commit, s | 10.2, 9.1, 13.9 | 11.4, 10.6, 9.1 |
+| Machines in use | | 15.5, 15.4, 15.5 |
+
+So the step is 1.16 to 1.35 times as quick, and about three times the limit of 48 ms. **The p99 is still longer in two turns of three.** These machines were robbed less than those of the
+[whole job](where-the-time-goes.md#all-20000-steps), so the two do not compare. The tables are of the second run. Hosts ask early, so most inputs fall into the step before.
+
+383 of 390 steps, on 15.4 machines on average.
+A host sent 9.3 MB in the median step, and 9.5 on average.
+
+| Median step, ms since the first host asked | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| Asks for inputs | 4 | 8 | 16 | 8 |
+| Has its own inputs | 6 | 17 | 36 | 18 |
+| Round 1: table | 43 | 47 | 48 | 1 |
+| Round 2: 3 sums | 79 | 83 | 88 | 2 |
+| Round 3: 2 joins | 105 | 108 | 113 | 2 |
+| Has the seal | 134 | 137 | 143 | 3 |
+| Has the next state | 135 | 139 | 148 | 8 |
+| Has the record | 297 | 301 | 304 | 2 |
+| Commit | 346 | 350 | 354 | 3 |
+
+| Request, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A worker's input | 1 | 25 |
+| From the record to the commit | 45 | 115 |
+| The last frame of round 1, from queued to taken | 5 | 19 |
+| The last frame of round 2, from queued to taken | 13 | 42 |
+| The last frame of round 3, from queued to taken | 8 | 30 |
+
+| What a host's step waits on, up to the 90% | Mean ms | Share |
+| --- | --- | --- |
+| Computing: its workers' inputs | 6 | 4% |
+| Computing: the host, beside a round or unpacking it | 3 | 2% |
+| Computing: the host, until it has sent round 1 | 2 | 1% |
+| Computing: the host, until it has sent round 2 | 13 | 9% |
+| Computing: the host, until it has sent round 3 | 7 | 5% |
+| Computing: the host, until the next state | 1 | 1% |
+| Sending: round 1 is on the links | 5 | 3% |
+| Sending: round 2 is on the links | 13 | 9% |
+| Sending: round 3 is on the links | 9 | 6% |
+| Waiting: a peer has yet to send round 1 | 32 | 22% |
+| Waiting: a peer has yet to send round 2 | 15 | 10% |
+| Waiting: a peer has yet to send round 3 | 11 | 7% |
+| Waiting: for the leader's seal | 31 | 21% |
+
+| The cores' time | user | system | disk | steal | idle |
+| --- | --- | --- | --- | --- | --- |
+|  | 18.7% | 12.7% | 0.3% | 5.0% | 63.2% |
+
+| Why the last to send was last | Rounds |
+| --- | --- |
+| A slower machine: its cores were withheld | 55% |
+| Its own computing took longer | 21% |
+| Waiting: it got the round before late | 18% |
+| More work: it sends more | 6% |
+| More work: it leads | 1% |
+
+| Machine | Was last | Its cores' time withheld |
+| --- | --- | --- |
+| 12 | 31% | 26% |
+| 0 | 14% | 11% |
+| 13 | 11% | 11% |
+| 14 | 7% | 4% |
+
+**The seal now comes 29 ms after the last round,** where it came before it with four rounds. That may be why [the saved round](three-rounds.md) gained nothing by itself.

@@ -223,43 +223,43 @@ A host sent 11.7 MB in the median step, and 12.0 on average.
 
 | Median step, ms since the first host asked | Half | 90% | Last | Tail |
 | --- | --- | --- | --- | --- |
-| Asks for inputs | 8 | 13 | 19 | 4 |
-| Has its own inputs | 38 | 51 | 68 | 14 |
-| Round 1: table | 78 | 84 | 87 | 2 |
-| Round 2: 3 sums | 132 | 142 | 148 | 4 |
-| Round 3: join | 162 | 167 | 170 | 2 |
-| Round 4: join | 208 | 213 | 217 | 2 |
-| Has the seal | 198 | 204 | 207 | 2 |
-| Has the next state | 218 | 223 | 230 | 4 |
-| Has the record | 442 | 447 | 453 | 3 |
-| Commit | 518 | 524 | 528 | 3 |
+| Asks for inputs | 5 | 11 | 18 | 6 |
+| Has its own inputs | 35 | 51 | 69 | 16 |
+| Round 1: table | 76 | 79 | 82 | 2 |
+| Round 2: 3 sums | 131 | 138 | 144 | 4 |
+| Round 3: join | 159 | 162 | 166 | 2 |
+| Round 4: join | 205 | 208 | 212 | 3 |
+| Has the seal | 196 | 199 | 203 | 3 |
+| Has the next state | 215 | 221 | 229 | 6 |
+| Has the record | 439 | 443 | 450 | 4 |
+| Commit | 515 | 520 | 526 | 4 |
 
 | Request, ms | Typical | Slowest 1% |
 | --- | --- | --- |
 | A worker's input | 20 | 79 |
 | From the record to the commit | 58 | 338 |
-| The last frame of round 1, from queued to taken | 8 | 28 |
-| The last frame of round 2, from queued to taken | 8 | 52 |
-| The last frame of round 3, from queued to taken | 8 | 29 |
-| The last frame of round 4, from queued to taken | 13 | 47 |
+| The last frame of round 1, from queued to taken | 4 | 22 |
+| The last frame of round 2, from queued to taken | 5 | 47 |
+| The last frame of round 3, from queued to taken | 4 | 23 |
+| The last frame of round 4, from queued to taken | 9 | 41 |
 
 | What a host's step waits on, up to the 90% | Mean ms | Share |
 | --- | --- | --- |
-| Computing: its workers' inputs | 34 | 14% |
+| Computing: its workers' inputs | 34 | 15% |
 | Computing: the host, beside a round or unpacking it | 9 | 4% |
 | Computing: the host, until it has sent round 1 | 5 | 2% |
 | Computing: the host, until it has sent round 2 | 30 | 13% |
 | Computing: the host, until it has sent round 3 | 8 | 4% |
 | Computing: the host, until it has sent round 4 | 14 | 6% |
 | Computing: the host, until the next state | 10 | 4% |
-| Sending: round 1 is on the links | 9 | 4% |
-| Sending: round 2 is on the links | 7 | 3% |
-| Sending: round 3 is on the links | 8 | 3% |
-| Sending: round 4 is on the links | 13 | 5% |
-| Waiting: a peer has yet to send round 1 | 36 | 15% |
-| Waiting: a peer has yet to send round 2 | 14 | 6% |
-| Waiting: a peer has yet to send round 3 | 19 | 8% |
-| Waiting: a peer has yet to send round 4 | 18 | 8% |
+| Sending: round 1 is on the links | 5 | 2% |
+| Sending: round 2 is on the links | 5 | 2% |
+| Sending: round 3 is on the links | 5 | 2% |
+| Sending: round 4 is on the links | 10 | 4% |
+| Waiting: a peer has yet to send round 1 | 39 | 17% |
+| Waiting: a peer has yet to send round 2 | 16 | 7% |
+| Waiting: a peer has yet to send round 3 | 22 | 9% |
+| Waiting: a peer has yet to send round 4 | 21 | 9% |
 | Waiting: for the leader's seal | 2 | 1% |
 
 | The cores' time | user | system | steal | idle | disk |
@@ -268,18 +268,18 @@ A host sent 11.7 MB in the median step, and 12.0 on average.
 
 | Why the last to send was last | Rounds |
 | --- | --- |
-| A slower machine: its cores were withheld | 52% |
-| Its own computing took longer | 22% |
-| Waiting: it got the round before late | 18% |
-| More work: it sends more | 4% |
+| A slower machine: its cores were withheld | 58% |
+| Its own computing took longer | 24% |
+| Waiting: it got the round before late | 10% |
+| More work: it sends more | 5% |
 | More work: it leads | 3% |
 
 | Machine | Was last | Its cores' time withheld |
 | --- | --- | --- |
-| 6 | 10% | 12% |
-| 13 | 8% | 4% |
-| 8 | 8% | 9% |
-| 4 | 8% | 6% |
+| 6 | 12% | 12% |
+| 13 | 9% | 4% |
+| 8 | 9% | 9% |
+| 1 | 9% | 9% |
 
 No step waits for a disk, as before. What only the whole run shows:
 
@@ -291,4 +291,4 @@ No step waits for a disk, as before. What only the whole run shows:
 - The job wants 9.5 GB on each keeper, and was refused at once on disks of 8.
 
 The first tables of this run had the slowest frames take 500 ms and the next state come after 264, which is longer than a step. The clocks were set by the one quickest frame,
-and a round that was tried again can seem to end before it was sent. They now go by the quickest tenth. The tables above this section were made the first way.
+and a round that was tried again can seem to end before it was sent. The quickest tenth made a machine that is always late look less so. They now go by what most rounds allow. The tables above this section were made the first way.

@@ -1,7 +1,5 @@
 """Hosts on threads, whose frames go straight into each other's mailboxes and are counted."""
 
-import faulthandler
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from types import SimpleNamespace
@@ -43,9 +41,6 @@ class Team:
         with ThreadPoolExecutor(len(self.members)) as pool:
             try:
                 return list(pool.map(lambda each: self._on(each.machine, work), self.members, timeout=300))
-            except TimeoutError:
-                faulthandler.dump_traceback(sys.__stderr__)  # which tells where each host stands
-                raise
             finally:
                 self._close()
 

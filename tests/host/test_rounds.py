@@ -67,7 +67,8 @@ class Moment:
                 data[:] = self.inputs[worker]
 
             def on_built(built):
-                assert not checks_bits or built.state.tobytes() == self.after, "other bits"
+                is_same = built.state.tobytes() == self.after  # under CI, pytest diffs such bytes for minutes
+                assert is_same or not checks_bits, "other bits"
                 counts.extend((team.mailboxes[group.rank].rounds, team.frames_sent[group.rank]))
 
             seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
