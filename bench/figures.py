@@ -84,7 +84,7 @@ def bench(trial: Trial, changes: tuple[str, ...] = ()) -> str:
 
 def transformer(trial: Trial) -> str:
     text = trial.out.with_name("manual.txt")
-    text.write_bytes(b"".join(path.read_bytes() for path in sorted(HERE.parent.glob("docs/*.md"))))
+    text.write_bytes(b"".join(path.read_bytes() for path in sorted(HERE.parent.glob("docs/**/*.md"))))
     return bench(trial, ("model={name='transformer'}", f"data={{name='text', path='{text}'}}", "steps=12"))
 
 

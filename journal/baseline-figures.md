@@ -53,7 +53,7 @@ no attack and 9.70 s under sign flips. That was timed on **another 32-core machi
 | The step that audits everyone | 1,084 ms, or 3.1 times the median of 351 ms | At most 4 times |
 | `verify --steps 30,200`, which replays all 200 | Passes in 39.9 s, or 200 ms a step | No slower than `run` |
 
-With a plug-in model, a run's first conviction takes about 5 s more, for [the repeats](../docs/promises.md) that precede it.
+With a plug-in model, a run's first conviction takes about 5 s more, for [the repeats](../docs/concepts/promises.md) that precede it.
 
 ## Other workloads
 

@@ -140,7 +140,7 @@ Also seen:
 
 - When a partition heals, the machines report one by one. The last looks silent on its own for over 8 s, and a spare replaces it: gaps of 18.2 and,
   after the fix, 17.5 s for a partition of 10 s. The first guess, that the scheduler had lost its quorum, was wrong: it was on the two keepers' side. [Since fixed](job-placement.md#when-a-spare-pays).
-- Machines that no fault had touched were named for a slow link, at 35 to 55 ms against 7 to 15, while other jobs used them. One was replaced for it. A link is now [named by stricter signs](../docs/slow-machines.md#what-counts-as-slow).
+- Machines that no fault had touched were named for a slow link, at 35 to 55 ms against 7 to 15, while other jobs used them. One was replaced for it. A link is now [named by stricter signs](../docs/operating/slow-machines.md#what-counts-as-slow).
 - An emptied keeper needed 208 s to be ready. The replacement keepers were still restoring 93 s after their start, but commits went on while another keeper was down. See [restoring](rejoining.md#restoring-a-history).
 - After the total power loss three replays timed out on all keepers, and the parents came back a second later. No other log had a traceback.
 - In a rehearsal the large stripes job had a gap of 8.7 s at about the time a keeper lost power. Its logs were not kept, and it did not recur.

@@ -65,4 +65,4 @@ The second run does not clear the first, of which two things are **not explained
 - Machine 0's node ended a second before the seventh fault, with nothing in its log or the kernel's. The driver waits for that node, and gave up. The job went on without it.
   A signal from another test on that computer is possible. No kill by a stale pid was found in the parts of the source that were read.
 
-A machine with a hung disk cannot be back within the checker's 10 s, since [its probation](../docs/slow-machines.md#what-happens) alone takes that long. Neither limit was changed.
+A machine with a hung disk cannot be back within the checker's 10 s, since [its probation](../docs/operating/slow-machines.md#what-happens) alone takes that long. Neither limit was changed.

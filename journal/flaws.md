@@ -1,6 +1,6 @@
 # Flaws
 
-How can a fix change bits while stored runs and waiting jobs keep theirs? docs/storage.md describes the answer. These are its reasons.
+How can a fix change bits while stored runs and waiting jobs keep theirs? docs/operating/storage.md describes the answer. These are its reasons.
 
 - **A name for each flaw, not a version of the arithmetic.** A branch that replaces its defense should lose the old defense's flaws and
   keep the old model's. And a report should part only those runs that a flaw touches.

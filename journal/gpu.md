@@ -40,7 +40,7 @@ So the floor is about 0.6 s while inputs pass through the host's memory. A conte
 
 ## The step
 
-[The manual](../docs/gpu.md#what-was-shown) has the runs. The device process serves 384 inputs in 0.72 s, or 0.71 s without the copy back.
+[The manual](../docs/reference/gpu.md#what-was-shown) has the runs. The device process serves 384 inputs in 0.72 s, or 0.71 s without the copy back.
 A step takes 2.21 s, and **the host takes 30 processor seconds of it**, on 16 cores. The keepers take 1.8, all workers 0.7, and the device processes 0.5.
 `send`, in which the host copies, hashes and fingerprints each input, is 1.83 s, and `combine` is 0.33 s.
 

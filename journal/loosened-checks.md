@@ -108,7 +108,7 @@ No second reader has checked these changes yet.
 | c06918c2 bounded the rest after a candidate | The old rests are back beside it, on the same 300 seeds, and pass |
 | f9086475 let a plug-in's disk error strike once | The lasting error under `"wait"` is back, and passes. So does a plug-in that reads its own file while its copy rots. Its host is killed, so that the copy is read again |
 | [Seven checks](#after-plug-ins-got-their-own-processes) of plug-ins | **Not restored**, for lack of time |
-| 50bdd4de counts Bounded's quorum of the drawn | The old rule was wrong: it failed every sound job that draws two thirds or fewer. [The manual](../docs/spec.md#partial-participation) lets the attackers' share of a draw vary, and the checker **still has no rule** for it |
+| 50bdd4de counts Bounded's quorum of the drawn | The old rule was wrong: it failed every sound job that draws two thirds or fewer. [The manual](../docs/reference/spec.md#partial-participation) lets the attackers' share of a draw vary, and the checker **still has no rule** for it |
 | The simulator's Live allowed 20 s | It allows 10. New scenarios hold the gaps to 1.5 s while a minority's fault lasts, or 3.2 s for a new worker |
 
 Three of 3,000 seeds took over 10 s: 631, 6000069 and 6000220. In each a step needed a slow attacker's input, under `"wait"` or with two of four workers faulty.

@@ -7,7 +7,7 @@ bare keepers. All were then tried on one computer, with Debian 12's packages.
 | --- | --- | --- |
 | `experiment.sbatch` | Slurm 22.05, with four `slurmd` on loopback addresses | `first.toml` finished and verified. Cancelled after step 105, the same command resumed it |
 | `turncoat.service` | `systemd-analyze verify`; its `ExecStart` and environment, as an ordinary user without a home, in four network namespaces with the example's cluster file | Each node found its place by its address. All stopped within 2 s of SIGTERM. **systemd itself did not run**, so `User`, the folders, `Restart` and `KillMode` are untried |
-| Prometheus | 2.42, with the configuration of docs/cluster.md | Every gauge arrived. `promtool` dislikes only the abbreviation in `turncoat_job_steps_per_s` |
+| Prometheus | 2.42, with the configuration of docs/operating/cluster.md | Every gauge arrived. `promtool` dislikes only the abbreviation in `turncoat_job_steps_per_s` |
 | `replace-keeper` | A keeper's node killed under a running job, and replaced at a new address | The new keeper was ready in 4 s. The job went on, and verified |
 
 ## What was wrong

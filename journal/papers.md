@@ -10,7 +10,7 @@
 
 The papers behind the other rules were not read. Their citations in the source are from memory, and
 the definitions were checked against ByzFL's outputs, except Bulyan, which ByzFL lacks. No bound in
-docs/defenses.md is quoted from a paper: see [bounds.md](bounds.md).
+docs/reference/defenses.md is quoted from a paper: see [bounds.md](bounds.md).
 
 FLTrust, FoolsGold, DnC, SignGuard and CAF are also from memory of their papers. CAF was held against ByzFL's source, FoolsGold's
 weights against public reimplementations, and SignGuard's clustering against scikit-learn's `MeanShift`.

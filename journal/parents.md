@@ -2,7 +2,7 @@
 
 Up to 0.3.3 a parent that went with its host was reset to zero. After a power loss of all machines the aggregate's norm fell
 from 0.414 to 0.054 with every input admitted. The exact replay that `late = "wait"` used starts at the last mark, up to
-4,000 steps back, with every worker's gradients: about 17 minutes. [docs/parents.md](../docs/parents.md) has what is built.
+4,000 steps back, with every worker's gradients: about 17 minutes. [docs/concepts/momentum.md](../docs/concepts/momentum.md) has what is built.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # How can a lost machine cost one step, and its workers only a few?
 
 On 0.5.0 a power loss left a sixteenth of the main job's workers out for 19 to 27 steps, and for one more when they went home. At 60M parameters it cost a gap
-of 10.2 s, a healthy machine was named slow, and all workers were back after 108 s. [docs/parents.md](../docs/parents.md#the-quick-replay) has what is built.
+of 10.2 s, a healthy machine was named slow, and all workers were back after 108 s. [docs/concepts/momentum.md](../docs/concepts/momentum.md#the-quick-replay) has what is built.
 
 The question for real machines was where one loss's time goes on 16 full links, and how long a replay takes that is spread over them. One computer has neither the
 memory nor the links for that. They were virtual, of 8 cores, and some lost much of their time to other tenants. Each figure is one run, on 627eba9, whose

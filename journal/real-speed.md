@@ -1,6 +1,6 @@
 # A real model at its real speed
 
-[docs/tasks.md](../docs/tasks.md#compute) has the times. All are from one core of a busy AMD EPYC, and vary by about a tenth. No Intel processor was tried.
+[docs/reference/tasks.md](../docs/reference/tasks.md#compute) has the times. All are from one core of a busy AMD EPYC, and vary by about a tenth. No Intel processor was tried.
 
 ## Instructions
 

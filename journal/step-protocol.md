@@ -71,7 +71,7 @@ is 56% of their time. Twice that leaves 11% of margin, too little on a busy mach
 
 ## Internal time limits
 
-[The manual](../docs/architecture.md#time-limits) has those that users meet. Limits marked * grow in proportion for models of over 8M parameters.
+[The manual](../docs/concepts/architecture.md#time-limits) has those that users meet. Limits marked * grow in proportion for models of over 8M parameters.
 
 | Limit | Value |
 | --- | --- |

@@ -5,7 +5,7 @@
 Two of our first defaults were not in the papers: inputs travel as 8-bit integers, and defenses that measure
 distances worked on each slice by itself. The first trials had compared 8-bit inputs with float32 only without
 an attack. A testbed whose shortcuts move its results is worse than a slow one, so the study measures both
-under attack, with nobody expelled. Its tables are in docs/study.md.
+under attack, with nobody expelled. Its tables are in docs/concepts/study.md.
 
 ## The size
 
@@ -46,7 +46,7 @@ measured. Nothing here was measured at 512 workers.
 
 Five seeds had left centered clipping undecided, and the geometric median had only three. Both then ran on twelve, under
 four attacks, in both scopes and with both widths: 384 runs, in 26 minutes on three shared cores. The table is in
-docs/study.md. All 16 mean differences favour whole vectors. They exceed the spread of both scopes in:
+docs/concepts/study.md. All 16 mean differences favour whole vectors. They exceed the spread of both scopes in:
 
 | | Slices of 640 | Slices of 3,840 |
 | --- | --- | --- |
@@ -82,7 +82,7 @@ compares slices.
 The 8-bit verdict held. None of the 15 attacked cells of the three rules that measure distances exceeds the spread. The
 largest is 0.46 points against 1.60, for centered clipping under ALIE. The same two cells of the mean exceed it, as they
 must, since the mean has no scope. Over 20 seeds they are −0.02 against a spread of 3.84, and 0.22 against 0.31 between
-diverged models. Every slicing figure in docs/study.md came out as before, to the last digit shown.
+diverged models. Every slicing figure in docs/concepts/study.md came out as before, to the last digit shown.
 
 One oddity is the rule's own. Under IPM and sign flips Multi-Krum ends at 83.0 when the attackers are expelled, and at
 83.7 when they stay. It assumes 13 attackers either way, so it discards 13 honest inputs of 30 in place of 3.

@@ -17,8 +17,8 @@ from turncoat.spec import read_toml
 from turncoat.spec.sweep import expand, load_sweep
 
 ROOT = Path(__file__).parents[1]
-MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-GUIDES = sorted(ROOT.glob("docs/guides/*.md"))  # test_guides.py runs their commands and specs
+MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md")), *sorted(ROOT.glob("docs/*/*.md"))]
+GUIDES = sorted(ROOT.glob("docs/start/guides/*.md"))  # test_guides.py runs their commands and specs
 PAGES = [*MANUAL, *GUIDES, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md"), *ROOT.glob("checks/*/*.md")]
 COMMANDS = get_command(make_app())
 
@@ -73,7 +73,7 @@ def test_an_example_is_accepted(spec):
 
 
 def test_every_command_is_in_the_reference():
-    named = set(re.findall(r"`([a-z-]+)[ `]", (ROOT / "docs/commands.md").read_text()))
+    named = set(re.findall(r"`([a-z-]+)[ `]", (ROOT / "docs/reference/commands.md").read_text()))
     assert set(COMMANDS.commands) <= named
 
 
@@ -85,6 +85,13 @@ def test_every_link_leads_somewhere():
             if not target.exists() or (anchor and anchor not in anchors(target)):
                 broken.append(f"{page.name}: {file}#{anchor}")
     assert not broken
+
+
+def test_every_page_that_the_source_or_an_example_names_exists():
+    files = [*ROOT.glob("src/turncoat/**/*.py"), *ROOT.glob("examples/*.py"), *ROOT.glob("examples/*.toml")]
+    named = {page for file in files for page in re.findall(r"\bdocs/[\w/-]+\.md", file.read_text())}
+    assert "docs/reference/plugins.md" in named
+    assert not {page for page in named if not (ROOT / page).exists()}
 
 
 def test_the_indexes_name_every_page():

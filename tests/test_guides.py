@@ -20,7 +20,7 @@ from tests.command import Experiment
 from tests.support import assert_no_traceback, eventually
 
 ROOT = Path(__file__).parents[1]
-GUIDES = ROOT / "docs" / "guides"
+GUIDES = ROOT / "docs/start/guides"
 BLOCK = re.compile(r"(?:`([\w.]+)`:\n\n)?```(\w+)\n(.*?)```", re.DOTALL)
 CELL = re.compile(r"([\d.]+) ± ([\d.]+)(?: \((.*)\))?")
 LEAST_SLACK = 0.5  # points of accuracy
@@ -132,7 +132,7 @@ def test_run_a_pool(reader):
 def test_the_reproduced_table_is_the_study_s():
     names = {"alie (z=1.5)": "ALIE, z = 1.5", "ipm (factor=10)": "IPM ×10"}
     names |= {"mean": "Mean", "multi_krum": "Multi-Krum"}
-    study = cells_of((ROOT / "docs/study.md").read_text().partition("# The defenses alone")[2])
+    study = cells_of((ROOT / "docs/concepts/study.md").read_text().partition("# The defenses alone")[2])
     for cell, (mean, spread, _) in cells_of((GUIDES / "reproduce-a-table.md").read_text()).items():
         assert study[tuple(map(names.get, cell))][0] == pytest.approx(mean, abs=max(spread, LEAST_SLACK))
 

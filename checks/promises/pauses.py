@@ -1,4 +1,4 @@
-"""Holds a job's pause to the scheduler's rules, as docs/cluster.md states them."""
+"""Holds a job's pause to the scheduler's rules, as docs/operating/cluster.md states them."""
 
 import math
 import re

@@ -18,7 +18,7 @@ from turncoat.training.forked import in_fork
 from turncoat.worker.arena import Arena
 from turncoat.worker.memory import shared_zeros
 
-TEXT = {"name": "text", "path": str(EXAMPLES.parent / "docs/tasks.md"), "batch": 4}
+TEXT = {"name": "text", "path": str(EXAMPLES.parent / "docs/reference/tasks.md"), "batch": 4}
 TRANSFORMER = {"name": "transformer", "width": 32, "layers": 1, "heads": 2}
 FAILING = """
 import os, pathlib, sys, time, torch

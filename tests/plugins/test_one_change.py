@@ -57,7 +57,7 @@ NEVER_WRITTEN = ("origin", "flaws")
 REPEATS = ("seed", "audit.key")  # over which a report averages
 WITHOUT_BEARING = ("name", "evaluate_every", "files", "storage.", "metric.0.rank", "exchange.precision")
 WITHOUT_BEARING += DECLARED  # of `env`, only the values count
-# What docs/commands.md lets a branch change while it goes on with that part.
+# What docs/reference/commands.md lets a branch change while it goes on with that part.
 INHERITED_ACROSS = (
     "optimizer.",
     "worker.",

@@ -88,7 +88,7 @@ class World:
         assert max(the_rest.values(), default=0) <= 1
 
     def check_room(self, id, machines, heaviest):
-        """Each start is held to the limit that docs/cluster.md gives that job. No other change adds load."""
+        """Each start is held to its limit in docs/operating/cluster.md. No other change adds load."""
         job, loads = self.jobs[id], Counter()
         for other in self.since:
             loads.update(dict.fromkeys(self.jobs[other].machines, load_of(self.jobs[other])))

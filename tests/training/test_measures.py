@@ -212,7 +212,7 @@ def script(name, *arguments):
 def test_a_hugging_face_model_on_a_token_file_has_its_own_loss_and_gradient(tmp_path):
     from transformers import GPT2Config, GPT2LMHeadModel
 
-    script("write_tokens.py", tmp_path / "tokens.bin", EXAMPLES.parent / "docs/tutorial.md")
+    script("write_tokens.py", tmp_path / "tokens.bin", EXAMPLES.parent / "docs/start/tutorial.md")
     data = {"data.name": "tokens", "data.path": tmp_path / "tokens.bin", "data.classes": 1024}
     experiment = turncoat.Experiment.load(EXAMPLES / "language.toml").set(data, steps=6)
     experiment = experiment.set({"model.dropout": 0.0, "exchange.encoding": "float32"})

@@ -149,7 +149,7 @@ class Defense:
             ROWS_REMARK: f"{takers[0].path.name} takes whole `rows`, so each step decodes {decoded:.1f} GB "
             f"twice, and NumPy needs about {values / NUMPY_VALUES_PER_S:.1f} s for each pass over them. "
             f"Several machines first send up to {sent:.1f} GB to each of two. "
-            "`defend(inputs)` leaves them where they lie (docs/plugins.md)"
+            "`defend(inputs)` leaves them where they lie (docs/reference/plugins.md)"
         }
 
     @property

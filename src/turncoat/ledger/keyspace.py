@@ -1,4 +1,4 @@
-"""What the ledger keeps in etcd, and under which keys. docs/storage.md has the table.
+"""What the ledger keeps in etcd, and under which keys. docs/operating/storage.md has the table.
 
 etcd holds only a run's head, its newest commits and elections, and its resumes. The chain of hashes and
 the keepers' logs carry the rest, so its size does not grow with the steps.

@@ -30,7 +30,7 @@ LATER_FIELDS = ("misseen", "attacker_share", "worst_attacker_share", "steps_miss
 
 
 class Result(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """What these files hold. docs/results.md explains every field."""
+    """What these files hold. docs/reference/results.md explains every field."""
 
 
 class StepLine(Result, frozen=True, kw_only=True, omit_defaults=True):

@@ -1,4 +1,4 @@
-"""What a search has found, as search.json holds it. docs/search.md explains every field."""
+"""What a search has found, as search.json holds it. docs/reference/search.md explains every field."""
 
 import math
 from collections.abc import Sequence

@@ -80,7 +80,7 @@ def plugin_errors() -> Iterator[None]:
             raise  # it is meant to unwind their code
         told = traceback.format_exc()
         if isinstance(error, PermissionError) and sandbox.MARK in os.environ:
-            told = f"{told.rstrip()} (it runs in a sandbox: see docs/plugins.md)\n"
+            told = f"{told.rstrip()} (it runs in a sandbox: see docs/reference/plugins.md)\n"
         raise PluginError(refused_read(told)) from error
     if told := refused_read():
         raise PluginError(told)

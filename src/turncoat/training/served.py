@@ -67,7 +67,9 @@ def kind_here(compute: ComputeSpec) -> str:
     if len(kinds) > 1:
         raise refusal(f"needs GPUs of one kind, not {' and '.join(kinds)}. Choose with CUDA_VISIBLE_DEVICES.")
     if not torch.version.cuda:
-        raise refusal(f'is "cuda", and PyTorch {torch.__version__} was built without it. See docs/gpu.md.')
+        raise refusal(
+            f'is "cuda", and PyTorch {torch.__version__} was built without it. See docs/reference/gpu.md.'
+        )
     return kinds[0]
 
 

@@ -1,6 +1,6 @@
 """Reading one copy of a run: its label, its log of commits, and the files of its steps.
 
-docs/storage.md describes the format. Nothing here writes, and every answer is checked against a
+docs/operating/storage.md describes the format. Nothing here writes, and every answer is checked against a
 hash or checksum, so a store may be read while its keeper is at work.
 """
 

@@ -1,4 +1,4 @@
-"""The HTTP server: who may ask what, and how errors are answered. docs/http.md lists the requests."""
+"""The HTTP server: who may ask what, and how errors are answered. See docs/operating/http.md."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
