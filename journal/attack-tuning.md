@@ -86,3 +86,26 @@ input with the honest spread stands in, and a tuned shift stops 10% short. If th
 An estimate from 1,024 coordinates may be rejected. So the attack then tries it and up to seven shorter shifts on the whole vectors, and
 sends the best. Each try costs what the defense does, and the hosts hold a second copy of the inputs. No try is on the whole of a long vector against `mean`,
 `centered_clip` or `norm_clip` with no first stage, which reject nothing, against a root set, or with `sees = "coalition"`.
+
+## The rules in full
+
+To save time, the search often uses a sample:
+
+| Defense | The search uses |
+| --- | --- |
+| Coordinate-wise, or with `scope = "slice"` | 4 fixed slices |
+| CAF, SignGuard, a plug-in, or any with at most 1,024 parameters | The whole inputs |
+| A plug-in with `state` | The whole inputs and the true state. The best values are tried again from the state that they would leave, so the attack avoids being shut out |
+| Any other | 1,024 fixed coordinates. The attack stops 4% short of the best value. If the defense can reject inputs, up to eight values are then tried on the whole inputs and its true state, except with a root set or `sees = "coalition"` |
+
+No try changes the defense's state. But each is a call of its plug-in, which prints and writes as in any other.
+
+A tuned table is refused beside another search in the same steps: `fang_krum`, the other tuned attack, or a plug-in's `try_vector`. Tables with the same search aim as one.
+
+A tuned attack can do less harm than the best fixed value:
+
+- The peak may lie between two tries, and the tries ignore `jitter`.
+- It does not know the random draw of DnC or bucketing. It averages over several draws, which costs five to ten times as much.
+- It takes the honest mean for the root set's gradient, though it knows the true `root_loss`. It looks only one step ahead.
+- With `sees = "coalition"`, the coalition's gradients stand for everyone's.
+- Other attackers' inputs that are not known yet are made up, and the attack then stops 10% short.

@@ -17,3 +17,14 @@ from each run's data, and a branch compared only the counts.
 Not seen: a trained row whose values were changed, such as by other rounding. Ancestors before an origin of 0.6.0 or earlier are not known.
 
 Not that way: holding out by a hash of each row would change the test set of every new run, and would put all twins on one side.
+
+## The rules in full
+
+A branch may have other data, and reads it as RUN did:
+
+- It keeps RUN's scales of examples and targets, its class numbers, and a table's inputs and filled-in values. Columns are found by name.
+  A label, column or category that RUN did not have is refused.
+- Rows that RUN held out stay held out, and so is about a tenth of the new ones. Rows that RUN or its own origins trained on are not.
+  A given test set, or the end of a text or token file, is refused if it has more of those than the duplicates in RUN's own test set explain.
+  A row is known by its exact values, so one that was scaled otherwise counts as new. A test set is also refused if more than a few percent of it are RUN's training rows, rounded anew.
+- A run of 0.6.0 or earlier did not store how it read its data. To give it other training examples, first branch for one step with the old ones.

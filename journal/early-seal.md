@@ -56,3 +56,11 @@ With attackers who all differ, five of six calm runs lost some or all of the att
 360 ms in one early extension, probably when the inputs outgrow the three blocks for each worker that were prepared. That used to be step 4, which still had the long
 deadline of new workers. That deadline now lasts six steps in place of three, and four runs of four admitted everything. Preparing a fourth block would cost
 the headline a tenth more memory.
+
+## What overlaps today
+
+Steps are pipelined. Hosts start to combine before the seal, on a guess of which inputs it will hold, and discard the work if the guess was wrong.
+If the state is built first, they ask for the next inputs on it, and keep the answers back until the seal confirms it.
+A lone host with 16 cores or more, and eight workers for each, [keeps one or two for itself](right-of-way.md) if the model is a plain MLP.
+Hosts may also run up to four steps ahead of the commits, within 400 MB on each machine, or one step within 1.2 GB. Scripted faults, the `stripes` exchange unless its pieces travel packed, attack or optimizer plug-ins, and defense plug-ins that take arrays
+turn [some of this](trailing-commits.md#what-each-part-waits-for) off.

@@ -66,3 +66,20 @@ machines cannot disagree. Two runs on processors that round differently could, i
 ## What the choice follows
 
 It follows the model, the data, the loss, `worker.file`, `workers` and `worker_momentum`. A branch keeps its origin's.
+
+## What makes "auto" take float32
+
+With 8 bits, values far below the largest of their slice drown in rounding noise. That costs some defenses more than others.
+So `"auto"` tries four gradients of an initial model that has a fixed seed of its own, and takes `"float32"` if any of these holds:
+
+- Over half of the nonzero values lie below the noise.
+- Over 1% of one parameter's values lie below a sixteenth of the noise in every batch.
+- Workers have momentum and a gradient is sparse, as in an embedding of rare words.
+- A parameter has no gradient yet.
+- `worker.file` changes the gradient.
+
+The summary's notes give the reason. Float32 inputs take four times the memory and traffic, and rule out `path = "sums"`.
+
+The choice follows the model, the data, the loss, `worker.file`, `workers` and `optimizer.worker_momentum`. No other key bears on it, so seeds, optimizers, defenses and attacks compare fairly.
+It cannot foresee scales that drift apart
+during training. Set `"float32"` if you expect that.

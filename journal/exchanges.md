@@ -143,3 +143,19 @@ all pieces again. Why they ended was not looked into.
 
 With `path = "stripes"`, or where sums cannot serve, a host reserves room for its pieces twice over, as large as with one machine away. It does not if that is over
 a thirty-second of the free memory, and a fault then costs more time.
+
+## What travels today
+
+Both give the same bits, because the sums are integers and add up alike in any order. On one computer, `auto` takes `sums` wherever that works.
+Between computers it takes `stripes` if each machine has few workers and the defense has many iterations.
+Between computers, sums, 8-bit pieces, aggregates and the attack's vectors also travel packed, with no bit lost, as differences from the last step's. A run is on one computer if all of its machines have one address.
+The leader says whether that is so as it begins an attempt, so all hosts agree.
+To pack pieces so, a host keeps the last step's, if they take at most an eighth of the memory that was free at its start.
+
+On `sums`, each iteration takes three rounds of messages:
+
+1. Every host tells all others its inputs' scales and distances from the last aggregate.
+2. It sends its partial sums to each stripe's host.
+3. It sends its stripes of the attack's vector and of the aggregate to all.
+
+The aggregate takes a round of its own if the attack's vector lies beyond the defense's radius, since its weight then depends on all stripes.

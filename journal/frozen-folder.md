@@ -79,3 +79,46 @@ again, and so does any error of the plug-in before it is reported. Native code t
 - Pillow opens a new file as `w+b`, which Landlock counts as a read. That is tried again without the `+`, and so is a log's `a+`.
 - Hidden folders were left out of the listing, and so looked absent. Now only those of tools are, such as `.git`.
 - The listing was made before the data was loaded, so a model did not find the vocabulary that `load` had written.
+
+## The rules in full
+
+A run holds a frozen copy of the files that its plug-ins read, so that they see the same in a job and in `verify`. A *check* tries the plug-ins before step 1. The copy has:
+
+- the plug-ins, and your modules that they import;
+- what the check saw them read beside a plug-in or the spec, or in the cache of Hugging Face or `torch.hub`;
+- up to 100 such files (16 MiB) that a defense or an attack names in its source or settings;
+- whatever the spec lists, as in `files = ["tables", "../weights.pt"]`.
+
+The limit is 2,000 files and 2 GiB, and [less on a shared cluster](../docs/operating/cluster.md#limits-and-retention). Each process has its own copy.
+If you save one of them while the run starts, it is refused.
+
+| A plug-in | Result |
+| --- | --- |
+| Reads a frozen file | It has its dates and its links, [mostly](../docs/known-issues.md#limits-by-design) also for native code and programs. A relative path starts at the spec's folder |
+| Reads any other file of yours, as `git` does | The run fails, even if the error is caught, and says what to add to `files` |
+| Lists a folder beside it | The entries are frozen, and sorted by name. A step that computes the folder's name fails, unless `files` has it. Python's listings lack `.cache` and `.ipynb_checkpoints`. A walk skips what `.git`, virtual environments, caches and runs' stores contain. From the spec's or the plug-in's folder, Python's `rglob` and `walk` skip earlier runs too |
+| Lists a cache, or runs with over 10,000 entries in all | The run fails, and names the folder. A cache is `.cache` or a visible folder with a `CACHEDIR.TAG`, unless `files` names it. A job is refused if its `load` gives other data for skipping any folder |
+| Asks whether a file or folder exists | The answer is frozen beside the plug-in, and if the check saw it asked. Finding any other fails like a read, unless the plug-in has written that file or it lies in `outputs`. In a job's step, so does asking in vain |
+| Writes by a relative path | That process can read it back. Forks share only what they append to. A local run keeps the latest in `scratch/` |
+| Writes by an absolute path | It cannot read that back. Only the run itself writes there. Open a log with `"a"`: every process runs the first lines, so `"w"` is refused there |
+
+Name the folders that your steps make or ask for:
+
+```toml
+outputs = ["/data/plots", "logs"]
+```
+
+They then exist wherever the plug-in runs, also in `verify`. The live disk says what is in an absolute one, so let no result depend on that. A sweep's cells share it.
+A relative one is each run's own, below its `scratch/`. A job's is [fetched with it](../docs/operating/cluster.md#researchers). A folder that the first lines make needs no entry.
+
+The check, `verify`, `Run` and the replay for a branch or a resume change none of your files. What a plug-in writes, renames or deletes there happens in a temporary
+folder. Only the caches of PyTorch's compilers are written, and in a check those of the hubs.
+
+After the check, a local run calls `load` once in your own folder, so that its downloads and caches last.
+
+A data plug-in may read anything, since the run stores its arrays. The model can read what its own run's `load` writes beside it, up to 256 MiB.
+Calls of a `load` that writes there take turns.
+
+Imports search the standard library, the plug-in's folder, the spec's folder, `PYTHONPATH`, then installed packages. What Turncoat has already imported, such as NumPy, cannot be replaced.
+Modules from an editable install or an added `sys.path` entry are frozen too, or refused by name. What `pip install --target` put on `PYTHONPATH` is not.
+Plug-ins that share a process cannot import different modules of one name.

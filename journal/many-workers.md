@@ -136,3 +136,11 @@ What stands in the way:
 - **Members keep changing.** Among 128 such machines some are always robbed. The run took 84 attempts, over 60 of them in its first six steps, and each begins the uncommitted steps again. 15 steps lacked inputs, mostly one machine's.
   Changes of members should be gathered and made seldom where machines are many. That was not built.
 - **The table's second level waits 216 ms** for the slowest of the first.
+
+## What changes at size
+
+Each worker still recomputes and signs a whole slice, and the record keeps one true signature for each. A branch keeps the slices of its origin.
+On a slice that `audit.slices` draws, one of its owners gets all pieces, which are n / 1,024 inputs' worth of bytes.
+
+Entries travel and are recorded as packed columns. The leader sends convictions that are not yet committed to the first nine hosts, and an escalation goes out 1,024 inputs at a time.
+From 48 machines on, a host looks at all the others only every few ticks, so a silence is noticed up to 0.1 s later.

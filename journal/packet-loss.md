@@ -87,3 +87,8 @@ A pair that flapped got its work back after each probation, since only members' 
 The second connection repeats within a few milliseconds once a host loses over 0.1% of its packets.
 
 Lent parents, copies of parents and steps on their way to the keepers yield a machine's link to the step's own frames. While it is busy they get a sixteenth as much.
+
+## What an operator sees
+
+Linux can take 200 ms to resend a lost packet, so hosts resend it sooner on a second connection. Each host therefore has 12 connections to every other.
+Losses that all links share blame no machine.

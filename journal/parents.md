@@ -136,3 +136,14 @@ A crafted parent comes from the copy of the crafted vector, with the worker's ow
 
 A worker's own machine replays for it. If that machine stays away for 2.5 s, the next one replays for all its workers. A replay is given up when nobody waits for it.
 One that has taken 5 s begins again when a silent host returns, which may have better copies. Parents of over 16 MiB are replayed sooner than sent over a slow link.
+
+## When a replay fails
+
+| A replay | Then |
+| --- | --- |
+| Needs a file that no keeper or host has any more | It starts earlier, at worst at step 1 |
+| Fails on one machine, or that machine twice fails to send the result or a copy | The next machine tries |
+| Keeps lacking memory or disk, or no machine sends its result | The status says so. After four failures in a minute or more without a commit, the machine that waits for it is turned away. Once all are, a job fails, and `run` stops and can be resumed |
+| Needs a keeper that is away | It waits, and the status says so |
+| Fails in the code four times in a row, and not on just one of several machines | The run fails with that error |
+| Gives an input that differs from the committed one | The run fails as [nondeterministic](../docs/concepts/promises.md#nondeterministic-code) |

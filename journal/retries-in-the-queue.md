@@ -57,3 +57,23 @@ Three keepers shared three cores with busy loops, each in a session of its own, 
 | 180 | 0.1 ms | 15 | 2.8 s |
 
 So the [lost quorum under overload](job-placement.md#a-light-users-53-s) did not come back, in one run each. Shorter turns, which need no privilege, made it worse and were left out.
+
+## What follows each failure
+
+| A machine reaches no majority of keepers, or loses its large packets | It stops scheduling and gets no new job. Its `problem` says so within 20 s. A keeper whose files time out on links that seem sound stops scheduling for a minute |
+| One of its jobs then stalls, while the keepers work | Its hosts are paused until it reaches them again, and their jobs go on without it |
+| A machine cannot get a job's files, since it reaches too few keepers' nodes | It gets no new job, and its jobs get spares |
+| Any other duty of a node keeps failing | Its `problem` in `/api/machines` says so after 10 s |
+| A machine cannot commit a job's step for 15 s, though the keepers work | It counts as lost to that job. For 10 minutes it leaves scheduling to others, and gets only jobs that are wider than the rest of the cluster |
+| The scheduler or a node meets an error with one job | That job's reason shows it, and it is tried again. Other jobs go on |
+| Most keepers are away | Jobs stall, and requests answer 503, except `/api/machines` and `/metrics` |
+| Everything restarts | Running jobs go on from their last committed step |
+| Disks fill up | A full machine gets no new job while another has room. Jobs wait or stall, say why, and go on once there is room |
+| A job's file is corrupted | Files are hashed before each use, and a bad one is fetched again. Keepers also check all files at each start and daily |
+| A plug-in raises because the node's disk is dead, full or corrupt | The job goes on. That host restarts once the disk works |
+| A plug-in raises a disk error, such as `EIO`, though the node's disk works | That machine turns the job away. The job fails once all have, or a minute after all that work and could hold it have |
+| That happens as the job is prepared or scored | Another keeper becomes the scheduler. The job fails after a minute on the last one that works |
+| A keeper's temporary folder is full | Its `problem` says so, and it leaves scheduling to others |
+| A host keeps crashing or running out of memory | Likewise, after five crashes and a minute without a commit. Four crashes in one step fail the job at once |
+| A node's helper process is paused | The node wakes it within 20 s. A scorer that is silent for 2 minutes is restarted, even if it does not go when killed |
+| A job's scorer keeps crashing | Once the job waits for it, it gets five tries and a minute. The job then fails, and can be fetched without a summary |

@@ -53,3 +53,10 @@ Three steps of examples/first.toml, before and after b5d36f4e in turns, on two c
 `run` looked slower, and no cause was found. The old code alone took from 6.5 to 10.9 s. Both start the same processes and take as many page
 faults (424,000 to 426,000). In the last series etcd, which did not change, took 4% more processor time, and the clean processes and starters 5% more.
 So the gap is probably the machine's. It was not measured on an idle one.
+
+## Which call starts what
+
+`system/processes` starts child processes, and each dies with its parent. `fork` copies the caller, and `spawn` runs any command.
+`start_program` runs one of Turncoat's own programs. That takes milliseconds where a *starter* has already imported the code and only has to fork.
+The `process` package builds on these: `Supervised` restarts a program, `CleanProcess` calls a function in one, and `ForkPool` spreads small jobs over forks.
+An error passes between processes as a `Failure`, which says whose fault it is. Its text is only for people.
