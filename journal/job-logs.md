@@ -56,3 +56,20 @@ mended runs that are already stored, which a new fetch now does.
 
 On 724282c a copy fetched 67 s after a total power loss verified, and no file had zeros. That run showed the two faults with which this page opens.
 After their fix, on 3dffc02, the events had all 45 epochs and one `starting`, and only step 1 lacked a `step_s`.
+
+## What a job's logs hold
+
+| Before a step | `resumed` | `step_s` |
+| --- | --- | --- |
+| The job was paused for another | true | `null` |
+| Most keepers' nodes were stopped together, by `turncoat down`, SIGTERM or Ctrl-C | true | `null` |
+| Any failure, even a power loss of all machines | absent | The whole gap, which counts in the summary's speeds |
+
+A running job's events are saved on a majority as they are logged, and its other logs every 5 s. Lost steps and evaluations are written again from the store.
+
+`events.jsonl` has every start, resume, leader and scripted fault, with these exceptions:
+
+- Leaders elected while there was no scheduler are added late, so lines can be out of order. Only the newest 64 can be added.
+- A stall that no scheduler saw may show only in `step_s`.
+- A scripted fault is missing if its host could not reach etcd for 20 s.
+- While the scheduler's disk is full, events wait in its memory. If another node takes over then, only leaders and faults are added later.

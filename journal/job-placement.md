@@ -177,3 +177,14 @@ and longer for a large model. The gap was then 6.4 s. Four of seven machines rem
 - A job is refused for disk if it exceeds what is free plus what running jobs may give back. A full disk counts whole. Room for a plug-in's `state` is set aside once a step shows it.
 - For the first minute of a job's start, no other starts on memory that it may yet take. A stalled job counts as starting for a minute.
 - A stuck job also goes behind the other researchers' next jobs that were waiting when it gave way.
+
+## When a spare comes
+
+| The job | A spare comes |
+| --- | --- |
+| Goes on | After 60 s, if the spare is not slow and saves five times the restart's time. For a job that [cannot borrow](../docs/operating/cluster.md#idle-machines), the estimated restart must take at most 4 s, or 7 s if fewer than four machines are left |
+| Has stalled | After 30 s. After 5 s if it lost one of two machines, and 8 s if it lost its only one |
+| Rejects a machine for its arithmetic or its crashes | At once |
+| Resumes after a pause | For each machine that is down |
+
+For 8 s after a machine returns, it neither serves as a spare nor is replaced by one, so that a partition can heal first.

@@ -87,3 +87,25 @@ came after 0.9, 1.0 and 1.0 s, against 6.2, 1.1 and 6.5 s. Restarting the learne
 A leader that can send but hears nobody is replaced up to 0.35 s later than a dead one. The first guess was that the others wait for it to
 resign. The logs say otherwise: its pings go on arriving until TCP, which gets no acknowledgements, stops sending, and the 0.5 s of silence
 begin only then. So believing a leader that reports itself deaf would gain nothing, since that report is made after 0.5 s and never leaves.
+
+## Every time limit
+
+| What | Limit |
+| --- | --- |
+| The deadline for inputs | 2.5 times what the first two thirds took. At least 0.2 s, or 3 s* in a machine's first 6 steps. At most 5 s* after those two thirds. [Epochs on unequal shards](../docs/reference/federated.md#unequal-shards) stretch it |
+| The deadline for owners and peers | As long again, or 2.5 times what the defense took if that is more. Then the host or a referee stands in |
+| A worker who keeps missing deadlines | Is not awaited for 16, 64, 144 ... up to 512 steps. It is admitted whenever it is on time |
+| A call that hangs | Fails the run after [`TURNCOAT_HANG_LIMIT_S`](../docs/reference/plugins.md#rules-for-all): 120 s, and 120 s* in a referee |
+| A silent referee | Is replaced after 20 times its usual job, and at least 0.3 s |
+| A starting run | Waits 8 s* for silent machines, and 30 s* for those that are starting. A resumed run waits 8 and 30 s |
+| A silent host | Is evicted after 0.2 to 0.5 s*, or 2.5 s on lossy links. A broken connection evicts it at once. One that is getting memory for its inputs is not silent |
+| A host that alone cannot read etcd | Is evicted within about 5 s* |
+| An absent machine's workers | Restart on the others after 5 s, or [at once](../docs/concepts/momentum.md#the-quick-replay) |
+| A leader that writes nothing to etcd | Is replaced after 0.5 s*, or 2 s* if hosts still hear it |
+| A returning host | Catches up while the others go on, and joins once it is within 0.6 s* of them and [has its workers' momentum](../docs/concepts/momentum.md#planned-moves) |
+| A host or leader on crowded cores, where most hosts keep standing still | Gets up to 2.5 s more for a ping, a read or write of etcd, and catching up. One whose machine is off or cut off gets none |
+| The only host of `run` | Is replaced after a pause of 5 s* |
+| A check that is killed before a local run or a sweep | Is started again twice, unless the spec has plug-ins |
+| A paused fork server or process of a simulation | Is woken after 5 s |
+| A sealed step that does not end | Is tried again after 10 s* in which no host computed for it, and twice as long each time |
+| A late step | Shows as a stall after 2 s or five usual steps. A leader's first steps get longer. Too few workers show at once |

@@ -63,3 +63,12 @@ A host keeps up to 850 steps while workers are away. With less free room than 16
 whose replay needs older steps is replayed from the last mark.
 
 A run also waits for its scorer once the aggregates since the snapshot that the scorer needs exceed 12.5 GB, `aggregates_mb` and two periods of `snapshot_every`.
+
+## The rules when room is short
+
+A run's estimate of disk covers 150 aggregates. A keeper holds more only while it has room for 50 further ones, so that one run's absent machine fills no disk for the others.
+
+From about 14M parameters, those aggregates take most of a keeper's disk. If at least five of the run's machines are not keepers, three of them also store each one.
+A keeper that is short of room then drops its own. It always keeps the last checkpoint and the aggregates since, so no committed step depends on a host's disk.
+
+If hosts and keepers are all short of room, an absence of over 40 to 150 steps needs a replay from the last momentum checkpoint. The result is the same.

@@ -177,3 +177,11 @@ the sum passes 10 s, the leader gives up the seal and the inputs are sent once m
 | ed0c87e, f8d259e | | None; six of a minority | 2.0 s; 1.8 to 2.4 s |
 | 2b5f5af | | Three of a minority | 2.5, 3.1 and 5.5 s |
 | 724282c | | One, and it waited for a keeper that lost 39% of its processor time to other tenants | 6.6 s |
+
+## When the inputs are written
+
+The writes are spread over the next 50 steps, or up to the run's end. A machine that is away stores its share when it returns. If it does not within 800 steps, replays
+start one momentum checkpoint earlier, with the same result. If a fault has cost some of them, the run's last step waits for their replay, for up to 120 s. That limit grows with the model.
+
+With `inputs_every` under 100, and in `simulate`, the step itself stores all its inputs and waits for that. The last step stores them only if `inputs_every` is 1.
+If the run is extended from there, the steps that follow store them.

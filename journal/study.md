@@ -151,3 +151,20 @@ while other work loaded the machine.
 | The loop with a process for each cell (`--pool`) | 418 s | 1.04 times as long | 63 and 51 s |
 
 So the sweep misses its target of twice a plain loop's speed. Both use PyTorch's convolutions, and in a short study the sweep's start and figures outweigh its gain.
+
+## What slicing costs
+
+Points of accuracy that a defense alone loses with `defense.scope = "slice"`, against the default. The mean and the
+trimmed mean work on each coordinate, so slicing cannot change them.
+
+| | Centered clipping | Geometric median | Multi-Krum |
+| --- | --- | --- | --- |
+| No attack | 0.1 ± 0.1 | 0.1 ± 0.2 | 0.0 ± 0.2 |
+| ALIE, z = 1.5 | 1.6 ± 1.8 | 0.5 ± 0.5 | **7.6 ± 1.6** |
+| IPM ×10 | **1.4 ± 0.5** | **0.6 ± 0.3** | **1.0 ± 0.0** |
+| Min-Max | 2.3 ± 2.6 | 0.3 ± 0.9 | **1.0 ± 0.6** |
+| Sign flip ×5 | 0.1 ± 0.1 | 0.2 ± 0.1 | 0.0 ± 0.1 |
+| Poisoned labels | **0.5 ± 0.3** | **0.3 ± 0.4** | **0.2 ± 0.2** |
+
+Bold marks a difference greater than the spread over seeds. Slicing weakens these defenses under attack, which is why it is not the default.
+These slices are 640 values wide, and the loss is mostly smaller with wider ones. [The journal](study.md#the-full-tables) has both comparisons with more seeds, and their commands.
