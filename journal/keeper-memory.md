@@ -65,7 +65,3 @@ progress: a node with 7.9 GB seemed to be packing three. No full disk was seen. 
 
 A keeper gives freed memory back within 5 s. It writes a run's large files past the page cache, unless an aggregate was read from it in the
 last 10 s. Then it leaves at most 128 MiB more than `storage.aggregates_mb` there.
-
-## The limits today
-
-A keeper gives freed memory back within 5 s. It leaves at most 128 MiB more of a run's large files in the page cache than `storage.aggregates_mb`.

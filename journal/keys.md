@@ -46,7 +46,3 @@ A random session in the cookie would end at sign-out, but until then any other p
 its session in local storage, which is bound to the port, and sends it as a header. A link cannot send a header. One-time tickets would have broken reloading,
 so a browser that follows a link to a report gets a small page that asks again and becomes the report. Sessions lie in a node's memory: in etcd, signing
 out would need a quorum, and on disk an old disk could bring one back. The price is signing in again after that node restarts.
-
-## Keys under /etc
-
-If `keys/` lies under /etc and machines have names, jobs' hosts restart whenever `hosts`, `resolv.conf` or `nsswitch.conf` there is replaced. That takes a few seconds.

@@ -60,6 +60,8 @@ So the [lost quorum under overload](job-placement.md#a-light-users-53-s) did not
 
 ## What follows each failure
 
+| What happens | What follows |
+| --- | --- |
 | A machine reaches no majority of keepers, or loses its large packets | It stops scheduling and gets no new job. Its `problem` says so within 20 s. A keeper whose files time out on links that seem sound stops scheduling for a minute |
 | One of its jobs then stalls, while the keepers work | Its hosts are paused until it reaches them again, and their jobs go on without it |
 | A machine cannot get a job's files, since it reaches too few keepers' nodes | It gets no new job, and its jobs get spares |
