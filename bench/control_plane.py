@@ -34,7 +34,7 @@ from turncoat.protocol.host_seal import HostSeal
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
 from turncoat.protocol.ports import Built, Ports, Readings, Setting, Version
-from turncoat.protocol.record import Outcome, Standing
+from turncoat.protocol.record import ChainState, Outcome
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.protocol.timing import Timing
 from turncoat.spec.layout import slices_for, stripes_for
@@ -171,18 +171,18 @@ class Machine:
         self._later(SYNC_S, self._tell_seal, propose.ticket, HostSeal.on_stored, keeper, 1)
 
     def restore(self, version: Version | None) -> None:
-        parents = [NOTHING] * self._cluster.setting.spec.workers
-        first = Version(Standing(step=0, basis=TRUTH, parents=parents, convicted=[]), None, TRUTH)
+        momenta = [NOTHING] * self._cluster.setting.spec.workers
+        first = Version(ChainState(step=0, basis=TRUTH, momenta=momenta, convicted=[]), None, TRUTH)
         self._later(0, self.agent.host.on_restored, first)
 
     def has_input(self, worker: int, digest: bytes) -> bool:
         return True
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], *_: Any) -> float:
-        step, basis, turns = version.standing.step + 1, version.standing.basis, itertools.count(CORES)
-        for worker, parent in parents.items():
+    def ask_inputs(self, version: Version, momenta: Mapping[int, bytes], *_: Any) -> float:
+        step, basis, turns = version.chain_state.step + 1, version.chain_state.basis, itertools.count(CORES)
+        for worker, momentum in momenta.items():
             claim = Statement(
-                "input", worker, step, basis, worker, parent, self._cluster.digest(worker, step)
+                "input", worker, step, basis, worker, momentum, self._cluster.digest(worker, step)
             )
             if worker not in self._cluster.attackers:
                 wait_s = next(turns) / CORES * GRADIENT_S
@@ -231,7 +231,7 @@ class Machine:
             )
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
-        step = version.standing.step + 1
+        step = version.chain_state.step + 1
         digest = self._cluster.truth(recheck.subject.worker, step)
         self._refereed_at = max(self._refereed_at, self.now()) + GRADIENT_S / CORES
         self._later(
@@ -268,7 +268,7 @@ def main() -> None:
     cluster.run_to(WARM_STEPS + STEPS)
     print(f"a step takes {1000 * (cluster.now - began_at) / STEPS:.1f} simulated ms")
     assert leader.agent.host.version
-    print(f"{len(leader.agent.host.version.standing.convicted)} are convicted")
+    print(f"{len(leader.agent.host.version.chain_state.convicted)} are convicted")
     describe("leader", [leader])
     if others:
         describe("host", others)

@@ -36,8 +36,8 @@ def serve(task, worker, models, inputs, busy_s, asked, answered):
             task.bare_gradient(step, worker)
         else:
             step += 1
-            parent, out = inputs[worker, step % 2], inputs[worker, 1 - step % 2]
-            task.hash_input(models[step % len(models)], step, worker, parent if step > 1 else None, out)
+            momentum, out = inputs[worker, step % 2], inputs[worker, 1 - step % 2]
+            task.hash_input(models[step % len(models)], step, worker, momentum if step > 1 else None, out)
         busy_s[worker] = time.thread_time() - began
         os.write(answered, b".")
 

@@ -114,17 +114,17 @@ OWN_TRIGGER = """
 """
 
 
-def own_backdoor(folder, parent, body):
+def own_backdoor(folder, base_class, body):
     imports = "from turncoat.lab.attacks.poison import Attack, Backdoor\n"
-    (folder / "own.py").write_text(f"{imports}class attack({parent}):{body}")
-    return [{"file": "own.py", "count": 4} | ({"via": "data"} if parent == "Backdoor" else {})]
+    (folder / "own.py").write_text(f"{imports}class attack({base_class}):{body}")
+    return [{"file": "own.py", "count": 4} | ({"via": "data"} if base_class == "Backdoor" else {})]
 
 
 @pytest.mark.parametrize(
-    ("parent", "body"), [("Backdoor", ""), ("Attack", OWN_POISON)], ids=["Backdoor", "Attack"]
+    ("base_class", "body"), [("Backdoor", ""), ("Attack", OWN_POISON)], ids=["Backdoor", "Attack"]
 )
-def test_a_plug_in_is_scored_with_the_trigger_that_it_names(tmp_path, parent, body):
-    attack = own_backdoor(tmp_path, parent, body + OWN_TRIGGER)
+def test_a_plug_in_is_scored_with_the_trigger_that_it_names(tmp_path, base_class, body):
+    attack = own_backdoor(tmp_path, base_class, body + OWN_TRIGGER)
     run, summary = simulated(tmp_path, workers=8, steps=60, attack=attack, defense={"name": "mean"})
     x, y = (torch.from_numpy(np.load(run / f"bundle/arrays/test_{part}.npy")) for part in "xy")
     x[:, -4:] = 3

@@ -56,11 +56,11 @@ def encoded(task, seed):
     return buffer
 
 
-def written(conduct, task, parent=None, **job):
+def written(conduct, task, momentum=None, **job):
     """The decoded input. Whatever its buffer held before must not show."""
     outs = [np.full(task.layout.input_bytes, filling, np.uint8) for filling in (0, 255)]
     for out in outs:
-        conduct.write_input(InputJob(task, STEP, WORKER, task.initial_model, parent, out, **job))
+        conduct.write_input(InputJob(task, STEP, WORKER, task.initial_model, momentum, out, **job))
     assert outs[0].tobytes() == outs[1].tobytes()
     return None if np.isnan(examine(task.layout, outs[0]).norm) else decode_input(task.layout, outs[0])
 
@@ -75,9 +75,9 @@ def assert_near(found, expected):
 
 @pytest.mark.parametrize("factor", [1, 1000])
 def test_sign_flip_turns_the_gradient_and_keeps_momentum(conduct, task, factor):
-    parent = encoded(task, 1)
-    expected = MOMENTUM * decode_input(task.layout, parent) - (1 - MOMENTUM) * factor * gradient(task)
-    assert_near(written(conduct({"name": "sign_flip", "factor": factor}), task, parent), expected)
+    momentum = encoded(task, 1)
+    expected = MOMENTUM * decode_input(task.layout, momentum) - (1 - MOMENTUM) * factor * gradient(task)
+    assert_near(written(conduct({"name": "sign_flip", "factor": factor}), task, momentum), expected)
 
 
 def test_label_flip_trains_on_mirrored_labels(conduct, task):
@@ -97,9 +97,9 @@ def test_not_finite_is_malformed(conduct, task, value):
     assert written(conduct({"name": "not_finite", "value": value}), task) is None
 
 
-def test_rush_sends_its_parent_or_zero(conduct, task):
-    rush, parent = conduct({"name": "rush"}), encoded(task, 1)
-    assert (written(rush, task, parent) == decode_input(task.layout, parent)).all()
+def test_rush_sends_its_momentum_or_zero(conduct, task):
+    rush, momentum = conduct({"name": "rush"}), encoded(task, 1)
+    assert (written(rush, task, momentum) == decode_input(task.layout, momentum)).all()
     assert not written(rush, task).any()
 
 

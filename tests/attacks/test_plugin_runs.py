@@ -47,7 +47,7 @@ def steps_struck(run):
             {"exchange": {"encoding": "float32"}, "optimizer": {"worker_momentum": 0}},
         ),
     ],
-    ids=["inherited", "declined", "on a copy of the parent", "by a tamper that changes nothing", "by hand"],
+    ids=["inherited", "declined", "on a copy of the momentum", "by a tamper that changes nothing", "by hand"],
 )
 def test_only_false_inputs_are_strikes_and_none_is_stored(tmp_path, truth, tables):
     source = f"""

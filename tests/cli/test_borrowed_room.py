@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cli.test_parents import FLAGS, host_logs, model_hash_without_a_crash, replayed_steps
+from tests.cli.test_momenta import FLAGS, host_logs, model_hash_without_a_crash, replayed_steps
 from tests.support import eventually
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.quorum.wal import SEGMENT_BYTES

@@ -68,7 +68,7 @@ def by_role(experiment):
         program = PROGRAM.search(" ".join(process.cmdline()))
         is_named = process.name() == "repeater" or not program
         own = listed.get(process.pid) or (process.name() if is_named else program[0].rpartition(".")[2])
-        return (*role_of(parent), own) if (parent := living.get(process.ppid())) else (own,)
+        return (*role_of(momentum), own) if (momentum := living.get(process.ppid())) else (own,)
 
     for process in living.values():
         with suppress(psutil.NoSuchProcess):
@@ -84,7 +84,7 @@ def is_on(machines, process):
 
 
 def strike_all(experiment, fault, step, may_strike, known):
-    """Children go before their parents. After each fault, more steps must commit than were under way."""
+    """Children go before their momenta. After each fault, more steps must commit than were under way."""
     chance, struck = random.Random(SEED), set()
 
     def left():

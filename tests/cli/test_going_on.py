@@ -22,5 +22,5 @@ def test_a_finished_run_is_extended_and_branched_to_the_bits_of_one_long_run(exp
     for steps in (3, 5):
         experiment.run(*flags, "--set", f"steps={steps}", "--from", f"{origin}@15", "--machines", 1)
     assert experiment.read("summary")["model_hash"] == summary["model_hash"]
-    [log] = experiment.out.rglob("host.log")  # of several hosts, one would fetch a late one's parents
-    assert "lost parents" not in log.read_text()
+    [log] = experiment.out.rglob("host.log")  # of several hosts, one would fetch a late one's momenta
+    assert "lost momenta" not in log.read_text()

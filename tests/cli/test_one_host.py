@@ -7,9 +7,9 @@ from collections import defaultdict
 
 import pytest
 
-from tests.cli.test_parents import ATTACKS, host_logs, replayed_steps
+from tests.cli.test_momenta import ATTACKS, host_logs, replayed_steps
 from tests.support import eventually
-from turncoat.host.copies.parent_copies import FOLDER, Copy
+from turncoat.host.copies.momentum_copies import FOLDER, Copy
 from turncoat.launch import local
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.record import COPY_PERIOD, decode_record
@@ -77,7 +77,7 @@ def test_a_run_has_one_host_and_three_keepers_and_is_extended_only_so(experiment
     assert sorted(path.parts[-4] for path in experiment.out.glob("machines/*/store/*/commits")) == list("012")
     assert "--machines" in experiment.run(*EXACT, "--machines=4", code=2)
     experiment.run(*EXACT)
-    assert "lost parents" not in host_logs(experiment) and not list(experiment.out.glob(f"**/{FOLDER}/*"))
+    assert "lost momenta" not in host_logs(experiment) and not list(experiment.out.glob(f"**/{FOLDER}/*"))
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*EXACT)
     assert experiment.survivors() == []
 
@@ -135,7 +135,7 @@ def test_the_host_is_killed_paused_and_wiped_and_a_keeper_too(experiment):
     replace_host(lambda host: os.killpg(host.pid, signal.SIGSTOP))
     replace_host(lambda host: host.parent().kill())  # its starter
     logs = host_logs(experiment)
-    assert logs.count("has lost parents back") == 3 and not replayed_steps(logs), logs
+    assert logs.count("has lost momenta back") == 3 and not replayed_steps(logs), logs
     replace_host(lambda host: wipe(HOST))
     experiment.listed(role="keeper", machine=0)[0].kill()
     wipe(0)
@@ -145,7 +145,7 @@ def test_the_host_is_killed_paused_and_wiped_and_a_keeper_too(experiment):
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("lost", [HOST, 1], ids=["the host's", "a keeper's"])
-def test_after_a_power_loss_that_takes_one_disk_parents_are_replayed_from_recent_copies(experiment, lost):
+def test_after_a_power_loss_that_takes_one_disk_momenta_are_replayed_from_recent_copies(experiment, lost):
     def copied_steps():
         steps = defaultdict(list)
         for copy in filter(None, (Copy.named(p.name) for p in experiment.out.glob(f"*/*/*/*/{FOLDER}/*"))):

@@ -96,14 +96,14 @@ FLAGS = ("--set", "exchange.late=wait", "--set", "storage.snapshot_every=10")
 
 
 def past_a_mark(experiment, steps, *flags):
-    """The digests of the mark's parents, and those that were stored for it."""
+    """The digests of the mark's momenta, and those that were stored for it."""
     experiment.run(f"--set=storage.inputs_every={MARK}", f"--set=steps={steps}", *flags)
     experiment.turncoat("verify", experiment.out, "--cores", 2)
     history = FolderHistory(experiment.out)
     stored = {digest for step in range(MARK, steps + 1) for digest in history.outline(step).stored_inputs}
     records = [decode_record(history.record(step)) for step in range(1, MARK + 1)]
-    parents = {entry.worker: entry.digest for record in records for entry in record.entries}
-    return set(parents.values()), stored
+    momenta = {entry.worker: entry.digest for record in records for entry in record.entries}
+    return set(momenta.values()), stored
 
 
 def test_a_run_goes_on_and_verifies_after_its_keeper_has_crashed_at_each_write_of_a_thinning(
@@ -120,10 +120,10 @@ def test_a_run_goes_on_and_verifies_after_its_keeper_has_crashed_at_each_write_o
 def test_bytes_that_were_sent_on_both_sides_of_a_mark_verify_after_a_crash_and_are_not_stored(experiment):
     experiment.add(REPEATS)
     flags = *FLAGS, "--set=workers=16", "--set=audit.expel=false", "--machines=2"
-    parents, stored = past_a_mark(experiment, 170, *flags)
+    momenta, stored = past_a_mark(experiment, 170, *flags)
     history = FolderHistory(experiment.out)
     before, at, after = (decode_record(history.record(MARK + each)).entries[15].digest for each in (-1, 0, 1))
-    assert before == after != at and stored == parents
+    assert before == after != at and stored == momenta
 
 
 @pytest.mark.parametrize(
@@ -135,13 +135,13 @@ def test_a_run_that_ends_just_after_a_crash_stores_its_last_mark_whole(
     experiment.plant(SLOW_MENDING)
     step = MARK + (steps_left or 1)
     fault = f"{{action='kill',target='host',machine={machine},step={step},seconds={seconds}}}"
-    parents, stored = past_a_mark(experiment, step + steps_left, "--machines=4", f"--set=fault=[{fault}]")
-    assert stored == parents
+    momenta, stored = past_a_mark(experiment, step + steps_left, "--machines=4", f"--set=fault=[{fault}]")
+    assert stored == momenta
 
 
 def test_a_replay_starts_earlier_for_files_that_no_keeper_has(experiment):
     experiment.plant(LOSES_FILES)
     experiment.add('[[fault]]\naction = "kill"\ntarget = "host"\nmachine = "all"\nstep = 17')
     experiment.run(*FLAGS, "--set", "storage.inputs_every=6", "--machines=2")
-    assert "replayed 4 parents" in experiment.logs() and "parents failed" not in experiment.logs()
+    assert "replayed 4 parents" in experiment.logs() and "momenta failed" not in experiment.logs()
     experiment.turncoat("verify", experiment.out, "--cores", 2)

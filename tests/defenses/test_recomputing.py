@@ -48,14 +48,14 @@ def test_a_default_runs_aggregate_is_that_of_the_rule_in_float64(
         defense=defense,
     )
     task, settings = Task(run / "bundle"), dict(defense)
-    rule, parents = getattr(plain, settings.pop("name")), [None] * workers
+    rule, momenta = getattr(plain, settings.pop("name")), [None] * workers
     tolerance = 1e-4 if workers < 128 else 1e-3
     for step in range(1, STEPS + 1):
         start, model = state_after(run, step - 1)
         inputs = np.zeros((workers, task.layout.input_bytes), np.uint8)
         for worker in range(workers):
-            task.compute_input(model, step, worker, parents[worker], inputs[worker])
-        rows, parents = np.array([decode_input(task.layout, each) for each in inputs], np.float64), inputs
+            task.compute_input(model, step, worker, momenta[worker], inputs[worker])
+        rows, momenta = np.array([decode_input(task.layout, each) for each in inputs], np.float64), inputs
         expected = rule(rows, 0, **settings, **({"start": start} if rule is plain.centered_clip else {}))
         assert np.linalg.norm(state_after(run, step)[0] - expected) < tolerance * np.linalg.norm(expected)
 

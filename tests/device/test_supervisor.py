@@ -9,7 +9,7 @@ import psutil
 
 from tests.support import eventually
 from turncoat.device.supervisor import Supervisor
-from turncoat.system.vigil import Vigil
+from turncoat.system.watchdog import Watchdog
 
 
 def test_it_sees_a_pause_without_opening_a_file(monkeypatch):
@@ -18,7 +18,7 @@ def test_it_sees_a_pause_without_opening_a_file(monkeypatch):
         try:
             (paused := psutil.Process(process.pid)).suspend()
             eventually(lambda: paused.status() == psutil.STATUS_STOPPED)
-            child = SimpleNamespace(pid=process.pid, vigil=Vigil(), paused_s=0.0)
+            child = SimpleNamespace(pid=process.pid, watchdog=Watchdog(), paused_s=0.0)
             with monkeypatch.context() as patch:
                 patch.setattr("builtins.open", Mock(side_effect=OSError(errno.ENOSYS, "nobody answers")))
                 for _ in range(2):

@@ -21,7 +21,7 @@ from turncoat.kernels.codec import encode_input
 from turncoat.kernels.switchboard import Switchboard
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.statements import NOTHING, Signer, hash_of
 from turncoat.spec import spec_from_dict
 from turncoat.worker.adoptions import BULLETIN_BYTES, Bulletin
@@ -131,7 +131,7 @@ class Rig:
 
     def begin_asking(self, fill=0.0):
         state = self.arena.share(np.full((2, self.layout.padded), fill, np.float32))
-        version = Version(Standing.initial(self.manifest, NOTHING), state)
+        version = Version(ChainState.initial(self.manifest, NOTHING), state)
         self.intake.ask(version, {WORKER: NOTHING}, 1.0)
 
     async def request(self):

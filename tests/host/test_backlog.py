@@ -10,7 +10,7 @@ from tests.host.rig import Rig, until
 from turncoat.host.catching_up.untold_steps import UntoldSteps
 from turncoat.host.requests.workers import TELL_STEPS
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.system.files import salvage_lines
 from turncoat.worker.adoptions import (
@@ -27,9 +27,9 @@ from turncoat.worker.frames import MAX_ORDER_BYTES, decode_order
 
 
 def adopt(rig, steps):
-    standing = Standing.initial(rig.manifest, NOTHING)
+    chain_state = ChainState.initial(rig.manifest, NOTHING)
     for step in steps:
-        rig.host_workers.adopt(Version(replace(standing, step=step), None, NOTHING, NOTHING))
+        rig.host_workers.adopt(Version(replace(chain_state, step=step), None, NOTHING, NOTHING))
 
 
 def logged(folder, *stretches):
@@ -58,11 +58,11 @@ def test_a_worker_joins_at_the_latest_step_and_wherever_its_host_leaps(tmp_path)
 @pytest.mark.parametrize(("moved_at", "told"), [(2, [3, 4, 5, 6]), (5, [5, 6]), (None, [6])])
 def test_a_worker_that_may_have_run_elsewhere_rejoins_past_those_steps(tmp_path, moved_at, told):
     bulletin, log = Bulletin(memoryview(bytearray(BULLETIN_BYTES))), AdoptionLog(tmp_path / "0.log")
-    untold = UntoldSteps(bulletin, lambda each: bulletin.post(each.standing.step, b"r", b"m"), tmp_path)
+    untold = UntoldSteps(bulletin, lambda each: bulletin.post(each.chain_state.step, b"r", b"m"), tmp_path)
     bulletin.post(2, b"r", b"m")
     log.follow(bulletin)
     for step in range(3, 7):
-        untold.add(Version(Standing(step=step, basis=NOTHING, parents=[], convicted=[]), None))
+        untold.add(Version(ChainState(step=step, basis=NOTHING, momenta=[], convicted=[]), None))
     if moved_at:
         untold.tell(moved_at)
     untold.tell_the_rest()

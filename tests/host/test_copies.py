@@ -1,4 +1,4 @@
-"""The rolling copy of parents, and what hosts and keepers keep for a replay from it."""
+"""The rolling copy of momenta, and what hosts and keepers keep for a replay from it."""
 
 import operator
 from itertools import pairwise
@@ -13,12 +13,12 @@ from msgspec.structs import replace
 
 from tests.ledger.rig import GENESIS, make_step
 from tests.support import eventually
-from turncoat.host.copies import parent_copies
+from turncoat.host.copies import momentum_copies
 from turncoat.host.copies.lone_copy import LoneCopy
-from turncoat.host.copies.parent_copies import AGGREGATE, Copy, CopyFolder, CopyReply, Get, Holders, Put
+from turncoat.host.copies.momentum_copies import AGGREGATE, Copy, CopyFolder, CopyReply, Get, Holders, Put
 from turncoat.host.copies.rolling_copy import COPY_STEPS, RollingCopy
 from turncoat.ledger.files.store import Store, store_folder
-from turncoat.protocol.record import COPY_PERIOD, Standing, decode_record, encode_record, outcome_of
+from turncoat.protocol.record import COPY_PERIOD, ChainState, decode_record, encode_record, outcome_of
 from turncoat.protocol.statements import hash_of
 from turncoat.protocol.storing import SPREAD_STEPS, Storing
 from turncoat.spec.schema import Spec, StorageSpec
@@ -35,11 +35,13 @@ def step_of(worker, digest):
     return int.from_bytes(digest[16:])
 
 
-def standing_at(step):
-    return Standing(step=step, basis=GENESIS, parents=[digest(w, step) for w in range(WORKERS)], convicted=[])
+def chain_state_at(step):
+    return ChainState(
+        step=step, basis=GENESIS, momenta=[digest(w, step) for w in range(WORKERS)], convicted=[]
+    )
 
 
-def test_every_parent_is_copied_early_in_each_period_to_another_machine_that_answers(tmp_path):
+def test_every_momentum_is_copied_early_in_each_period_to_another_machine_that_answers(tmp_path):
     copied, answers = [], []
 
     def call(holder, put, data):
@@ -50,11 +52,11 @@ def test_every_parent_is_copied_early_in_each_period_to_another_machine_that_ans
     rolling = RollingCopy(SPEC, 1, inputs, CopyFolder(tmp_path), SimpleNamespace(call=call), inbox)
     rolling.place(range(WORKERS))
     for step in range(1, 3 * COPY_PERIOD):
-        rolling.on_committed(standing_at(step), 0, [0, 1, 2, 3, 4])
-        if rolling.oldest(standing_at(step)) < max(1, step - step % COPY_PERIOD):
+        rolling.on_committed(chain_state_at(step), 0, [0, 1, 2, 3, 4])
+        if rolling.oldest(chain_state_at(step)) < max(1, step - step % COPY_PERIOD):
             then, *arguments = eventually(lambda: answers and answers.pop())
             then(*arguments)
-        assert step - rolling.oldest(standing_at(step)) <= COPY_PERIOD + 1
+        assert step - rolling.oldest(chain_state_at(step)) <= COPY_PERIOD + 1
 
     assert {(copy.step // COPY_PERIOD, holder) for holder, copy in copied} == {(0, 3), (1, 4), (2, 0)}
     assert len(copied) == 3 * WORKERS and all(copy.step % COPY_PERIOD <= COPY_STEPS for _, copy in copied)
@@ -62,8 +64,8 @@ def test_every_parent_is_copied_early_in_each_period_to_another_machine_that_ans
 
 
 def test_a_lone_host_keeps_each_workers_last_two_copies_on_two_disks_however_often_it_dies(tmp_path):
-    def standing(step):
-        return replace(standing_at(step), parents=[hash_of(digest(w, step)) for w in range(WORKERS)])
+    def chain_state(step):
+        return replace(chain_state_at(step), momenta=[hash_of(digest(w, step)) for w in range(WORKERS)])
 
     disks = [tmp_path / str(machine) for machine in range(3)]
     for disk in disks[:2]:  # the last is away
@@ -76,9 +78,9 @@ def test_a_lone_host_keeps_each_workers_last_two_copies_on_two_disks_however_oft
             rolling = LoneCopy(SPEC, 3, inputs, folder, None, at_once)
             rolling._sender = at_once
             rolling.place(range(20))
-        rolling.on_committed(standing(step), 0, [3])
+        rolling.on_committed(chain_state(step), 0, [3])
 
-    kept_from = rolling.oldest(standing(step)) - COPY_PERIOD
+    kept_from = rolling.oldest(chain_state(step)) - COPY_PERIOD
     assert step - kept_from <= 5 * COPY_PERIOD and not disks[2].exists()
     for each in folder.beside[:2]:
         recent = [copy for copy in each.copies() if copy.step >= kept_from]
@@ -106,7 +108,7 @@ def test_a_damaged_copy_is_missing_and_old_ones_go_unless_they_are_the_best(tmp_
     assert (folder.read(torn), folder.read(copies[40])) == (None, data[40])
 
     folder.write(Copy(40, AGGREGATE, 40, GENESIS), b"")
-    folder.thin(15, 100, parents=[copies[20].digest, copies[10].digest], aggregates_from=41)
+    folder.thin(15, 100, momenta=[copies[20].digest, copies[10].digest], aggregates_from=41)
     assert sorted(folder.copies()) == [copies[20], copies[40]]
 
 
@@ -124,9 +126,9 @@ def test_a_keeper_thins_nothing_that_the_head_keeps_for_a_replay(tmp_path):
 def test_a_mark_is_stored_a_little_at_a_time_and_whole():
     storing, stored = Storing(SPEC, SimpleNamespace(step_of_input=step_of)), {}
     for step in range(195, 300):
-        stored[step] = storing.due(standing_at(step - 1), standing_at(step), range(WORKERS))
+        stored[step] = storing.due(chain_state_at(step - 1), chain_state_at(step), range(WORKERS))
         storing.on_committed(step, stored[step])
-    assert sorted(each for due in stored.values() for each in due) == standing_at(200).parents
+    assert sorted(each for due in stored.values() for each in due) == chain_state_at(200).momenta
     assert [step for step, due in stored.items() if due] == list(range(201, 201 + SPREAD_STEPS))
     assert max(map(len, stored.values())) == 3
 
@@ -142,7 +144,7 @@ def test_no_third_of_the_machines_in_a_row_has_both_a_worker_and_its_copy(tmp_pa
 
 def test_a_holder_gets_time_for_a_large_model_and_for_the_bytes_that_it_syncs(monkeypatch):
     visit = Mock(return_value=Mock(**{"receive.return_value": (msgspec.msgpack.encode(CopyReply()), b"")}))
-    monkeypatch.setattr(parent_copies, "visit", visit)
+    monkeypatch.setattr(momentum_copies, "visit", visit)
     holders, copy = Holders(None, lambda: None, scale=7.5), Copy(1, 0, 1, GENESIS)
     assert holders.call(1, Get(copy)) and holders.call(1, Put(copy), np.empty(60_000_000, np.uint8))
     assert [call.args[0] for call in visit().socket.settimeout.call_args_list] == [22.5, 34.5]
@@ -151,8 +153,8 @@ def test_a_holder_gets_time_for_a_large_model_and_for_the_bytes_that_it_syncs(mo
 @pytest.mark.parametrize("spoil", [Path.mkdir, lambda path: path.symlink_to("/proc/self/mem")])
 def test_a_copy_that_cannot_be_read_is_listed_no_more_until_it_is_made_again(tmp_path, spoil):
     folder, copy = CopyFolder(tmp_path), Copy(1, 0, 1, hash_of(b"parent"))
-    (tmp_path / parent_copies.FOLDER).mkdir()
-    spoil(tmp_path / parent_copies.FOLDER / copy.name)
+    (tmp_path / momentum_copies.FOLDER).mkdir()
+    spoil(tmp_path / momentum_copies.FOLDER / copy.name)
     folder._checking.acquire()
     assert (folder.read(copy), folder.copies()) == (None, [])
     folder.hold(copy, b"parent")

@@ -116,10 +116,10 @@ def asked_at_ten(workers):
     return early
 
 
-def test_only_a_request_with_the_same_basis_and_parent_is_taken_over():
-    early, parents = asked_at_ten(3), {0: b"parent", 1: b"other", 7: b"parent"}
-    assert early.take(b"another basis", parents) == {}
-    assert early.take(b"basis", parents) == {0: "request 0"}
+def test_only_a_request_with_the_same_basis_and_momentum_is_taken_over():
+    early, momenta = asked_at_ten(3), {0: b"parent", 1: b"other", 7: b"parent"}
+    assert early.take(b"another basis", momenta) == {}
+    assert early.take(b"basis", momenta) == {0: "request 0"}
     assert list(early.requests) == [1, 2]
 
 

@@ -1,4 +1,4 @@
-"""No replay of lost parents is tried again in the same way for ever."""
+"""No replay of lost momenta is tried again in the same way for ever."""
 
 import errno
 import math
@@ -17,9 +17,9 @@ from tests.support import eventually
 from turncoat.exchange.mesh import Directory
 from turncoat.host.catching_up import recovery
 from turncoat.host.catching_up.recovery import FAILURES, Recovery
-from turncoat.host.copies import copy_server, parent_copies
+from turncoat.host.copies import copy_server, momentum_copies
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Get, Holders
+from turncoat.host.copies.momentum_copies import Copy, CopyFolder, CopyReply, Get, Holders
 from turncoat.host.copies.rolling_copy import RollingCopy
 from turncoat.host.health import troubles
 from turncoat.host.real_ports import RealPorts
@@ -33,8 +33,8 @@ from turncoat.replay.recrafting import recraft
 from turncoat.spec.errors import PluginError
 from turncoat.spec.schema import Spec
 
-SPEC, STEP, PARENT = Spec(workers=6, steps=100), 70, b"parent"
-HOMES, DIGEST = [0, 0, 1, 1, 2, 2], hash_of(PARENT)
+SPEC, STEP, MOMENTUM = Spec(workers=6, steps=100), 70, b"parent"
+HOMES, DIGEST = [0, 0, 1, 1, 2, 2], hash_of(MOMENTUM)
 INBOX = SimpleNamespace(post=lambda call, *args: call(*args), ask=lambda call, *args: call(*args))
 INPUTS = SimpleNamespace(
     copies=list, add=lambda *_: None, find=lambda *_: None, take=lambda worker, digest, data: data
@@ -42,7 +42,7 @@ INPUTS = SimpleNamespace(
 
 
 class Hosts(Holders):
-    """Three real servers, of which those in `errors` fail every replay. Worker 2 lacks its parent."""
+    """Three real servers, of which those in `errors` fail every replay. Worker 2 lacks its momentum."""
 
     def __init__(self, tmp_path, errors):
         directory = Directory("run", dict.fromkeys(HOMES, 0))
@@ -56,11 +56,11 @@ class Hosts(Holders):
         self.recovery = Recovery(SPEC, 1, 1, HOMES, INPUTS, INBOX, lambda: self, self.reasons.append)
 
     def _replay(self, machine, error):
-        def replay(step, workers, directory, on_parent, on_stage, is_useful):
+        def replay(step, workers, directory, on_momentum, on_stage, is_useful):
             self.replays[machine] += 1
             if error:
                 raise error
-            on_parent(Copy(step, 2, step, DIGEST), PARENT)
+            on_momentum(Copy(step, 2, step, DIGEST), MOMENTUM)
             on_stage(workers)
 
         return replay
@@ -86,20 +86,20 @@ def no_pauses(monkeypatch):
     monkeypatch.setattr(copy_server, "PATIENCE_S", 300)
 
 
-def test_a_replayed_parent_is_handed_on_from_a_full_disk_and_freed_later(tmp_path, monkeypatch):
+def test_a_replayed_momentum_is_handed_on_from_a_full_disk_and_freed_later(tmp_path, monkeypatch):
     def write(*args, **options):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(parent_copies, "write_atomically", write)
+    monkeypatch.setattr(momentum_copies, "write_atomically", write)
     hosts = Hosts(tmp_path, {})
-    assert hosts.obtain(tries=1) == [(STEP, PARENT)]
+    assert hosts.obtain(tries=1) == [(STEP, MOMENTUM)]
     hosts.folders[1].thin(STEP + 1, STEP + 1, [], 0)
     assert hosts.folders[1].copies() == []
 
 
 def test_a_replay_that_fails_goes_to_the_next_machine(tmp_path):
     hosts = Hosts(tmp_path, {1: Crashed("a bad library"), 2: OSError("read-only")})
-    assert hosts.obtain(tries=3) == [(STEP, PARENT)]
+    assert hosts.obtain(tries=3) == [(STEP, MOMENTUM)]
     assert (hosts.replays, hosts.reasons) == ({1: 1, 2: 1, 0: 1}, [])
 
 
@@ -150,7 +150,7 @@ def withholding(hosts, machines, times=math.inf):
         return real(machine, call, *parts)
 
     real, calls, hosts._call = hosts._call, count(), call
-    hosts.folders[1].write(Copy(STEP, 2, STEP, DIGEST), PARENT)
+    hosts.folders[1].write(Copy(STEP, 2, STEP, DIGEST), MOMENTUM)
     return hosts
 
 
@@ -160,7 +160,7 @@ def withholding(hosts, machines, times=math.inf):
 )
 def test_a_copy_that_keeps_failing_to_come_is_replayed_elsewhere(tmp_path, machines, times, replays):
     hosts = withholding(Hosts(tmp_path, {}), machines, times)
-    assert hosts.obtain(tries=6) == [(STEP, PARENT)]
+    assert hosts.obtain(tries=6) == [(STEP, MOMENTUM)]
     assert (hosts.replays, hosts.reasons) == (replays, [])
 
 
@@ -170,7 +170,7 @@ def test_a_host_that_can_fetch_no_copy_says_so_and_in_the_end_steps_out(tmp_path
     hosts, left = withholding(Hosts(tmp_path, {}), set(HOMES)), []
     hosts.recovery._leave, hosts.recovery._troubles = left.append, troubles.Troubles(tmp_path)
     for _ in range(12):
-        hosts.recovery._recover(SimpleNamespace(step=STEP, parents={2: DIGEST}), [2], lambda: None)
+        hosts.recovery._recover(SimpleNamespace(step=STEP, momenta={2: DIGEST}), [2], lambda: None)
     assert "machines [0, 1, 2] do not send it" in troubles.read_trouble(tmp_path) and left == []
     monkeypatch.setattr(recovery, "GIVE_UP_S", 0)
     assert hosts.obtain(1, is_past) is None and (hosts.replays, hosts.reasons) == ({2: 1, 0: 1}, [])
@@ -186,7 +186,7 @@ def recrafted(tmp_path, vectors, write_input, sent):
     hosts = Hosts(tmp_path, {})
     hosts._servers[0]._folder = folder
     hosts.look()
-    task, conduct = SimpleNamespace(initial_parent=lambda _: None), SimpleNamespace(write_input=write_input)
+    task, conduct = SimpleNamespace(initial_momentum=lambda _: None), SimpleNamespace(write_input=write_input)
     engine = SimpleNamespace(task=task, state=[0, 0], conducts={2: conduct})
     return [out.tobytes() for out in recraft(engine, hosts, {2: (STEP, hash_of(sent))}).values()]
 
@@ -198,7 +198,7 @@ def test_equal_crafted_vectors_keep_their_places(tmp_path):
     assert recrafted(tmp_path, [b"aa", b"aa", b"bb"], write_input, b"cc") == [b"cc"]
 
 
-@pytest.mark.parametrize("error", [KeyError("audited"), PluginError("no parent"), SystemExit()])
+@pytest.mark.parametrize("error", [KeyError("audited"), PluginError("no momentum"), SystemExit()])
 def test_an_error_in_the_shortcut_leaves_the_input_to_the_full_replay(tmp_path, error):
     def write_input(job):
         raise error
@@ -238,15 +238,15 @@ def test_a_replay_that_fails_on_every_machine_shows_its_cause_until_it_succeeds(
     monkeypatch.setattr(troubles, "LASTING_S", 0)
     hosts = Hosts(tmp_path, dict.fromkeys(HOMES, Killed("signal 9")))
     hosts.recovery._troubles = troubles.Troubles(tmp_path)
-    standing = SimpleNamespace(step=STEP, parents={2: DIGEST})
+    chain_state = SimpleNamespace(step=STEP, momenta={2: DIGEST})
     machine, host = Machine.__new__(Machine), Mock(folder=tmp_path, **{"child.trouble": None})
     machine.index, machine._hosts = 1, {"run": host}
 
-    hosts.recovery._recover(standing, [2], lambda: None)
-    cause = "cannot get a lost parent back (its replay failed on machine 1: signal 9)"
+    hosts.recovery._recover(chain_state, [2], lambda: None)
+    cause = "cannot get a lost momentum back (its replay failed on machine 1: signal 9)"
     assert machine.host_troubles() == {"run": f"the host of machine 1 {cause}"}
-    hosts.folders[0].write(Copy(STEP, 2, STEP, DIGEST), PARENT)
-    hosts.recovery._recover(standing, [2], lambda: None)
+    hosts.folders[0].write(Copy(STEP, 2, STEP, DIGEST), MOMENTUM)
+    hosts.recovery._recover(chain_state, [2], lambda: None)
     assert machine.host_troubles() == {}
 
 

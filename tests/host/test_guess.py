@@ -18,21 +18,21 @@ from turncoat.lab.adversary import Adversary
 def copies(self, step, sound=Adversary.copies):
     return {{5: {{1: 0}}, 9: {{1: 0, 6: 0}}}}.get(step) or sound(self, step)
 
-def is_right(self, standing, seal, sound=Guess.is_right):
-    verdict = sound(self, standing, seal)
+def is_right(self, chain_state, seal, sound=Guess.is_right):
+    verdict = sound(self, chain_state, seal)
     if self.sealed:
         with open({log!r}, "a") as file:
             file.write(f"{{verdict}}\\n")
     return {answer}
 
-def is_shown(self, standing, preview, sound=Guess.is_shown):
-    shown = sound(self, standing, preview)
+def is_shown(self, chain_state, preview, sound=Guess.is_shown):
+    shown = sound(self, chain_state, preview)
     with open({log!r}, "a") as file:
         file.write(f"shown-{{shown}}\\n")
     return {shown}
 
 def begin(self, begin, version, forecast, sound=Runner._new_guess, begun=set()):
-    is_early = version.standing.step == 2 and not version.record_hash and begin.attempt not in begun
+    is_early = version.chain_state.step == 2 and not version.record_hash and begin.attempt not in begun
     begun.update([begin.attempt] * is_early)  # the preview's own work comes second
     if is_early:
         forecast = self._forecast_of(begin, 3, forecast.shown[1:], set(forecast.copies))

@@ -10,7 +10,7 @@ from tests.ledger.rig import make_step
 from turncoat.host.catching_up.handover import Handed, Handover
 from turncoat.host.catching_up.restoring import GAIN, Restoring
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing, decode_record, encode_record, encode_snapshot, outcome_of
+from turncoat.protocol.record import ChainState, decode_record, encode_record, encode_snapshot, outcome_of
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.protocol.timing import Timing
 from turncoat.spec.layout import Layout
@@ -30,8 +30,8 @@ def version_at(step):
     state = np.random.default_rng(step).random((3, LAYOUT.padded), np.float32)
     made = decode_record(make_step(step, NOTHING)[0].record)
     record = encode_record(msgspec.structs.replace(made, outcome=outcome_of(state)))
-    standing = Standing(step=step, basis=hash_of(record), parents=[NOTHING] * 4, convicted=[2])
-    return Version(standing, state, hash_of(record), outcome_of(state).model), record
+    chain_state = ChainState(step=step, basis=hash_of(record), momenta=[NOTHING] * 4, convicted=[2])
+    return Version(chain_state, state, hash_of(record), outcome_of(state).model), record
 
 
 class Pair:
@@ -77,14 +77,14 @@ def test_a_host_that_starts_waits_to_hear_of_a_donor():
     heard = iter([[], []])
     patient = SimpleNamespace(silence_s=3600, handover_s=3600)
     pair = Pair(version_at(HEAD)[0], lambda step: next(heard, [1]), patient)
-    assert [got.standing.step for got in pair.restoring.versions_after(None)] == [HEAD]
+    assert [got.chain_state.step for got in pair.restoring.versions_after(None)] == [HEAD]
 
 
 def test_a_host_that_is_near_takes_a_snapshot_if_its_next_step_is_thinned():
     head, _ = version_at(HEAD)
     pair = Pair(None)
     pair.aggregate, pair.snapshots = lambda step: None, lambda: [HEAD]
-    pair.snapshot = lambda step: encode_snapshot(head.standing, head.state)
+    pair.snapshot = lambda step: encode_snapshot(head.chain_state, head.state)
     (got,) = pair.restoring.versions_after(version_at(HEAD - 2)[0])
     assert got._replace(state=None) == head._replace(state=None)
 

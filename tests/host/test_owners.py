@@ -9,7 +9,7 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.draw import redone_slices
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.participation import line
-from turncoat.protocol.record import Standing, decode_record
+from turncoat.protocol.record import ChainState, decode_record
 from turncoat.spec import load_spec
 
 pytestmark = pytest.mark.cluster
@@ -79,11 +79,11 @@ def test_a_wrong_partial_sum_is_never_committed(experiment, monkeypatch):
 def test_one_that_the_hosts_miss_is_caught_as_soon_as_its_slice_is_drawn(experiment, monkeypatch):
     summary = run_with(experiment, monkeypatch, WRONG_PART + UNBALANCED)
     manifest, genesis = read_manifest(experiment.out / "bundle")
-    standing, history = Standing.initial(manifest, genesis), FolderHistory(experiment.out)
+    chain_state, history = ChainState.initial(manifest, genesis), FolderHistory(experiment.out)
     for step in range(1, summary["steps"] + 1):
-        assert redone_slices(manifest.spec, standing.basis) != [SLICE]
-        standing = standing.after_record(decode_record(history.record(step)))
-    assert redone_slices(manifest.spec, standing.basis) == [SLICE]
+        assert redone_slices(manifest.spec, chain_state.basis) != [SLICE]
+        chain_state = chain_state.after_record(decode_record(history.record(step)))
+    assert redone_slices(manifest.spec, chain_state.basis) == [SLICE]
 
 
 @pytest.mark.parametrize("name", ["trimmed_mean", "multi_krum", "plug-in"])

@@ -1,4 +1,4 @@
-"""A lost parent travels along the hosts that keep the models, here with threads in place of processes."""
+"""A lost momentum travels along the hosts that keep the models, here with threads in place of processes."""
 
 import socket
 import threading
@@ -16,12 +16,12 @@ from turncoat.exchange.mesh import Directory
 from turncoat.host.catching_up import understudies
 from turncoat.host.catching_up.quick_replay import QuickReplay
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Holders
+from turncoat.host.copies.momentum_copies import Copy, CopyFolder, CopyReply, Holders
 from turncoat.host.copies.recent_models import RecentModels
 from turncoat.host.health.gauges import RecoveryWork
 from turncoat.protocol.model_turns import KEPT_STEPS, is_turn_of, kept_bytes, shifts_for
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.layout import Layout
 from turncoat.spec.schema import Spec
@@ -32,9 +32,9 @@ MACHINES, SHIFTS, WORKERS, LAYOUT = 8, 4, 4, Layout(4, 64)
 INBOX, INPUTS = SimpleNamespace(ask=lambda call: call()), SimpleNamespace(copies=list)
 
 
-def hash_input(model, step, worker, parent, out):
+def hash_input(model, step, worker, momentum, out):
     out[:] = np.random.default_rng([int(model[0]), step, worker]).integers(256, size=len(out))
-    out += 0 if parent is None else np.roll(parent, 1)
+    out += 0 if momentum is None else np.roll(momentum, 1)
     return hash_of(out), 0.0, 0.0
 
 
@@ -53,24 +53,24 @@ class Hosts(Holders):
         self._servers = [
             CopyServer(INPUTS, folder, INBOX, None, None, None, 1, *rest) for folder, *rest in parts
         ]
-        parents = [None] * WORKERS
+        momenta = [None] * WORKERS
         for step in range(head + 1):
             for worker in range(WORKERS) if step else ():
                 if worker != 1 or step % 3:
                     out = np.empty(LAYOUT.input_bytes, np.uint8)
                     hash_input(
-                        [7 * (step - 1) + ((step, worker) == lie_at)], step, worker, parents[worker], out
+                        [7 * (step - 1) + ((step, worker) == lie_at)], step, worker, momenta[worker], out
                     )
-                    parents[worker] = out
+                    momenta[worker] = out
                 if step == copied:
                     folders[0].write(
-                        Copy(step, worker, step, hash_of(parents[worker])), parents[worker], False
+                        Copy(step, worker, step, hash_of(momenta[worker])), momenta[worker], False
                     )
-            self.parents = [NOTHING if each is None else hash_of(each) for each in parents]
-            standing = Standing(step=step, basis=b"", parents=self.parents, convicted=[])
+            self.momenta = [NOTHING if each is None else hash_of(each) for each in momenta]
+            chain_state = ChainState(step=step, basis=b"", momenta=self.momenta, convicted=[])
             state = self._arena.share(np.full((2, LAYOUT.padded), 7 * step, np.float32))
             for each in self.quick:
-                each.on_adopted(Version(standing, state))
+                each.on_adopted(Version(chain_state, state))
         self._head = head
 
     def _fork(self):
@@ -99,14 +99,14 @@ class Hosts(Holders):
         return None if reply.error else (reply, sent[1])
 
     def replayed(self, lost_meanwhile=()):
-        """The workers whose parents can be fetched afterwards."""
+        """The workers whose momenta can be fetched afterwards."""
         self.look()
         self.down.update(lost_meanwhile)
-        self.quick[0].replay(self, self._head, dict(enumerate(self.parents)))
+        self.quick[0].replay(self, self._head, dict(enumerate(self.momenta)))
         self.look()
         found = [
             w
-            for w, digest in enumerate(self.parents)
+            for w, digest in enumerate(self.momenta)
             if (got := self.fetch(digest)) and hash_of(got[1]) == digest
         ]
         for each in self.quick:
@@ -121,7 +121,7 @@ def keep_nothing(monkeypatch):
 
 
 @pytest.mark.parametrize(("copied", "head"), [(0, 1), (0, 40), (50, 52), (62, 62 + KEPT_STEPS - 1)])
-def test_parents_come_back_bit_for_bit_and_nothing_is_left(tmp_path, copied, head):
+def test_momenta_come_back_bit_for_bit_and_nothing_is_left(tmp_path, copied, head):
     hosts = Hosts(tmp_path, copied, head)
     assert hosts.replayed() == [0, 1, 2, 3]
     assert all(each.understudies.is_empty for each in hosts.quick)
@@ -132,13 +132,13 @@ def test_a_result_outlasts_a_slower_replay_beside_it_but_not_its_workers_next_in
     hosts, late = Hosts(tmp_path, 50, 110), SimpleNamespace(monotonic=lambda: time.monotonic() + 3600)
     monkeypatch.setattr(understudies, "KEPT_S", 5.0)
     hosts.look()
-    hosts.quick[0].replay(hosts, 110, dict(enumerate(hosts.parents)))
+    hosts.quick[0].replay(hosts, 110, dict(enumerate(hosts.momenta)))
     monkeypatch.setattr(understudies, "time", late)
     for each in hosts.quick:
-        each.recent.latest = msgspec.structs.replace(each.recent.latest, parents=[*hosts.parents[:3], b"new"])
+        each.recent.latest = msgspec.structs.replace(each.recent.latest, momenta=[*hosts.momenta[:3], b"new"])
         each.understudies.tidy()
     hosts.look()
-    assert [bool(hosts.fetch(digest)) for digest in hosts.parents] == [True, True, True, False]
+    assert [bool(hosts.fetch(digest)) for digest in hosts.momenta] == [True, True, True, False]
     assert sum(len(each.understudies.copies()) for each in hosts.quick) == 3
 
 

@@ -8,7 +8,7 @@ if "host_main" in " ".join(sys.orig_argv):
     from turncoat.host.aggregation import step
 
     def rot(rules, work, *more, sound=step.METHOD):
-        if work.version.standing.step == 5:
+        if work.version.chain_state.step == 5:
             arena = work.exchange.arena
             rules.layout.pieces(arena.slots)[arena.slot(work.inputs[0]), 5, 0] ^= 1
         sound(rules, work, *more)

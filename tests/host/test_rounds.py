@@ -16,7 +16,7 @@ from turncoat.lab.adversary import make_lab
 from turncoat.protocol.entries import Entry
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.replay.engine import Engine
 from turncoat.spec.layout import Layout
 from turncoat.spec.load import load_spec
@@ -47,7 +47,7 @@ class Moment:
                 engine.advance(engine.combine(self.entries).aggregate)
                 engine.admit(honest + self.held)
             self.after = engine.state.tobytes()
-        self.standing = replace(Standing.initial(self.manifest, genesis), step=step - 1)
+        self.chain_state = replace(ChainState.initial(self.manifest, genesis), step=step - 1)
 
     def among(self, size, team=None, checks_bits=True):
         """The most rounds and frames before a host has the next state, and all bits sent for a value."""
@@ -73,7 +73,7 @@ class Moment:
 
             seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
             version, copies = (
-                Version(self.standing, arena.share(self.state)),
+                Version(self.chain_state, arena.share(self.state)),
                 {w: (ranks[w], 0) for w in self.held},
             )
             exchange, twins = exchanges.exchange_for(None, version, group), rules.twins_in(self.entries)
@@ -90,7 +90,7 @@ def moment(tmp_path_factory):
 
 
 def test_sixteen_hosts_take_three_rounds_and_their_share_of_13_megabytes(moment):
-    """At 2M parameters 46 bits are 10.8 MB, and lent parents take 2.1."""
+    """At 2M parameters 46 bits are 10.8 MB, and lent momenta take 2.1."""
     rounds, frames, bits = moment.among(16)
     assert (rounds, frames) == (3, 3 * 15)
     assert bits < 46

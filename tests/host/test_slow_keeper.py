@@ -38,7 +38,7 @@ def test_a_store_that_another_displaces_is_refused_so_that_it_is_tried_again():
     calls = LedgerCalls(ledger, Spec(workers=4, steps=9), [0], inbox, Mock())
     calls._move_inputs = lambda *_: ()
     for step in 1, 3, 2:  # as when the leader hands an earlier step to this host
-        version = Mock(standing=Mock(step=step), state=np.zeros((2, 64), np.float32))
+        version = Mock(chain_state=Mock(step=step), state=np.zeros((2, 64), np.float32))
         calls.store(
             Mock(keepers=[0]), 0, version, {}, Mock(), lambda ack, _, step=step: answers.update({step: ack})
         )

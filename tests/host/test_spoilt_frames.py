@@ -12,9 +12,9 @@ import pytest
 from tests.host.mispacking import pack_wrongly
 from tests.host.test_rounds import Moment
 from turncoat.exchange.mailbox import Mailbox, Refused
-from turncoat.host.copies import parent_copies
+from turncoat.host.copies import momentum_copies
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.parent_copies import Copy, CopyFolder, CopyReply, Get, Holders, Newest, Put
+from turncoat.host.copies.momentum_copies import Copy, CopyFolder, CopyReply, Get, Holders, Newest, Put
 from turncoat.host.health.spoilt_frames import MOST_ATTEMPTS, SpoiltFrames
 from turncoat.ledger.network import parcels
 from turncoat.ledger.network.packed_aggregate import pack_aggregate, unpack_aggregate
@@ -24,7 +24,7 @@ from turncoat.protocol.statements import hash_of
 
 SMALL = "workers=128", "model.hidden=[8]", "defense.iterations=2"
 FEW_BYTES = 1 << 20  # whose checksum one thread makes
-COPY = Copy(1, 0, 1, hash_of(b"a parent"))
+COPY = Copy(1, 0, 1, hash_of(b"a momentum"))
 
 
 @pytest.fixture(scope="module", params=["sums", "stripes"])
@@ -88,21 +88,21 @@ def test_a_packed_aggregate_comes_out_as_it_was_or_not_at_all():
             assert unpack_aggregate(packing, memoryview(payload)) == data
 
 
-@pytest.mark.parametrize("sent", [b"a parent", b"a patent"])
+@pytest.mark.parametrize("sent", [b"a momentum", b"a patent"])
 @pytest.mark.parametrize(("call", "reply"), [(Get(COPY), CopyReply()), (Newest(0), CopyReply(copies=[COPY]))])
 def test_a_fetched_copy_counts_only_with_its_digest(call, reply, sent, monkeypatch):
     channel = Mock(**{"receive.return_value": (msgspec.msgpack.encode(reply), sent)})
-    monkeypatch.setattr(parent_copies, "visit", lambda *_: channel)
-    assert bool(Holders(None, lambda: None).call(1, call)) == (sent == b"a parent")
+    monkeypatch.setattr(momentum_copies, "visit", lambda *_: channel)
+    assert bool(Holders(None, lambda: None).call(1, call)) == (sent == b"a momentum")
 
 
-@pytest.mark.parametrize("sent", [b"a parent", b"a patent"])
+@pytest.mark.parametrize("sent", [b"a momentum", b"a patent"])
 def test_a_holder_confirms_only_a_copy_with_its_digest(sent, tmp_path):
     channel = Mock(**{"receive.side_effect": [(msgspec.msgpack.encode(Put(COPY)), sent), OSError]})
     with suppress(OSError):
         CopyServer(None, folder := CopyFolder(tmp_path), None, None, None, None).serve(channel)
     reply = msgspec.msgpack.decode(channel.send.call_args.args[0], type=CopyReply)
-    assert (not reply.error) == bool(folder.copies()) == (sent == b"a parent")
+    assert (not reply.error) == bool(folder.copies()) == (sent == b"a momentum")
 
 
 def test_only_a_fault_that_lets_no_step_commit_ends_the_run():

@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from tests.host.test_copies import SPEC, WORKERS, standing_at, step_of
+from tests.host.test_copies import SPEC, WORKERS, chain_state_at, step_of
 from tests.ledger.test_store import grow, open_store
 from tests.support import eventually
 from turncoat.host.copies import window_copy
-from turncoat.host.copies.parent_copies import AGGREGATE, SNAPSHOT, Copy, CopyFolder
+from turncoat.host.copies.momentum_copies import AGGREGATE, SNAPSHOT, Copy, CopyFolder
 from turncoat.host.copies.window_copy import Confirmer, WindowCopy
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.protocol.ports import Version
@@ -91,7 +91,7 @@ def host(machine, folder, holders=None):
 
 
 def test_three_hosts_beside_no_keeper_sync_a_steps_files_as_its_record_names_them(tmp_path):
-    version = Version(standing_at(50), np.arange(20, dtype=np.float32).reshape(2, 10), b"", b"")
+    version = Version(chain_state_at(50), np.arange(20, dtype=np.float32).reshape(2, 10), b"", b"")
     held = {}
     for machine in KEEPERS + PLAIN:
         host(machine, folder := CopyFolder(tmp_path / str(machine))).on_version(version, KEEPERS + PLAIN)
@@ -100,12 +100,12 @@ def test_three_hosts_beside_no_keeper_sync_a_steps_files_as_its_record_names_the
     assert [each for each in held.values() if each] == [files] * 3 and not any(map(held.get, KEEPERS))
 
 
-def test_parents_go_evenly_to_hosts_beside_no_keeper_and_to_another_each_time(tmp_path):
+def test_momenta_go_evenly_to_hosts_beside_no_keeper_and_to_another_each_time(tmp_path):
     hosts = Hosts()
     for machine in KEEPERS + PLAIN:
         (rolling := host(machine, CopyFolder(tmp_path), hosts)).place(range(machine, WORKERS, 8))
         for step in range(1, 100):
-            rolling.on_committed(standing_at(step), 0, KEEPERS + PLAIN)
+            rolling.on_committed(chain_state_at(step), 0, KEEPERS + PLAIN)
     assert [len({copy.worker for copy in disk}) for disk in hosts.disks.values()] == [2 * WORKERS // 5] * 5
 
 
@@ -114,6 +114,6 @@ def test_a_host_holds_a_longer_window_only_while_it_has_room(tmp_path, free, rep
     (folder := CopyFolder(tmp_path)).free_bytes = lambda: free
     for step in (1, 249, 250, 299, 300):
         folder.write(Copy(step, SNAPSHOT, step, bytes(32)), b"")
-    (rolling := host(0, folder)).on_version(Version(standing_at(400), np.zeros((2, 8)), b"", b""), PLAIN)
-    rolling.on_committed(standing_at(400), replay_from, KEEPERS + PLAIN)
+    (rolling := host(0, folder)).on_version(Version(chain_state_at(400), np.zeros((2, 8)), b"", b""), PLAIN)
+    rolling.on_committed(chain_state_at(400), replay_from, KEEPERS + PLAIN)
     assert min(folder.copies()).step == first

@@ -122,15 +122,15 @@ def encoding(random):
     factors = codec.Factors(floats(random, rows, lines), floats(random, rows, columns))
     parts = codec.Parts([floats(random, rest), 0, factors, one_of(random, (0, 5, 40_000))])
     layout = Layout(one_of(random, SIZES), parts.size, one_of(random, ("int8", "float32")))
-    parent, out, varied = np.zeros((3, layout.input_bytes), np.uint8)
-    codec.encode_input(layout, floats(random, layout.size), parent := parent.copy(), b"parent")
+    momentum, out, varied = np.zeros((3, layout.input_bytes), np.uint8)
+    codec.encode_input(layout, floats(random, layout.size), momentum := momentum.copy(), b"parent")
     need = "norm" if layout.encoding == "int8" else "input"
-    digest, _ = codec.encode_and_hash(layout, parts, out := out.copy(), random.bytes(8), parent, 0.9, need)
+    digest, _ = codec.encode_and_hash(layout, parts, out := out.copy(), random.bytes(8), momentum, 0.9, need)
     assert digest == blake3(out.tobytes()).digest()
     starts = integers(random, np.uint16, layout.slices)
     noise = floats(random, int(starts.max()) + layout.width)
     codec.encode_varied(layout, out, noise, starts, varied, b"varied")
-    yield from (parent, out, varied)
+    yield from (momentum, out, varied)
 
 
 @case

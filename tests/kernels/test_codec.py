@@ -106,15 +106,15 @@ def test_momentum_over_factors_is_right_and_has_the_same_bits_everywhere(encodin
     random = np.random.default_rng(seed)
     parts, gradient = random_parts(random)
     layout = Layout(int(random.integers(1, 40)), len(gradient), encoding)
-    parent = encoded(layout, normal(seed, len(gradient))) if seed % 3 else None
+    momentum = encoded(layout, normal(seed, len(gradient))) if seed % 3 else None
     expected = 0.1 * np.pad(gradient, (0, layout.padded - layout.size))
-    expected += 0 if parent is None else 0.9 * decode_input(layout, parent)
+    expected += 0 if momentum is None else 0.9 * decode_input(layout, momentum)
 
     results = set()
     for shift, name in enumerate(isa.available()):  # also at other alignments, over other old contents
         out = np.full(layout.input_bytes + 16 * shift, shift + 1, np.uint8)[16 * shift :]
         with isa.forced(name):
-            encode_parts(layout, parts, out, SEED, parent, 0.9)
+            encode_parts(layout, parts, out, SEED, momentum, 0.9)
             results.add((out.tobytes(), examine(layout, out).norm))
     assert len(results) == 1
     step = np.repeat(layout.scales(out), layout.width) if encoding == "int8" else 0
@@ -137,13 +137,13 @@ def test_a_value_that_is_not_finite_marks_only_its_piece(each_isa, encoding, val
 @each_encoding
 def test_decaying_momentum_ends_at_zero_and_is_never_malformed(each_isa, encoding):
     layout = Layout(2, 100, encoding)
-    parent = encoded(layout, normal(4, 100))
+    momentum = encoded(layout, normal(4, 100))
     for step in range(160):
-        out = np.empty_like(parent)
-        encode_parts(layout, Parts([100]), out, derive(step), parent, 0.5)
+        out = np.empty_like(momentum)
+        encode_parts(layout, Parts([100]), out, derive(step), momentum, 0.5)
         assert np.isfinite(examine(layout, out).norm)
-        parent = out
-    assert not layout.pieces(parent).any()
+        momentum = out
+    assert not layout.pieces(momentum).any()
 
 
 @each_encoding
@@ -198,13 +198,13 @@ def test_buffers_of_the_wrong_size_or_kind_are_refused():
 def test_hashing_while_encoding_gives_the_same_input_and_its_blake3(each_isa, encoding, shift, slices, size):
     layout, values = Layout(slices, size, encoding), normal(1, size)
     values[size // 2] = np.inf if shift else 0
-    parent, parts = encoded(layout, normal(2, size)), Parts([values])
-    wanted, room = np.empty_like(parent), np.empty(layout.input_bytes + 256, np.uint8)
-    encode_parts(layout, parts, wanted, SEED, parent, 0.9)
+    momentum, parts = encoded(layout, normal(2, size)), Parts([values])
+    wanted, room = np.empty_like(momentum), np.empty(layout.input_bytes + 256, np.uint8)
+    encode_parts(layout, parts, wanted, SEED, momentum, 0.9)
     out, beyond = np.split(room[-room.ctypes.data % 64 + shift :], [layout.input_bytes])
     for need in ("digest", "input", "norm")[: 3 if encoding == "int8" else 2]:
         room[:] = 0xAB
-        digest, norm = encode_and_hash(layout, parts, out, SEED, parent, 0.9, need)
+        digest, norm = encode_and_hash(layout, parts, out, SEED, momentum, 0.9, need)
         assert digest == blake3(wanted).digest()
         assert need != "norm" or np.array_equal(norm, examine(layout, wanted).norm, equal_nan=True)
         written = layout.scales_bytes if need == "digest" else layout.input_bytes

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.lab.small_runs import simulated
-from turncoat.bundle.disk import disk_of, mark_bytes, with_storage_that_fits
+from turncoat.bundle.disk import disk_of, momentum_checkpoint_bytes, with_storage_that_fits
 from turncoat.ledger.backlog import first_needed, last_allowed
 from turncoat.ledger.files.items import Item
 from turncoat.protocol.manifest import read_manifest
@@ -58,7 +58,9 @@ def test_with_60m_parameters_it_fits_16_disks_of_23_gb_however_far_its_scorer_la
 @pytest.mark.parametrize(("steps", "rounds"), [(1, 1), (50, 1), (51, 2), (100, 2), (1000, 3)])
 def test_a_host_needs_room_for_a_stop_and_for_the_rounds_of_copies_that_its_run_has(steps, rounds):
     spec, size = main_job(steps), 60_000_000
-    assert disk_of(spec, size, hosts=1, holders=1).host == (1 + rounds) * mark_bytes(spec, size)
+    assert disk_of(spec, size, hosts=1, holders=1).host == (1 + rounds) * momentum_checkpoint_bytes(
+        spec, size
+    )
 
 
 def test_a_run_that_stores_every_input_leaves_about_what_was_foreseen(tmp_path):
@@ -77,4 +79,7 @@ def test_the_checkpoints_of_both_kinds_keep_to_their_budget(workers, millions):
     storage, steps = with_storage_that_fits(spec, size).storage, range(1000, spec.steps, 1000)
     snapshots = sum(not Item(step, "snapshot", b"").may_be_thinned(storage) for step in steps)
     marks = sum(step % storage.inputs_every == 0 for step in steps)
-    assert marks and snapshots * 16 * size + marks * mark_bytes(spec, size) <= storage.kept_mb * 10**6
+    assert (
+        marks
+        and snapshots * 16 * size + marks * momentum_checkpoint_bytes(spec, size) <= storage.kept_mb * 10**6
+    )

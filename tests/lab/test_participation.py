@@ -16,7 +16,7 @@ from tests.plugins.files import SOURCES, write
 from tests.service.lasting import lasting_cluster
 from tests.training.bundles import EXAMPLES, clouds
 from turncoat.protocol.manifest import read_manifest
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.replay.branching import Fork
 from turncoat.report.timeline import UNDRAWN, worker_states
 from turncoat.results.files import read_metrics, read_steps, read_summary
@@ -196,7 +196,7 @@ def test_a_branch_and_an_extension_go_on_with_the_same_draws_and_momenta(tmp_pat
 def test_verify_refuses_a_record_that_passes_over_somebody_in_line(tmp_path, whole):
     manifest, genesis = read_manifest(whole / "bundle")
     record, other = record_of(whole, 1), replace(manifest, spec=replace(manifest.spec, seed=6))
-    problems = record_problems(other, Standing.initial(manifest, genesis), record, record.assumed)
+    problems = record_problems(other, ChainState.initial(manifest, genesis), record, record.assumed)
     assert "who was not drawn" in next(problems)
     hidden = forge(whole, tmp_path / "forged", 2, lambda record: replace(record, entries=record.entries[1:]))
     verifies, said = verdict(hidden)

@@ -22,10 +22,10 @@ NO_AUDITS = {"peers": 0, "spot": 0}
 THINNED = {"snapshot_every": 4, "keep_every": 8, "inputs_every": 10, "aggregates_mb": 0}
 
 
-def parents_after(run: Path, step: int, workers: list[int]) -> list[bytes]:
+def momenta_after(run: Path, step: int, workers: list[int]) -> list[bytes]:
     with Engine(read_manifest(run / "bundle")[0], run / "bundle", CORES) as engine:
-        Replayer(engine, FolderHistory(run), engine.lab.roster).reach(Goals(last=step, parents=workers))
-        return [hash_of(engine.parent(worker)) for worker in workers]
+        Replayer(engine, FolderHistory(run), engine.lab.roster).reach(Goals(last=step, momenta=workers))
+        return [hash_of(engine.momentum(worker)) for worker in workers]
 
 
 @pytest.fixture(autouse=True)
@@ -62,8 +62,8 @@ def test_a_step_is_replayed_from_the_last_stored_inputs_and_only_once(run):
     assert plan_of(run, steps=[22, 23, 3]) == {1: 13, 2: 13, 3: 13, 20: 0, 21: 13, 22: 13, 23: 13}
 
 
-def test_one_parent_needs_other_workers_only_where_aggregates_are_thinned(run):
-    assert plan_of(run, last=27, parents=[5]) == {
+def test_one_momentum_needs_other_workers_only_where_aggregates_are_thinned(run):
+    assert plan_of(run, last=27, momenta=[5]) == {
         20: 0,
         21: 13,
         22: 13,
@@ -75,9 +75,9 @@ def test_one_parent_needs_other_workers_only_where_aggregates_are_thinned(run):
     }
 
 
-def test_a_crafted_parent_needs_all_that_the_lab_saw(run):
-    assert plan_of(run, Unthinned, last=13, parents=[5]) == {10: 0, 11: 1, 12: 1, 13: 1}
-    assert plan_of(run, Unthinned, last=13, parents=[0]) == {10: 0, 11: 11, 12: 1, 13: 1}
+def test_a_crafted_momentum_needs_all_that_the_lab_saw(run):
+    assert plan_of(run, Unthinned, last=13, momenta=[5]) == {10: 0, 11: 1, 12: 1, 13: 1}
+    assert plan_of(run, Unthinned, last=13, momenta=[0]) == {10: 0, 11: 11, 12: 1, 13: 1}
 
 
 def test_a_state_at_a_snapshot_needs_no_input(run):
@@ -90,9 +90,9 @@ def test_any_state_comes_back(run, step):
     assert outcome_of(state_after(run, step, CORES)) == record_of(run, step).outcome
 
 
-def test_lost_parents_come_back_through_an_attack(run):
+def test_lost_momenta_come_back_through_an_attack(run):
     digests = [entry.digest for entry in record_of(run, 14).entries if entry.worker in (1, 7)]
-    assert run_apart(parents_after, run, 14, [1, 7]) == digests
+    assert run_apart(momenta_after, run, 14, [1, 7]) == digests
 
 
 def test_replay_follows_late_workers_resets_and_missing_stored_inputs(tmp_path):
@@ -135,8 +135,8 @@ def test_thinned_steps_of_other_experiments_come_back(tmp_path, tables):
     assert summary.state == "finished" and sound and said.count("match bit for bit") == 3, said
 
 
-def parents_as_attackers_leave(run: Path) -> list[tuple[bytes, bytes]]:
-    """What each attacker sent last, and its parent. Attacker k sends in steps 1 to k + 1."""
+def momenta_as_attackers_leave(run: Path) -> list[tuple[bytes, bytes]]:
+    """What each attacker sent last, and its momentum. Attacker k sends in steps 1 to k + 1."""
     with Engine(read_manifest(run / "bundle")[0], run / "bundle", CORES) as engine:
         honest, sent = list(range(5, 16)), []
         for first in range(5):
@@ -146,11 +146,11 @@ def parents_as_attackers_leave(run: Path) -> list[tuple[bytes, bytes]]:
             assert made[0].repeats == 0
             sent.append(made[0].digest)
             engine.admit(range(first, 16))
-        return [(digest, hash_of(engine.parent(worker))) for worker, digest in enumerate(sent)]
+        return [(digest, hash_of(engine.momentum(worker))) for worker, digest in enumerate(sent)]
 
 
-def test_a_shared_input_stays_the_parent_of_an_attacker_who_is_away(tmp_path):
+def test_a_shared_input_stays_the_momentum_of_an_attacker_who_is_away(tmp_path):
     run, _ = simulated(tmp_path, workers=16, steps=1, attack=[{"name": "alie", "ids": list(range(5))}])
-    sent, parents = zip(*run_apart(parents_as_attackers_leave, run), strict=True)
-    assert sent == parents
+    sent, momenta = zip(*run_apart(momenta_as_attackers_leave, run), strict=True)
+    assert sent == momenta
     assert len(set(sent)) == 5

@@ -260,7 +260,7 @@ def test_a_preview_that_waits_for_nobody_still_gets_the_drafts(tmp_path):
     assert verdict(run, [4])[0]
 
 
-def test_a_mark_stores_every_parent_at_once_and_nothing_is_kept_for_lost_ones(tmp_path):
+def test_a_mark_stores_every_momentum_at_once_and_nothing_is_kept_for_lost_ones(tmp_path):
     silent = [{"name": "silent", "count": 2, "from_step": 90}]
     run, _ = simulated(tmp_path, steps=102, storage={"inputs_every": 100}, attack=silent)
     records = [record_of(run, step) for step in range(99, 103)]

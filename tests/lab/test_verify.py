@@ -17,7 +17,7 @@ from turncoat.process.clean_process import death, run_apart
 from turncoat.protocol.draw import make_draw
 from turncoat.protocol.entries import contents_of
 from turncoat.protocol.manifest import read_manifest
-from turncoat.protocol.record import OWNED, Conviction, Standing, decode_record
+from turncoat.protocol.record import OWNED, ChainState, Conviction, decode_record
 from turncoat.protocol.statements import Signed, Signer, Statement, hash_of, key_seed
 from turncoat.results.files import write_status
 from turncoat.spec import Spec, SpecError
@@ -162,7 +162,7 @@ class Forger:
     def __init__(self, run):
         manifest, genesis = read_manifest(run / "bundle")
         self.spec, self.history = manifest.spec, FolderHistory(run)
-        self.before = Standing.initial(manifest, genesis)
+        self.before = ChainState.initial(manifest, genesis)
         for step in range(1, STEP):
             self.before = self.before.after_record(decode_record(self.history.record(step)))
 
@@ -200,7 +200,7 @@ class Forger:
         return self.with_entry(record, signature=bytes(64))
 
     def other_input(self, record):
-        signed = self.sign("input", self.before.parents[HONEST], bytes(32))
+        signed = self.sign("input", self.before.momenta[HONEST], bytes(32))
         return self.with_entry(record, digest=bytes(32), signature=signed.signature)
 
     def other_norm(self, record):
@@ -218,7 +218,7 @@ class Forger:
 
     def framed_sender(self, record):
         digest = next(entry.digest for entry in record.entries if entry.worker == HONEST)
-        signed = self.sign("input", self.before.parents[HONEST], digest)
+        signed = self.sign("input", self.before.momenta[HONEST], digest)
         kept = [entry for entry in record.entries if entry.worker != HONEST]
         return self.convicting(self.with_entries(record, kept), "false_input", signed)
 
@@ -228,7 +228,7 @@ class Forger:
         return self.convicting(record, "false_slice", signed)
 
     def unsigned_proof(self, record):
-        statement = self.sign("audit", self.before.parents[HONEST], b"x" * 32).statement
+        statement = self.sign("audit", self.before.momenta[HONEST], b"x" * 32).statement
         return self.convicting(record, "false_accusation", Signed(statement, bytes(64)))
 
     def no_proof(self, record):

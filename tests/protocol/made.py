@@ -17,8 +17,8 @@ def make_spec(workers=10, seed=0, late="drop", **audit):
     )
 
 
-def first_standing(spec):
-    return initial_version(spec).standing
+def first_chain_state(spec):
+    return initial_version(spec).chain_state
 
 
 def truth(worker):

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_standing, make_spec, truth
+from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_chain_state, make_spec, truth
 from turncoat.protocol.audit import Case, Diverged, NotRepeatable, Recheck, Subject
 from turncoat.protocol.entries import contents_of
 from turncoat.protocol.statements import NOTHING, Signed, Statement, hash_of
@@ -11,13 +11,13 @@ NONSENSE = hash_of(b"nonsense")
 
 def sealed_case(false=(), malformed=(), **audit):
     spec = make_spec(**audit)
-    case = Case(spec, first_standing(spec))
+    case = Case(spec, first_chain_state(spec))
     case.seal(entries(WORKERS, false), malformed)
     return case
 
 
 def audit(case, auditor, target, result):
-    statement = Statement("audit", auditor, 1, case.standing.basis, target, NOTHING, result)
+    statement = Statement("audit", auditor, 1, case.chain_state.basis, target, NOTHING, result)
     case.on_peer(auditor, Signed(statement, SIGNATURE))
 
 
@@ -51,8 +51,8 @@ def test_a_peer_who_agrees_costs_no_referee():
 def test_an_input_examined_in_a_stall_counts_only_where_faults_may_change_the_bits(late, convicted):
     spec = make_spec(late=late, peers=1, spot=0, escalate=False)
     lies = entries(WORKERS, false=WORKERS)
-    [(auditor, target)] = Case(spec, first_standing(spec)).seal(lies).peers
-    case = Case(spec, first_standing(spec))
+    [(auditor, target)] = Case(spec, first_chain_state(spec)).seal(lies).peers
+    case = Case(spec, first_chain_state(spec))
     case.examine([Subject(target, NOTHING)])
     assert referee(case) == [target]
     case.seal(lies)
@@ -144,7 +144,7 @@ def test_without_expulsion_a_conviction_is_recorded_and_changes_nothing_else():
 def test_convictions_survive_a_new_seal_with_the_seal_that_they_are_about():
     case = sealed_case(false=[4], peers=0, spot=10)
     first = list(case.entries)
-    lie = Statement("slice", 7, 1, case.standing.basis, 0, contents_of(first), NONSENSE)
+    lie = Statement("slice", 7, 1, case.chain_state.basis, 0, contents_of(first), NONSENSE)
     case.on_false_slice(Signed(lie, SIGNATURE), truth(0))
     referee(case)
     case.seal(entry for entry in first if entry.worker not in case.barred)

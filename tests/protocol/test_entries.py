@@ -5,11 +5,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_standing, make_spec, truth
+from tests.protocol.made import OUTCOME, SIGNATURE, entries, first_chain_state, make_spec, truth
 from turncoat.protocol.audit import ESCALATED_AT_ONCE, Case
 from turncoat.protocol.entries import Entry, EntryTable, contents_of
-from turncoat.protocol.parents import MOST_LISTED
-from turncoat.protocol.record import Standing, decode_record, decode_snapshot, encode_record, encode_snapshot
+from turncoat.protocol.momenta import MOST_LISTED
+from turncoat.protocol.record import (
+    ChainState,
+    decode_record,
+    decode_snapshot,
+    encode_record,
+    encode_snapshot,
+)
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.spec.schema import MAX_WORKERS
 
@@ -35,20 +41,20 @@ def test_joined_tables_have_each_workers_last_entry_in_order():
 
 
 @pytest.mark.parametrize("absent", [0, 7])
-def test_packed_parents_read_and_are_stored_as_their_list(absent):
+def test_packed_momenta_read_and_are_stored_as_their_list(absent):
     spec = make_spec(workers=MOST_LISTED + 1)
-    standing = first_standing(spec).after(entries(range(absent, spec.workers)), OUTCOME)
+    chain_state = first_chain_state(spec).after(entries(range(absent, spec.workers)), OUTCOME)
     listed = [NOTHING] * absent + [*map(truth, range(absent, spec.workers))]
-    parents, state = standing.parents, np.zeros((2, 64), np.float32)
-    assert (list(parents), parents[9], truth(9) in parents) == (listed, truth(9), True)
-    assert truth(9)[1:] + truth(10)[:1] not in parents and parents != listed[::-1]
-    stored = encode_snapshot(replace(standing, parents=listed), state)
-    assert encode_snapshot(standing, state) == stored and decode_snapshot(stored)[0] == standing
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(standing), type=Standing) == standing
+    momenta, state = chain_state.momenta, np.zeros((2, 64), np.float32)
+    assert (list(momenta), momenta[9], truth(9) in momenta) == (listed, truth(9), True)
+    assert truth(9)[1:] + truth(10)[:1] not in momenta and momenta != listed[::-1]
+    stored = encode_snapshot(replace(chain_state, momenta=listed), state)
+    assert encode_snapshot(chain_state, state) == stored and decode_snapshot(stored)[0] == chain_state
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(chain_state), type=ChainState) == chain_state
 
 
 def test_a_record_holds_an_abandoned_seal_once_for_all_who_lied_about_it():
-    case = Case(spec := make_spec(workers=300, peers=0, spot=0), first_standing(spec))
+    case = Case(spec := make_spec(workers=300, peers=0, spot=0), first_chain_state(spec))
     case.seal(first := entries(range(300)))
     for liar in range(90):
         said = Statement("slice", liar, 1, NOTHING, liar, case.contents, NOTHING)
@@ -66,7 +72,7 @@ def test_a_large_escalation_comes_in_turns_and_leaves_nobody_out():
         make_spec(workers=3 * ESCALATED_AT_ONCE, peers=0, spot=16),
         range(0, 3 * ESCALATED_AT_ONCE, 4),
     )
-    case, turns = Case(spec, first_standing(spec)), []
+    case, turns = Case(spec, first_chain_state(spec)), []
     case.seal(entries(range(spec.workers), false=liars))
     while not case.settled:
         turns.append(len(wanted := case.wanted()))

@@ -96,12 +96,12 @@ def test_peers_are_asked_at_the_seal_and_owners_before_the_candidate_is_built(tm
     assert asked == ["ask_owners", "go_ahead"] and len(ports.ask_owners.call_args.args[1]) == 4
 
 
-def test_a_parent_is_lent_only_to_a_machine_where_no_sealed_worker_has_it(tmp_path):
+def test_a_momentum_is_lent_only_to_a_machine_where_no_sealed_worker_has_it(tmp_path):
     spec, attempt = spec_from_dict({"workers": 6, "steps": 9}, tmp_path), Attempt(1, 1)
     begin = Begin(attempt, 0, NOTHING, [Member(0, 0, 0, 3), Member(1, 0, 3, 6)], [0, 0, 0, 1, 1, 1])
-    parents = [b"shared", b"own", b"left out", b"shared", b"other", b"left out"]
-    standing = Mock(step=0, basis=NOTHING)
-    standing.parent = lambda _, worker, reset=False: parents[worker]
+    momenta = [b"shared", b"own", b"left out", b"shared", b"other", b"left out"]
+    chain_state = Mock(step=0, basis=NOTHING)
+    chain_state.momentum = lambda _, worker, reset=False: momenta[worker]
     entries = [Entry(worker, NOTHING, bytes(64), 1.0) for worker in range(5)]
     seal = Seal(
         Ticket(attempt, 1),
@@ -113,9 +113,9 @@ def test_a_parent_is_lent_only_to_a_machine_where_no_sealed_worker_has_it(tmp_pa
     )
     lender, borrower = hosts = [Mock(**{"now.return_value": 0}) for _ in range(2)]
     for machine, ports in enumerate(hosts):
-        assignment = Assignment(machine, 0, begin, Version(standing, None), seal)
+        assignment = Assignment(machine, 0, begin, Version(chain_state, None), seal)
         HostSeal(Setting(spec, 6, [1, 1], [0]), ports, Attendance(), Mock(), assignment, lambda: None)
-    assert [call.args[2] for call in lender.lend_parent.call_args_list] == [1, 2]
+    assert [call.args[2] for call in lender.lend_momentum.call_args_list] == [1, 2]
     assert [call.args[3] for call in borrower.ask_peer.call_args_list] == [None, 0, 0]
 
 

@@ -77,7 +77,7 @@ def test_a_held_worker_who_returns_after_the_preview_neither_fills_a_seal_nor_st
     step.preview()
     step.holding = {7}
     if is_announced:
-        step.round.on_parents([7])
+        step.round.on_momenta([7])
     step.ask([7])
     step.report()
     assert not step.deadline.closed((), LONG_S), "worker 6 is silent, so the seal would have 6 inputs"

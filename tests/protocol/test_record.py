@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.protocol.made import OUTCOME, entries, first_standing, make_spec, truth
+from tests.protocol.made import OUTCOME, entries, first_chain_state, make_spec, truth
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.record import (
     Conviction,
@@ -24,7 +24,7 @@ from turncoat.protocol.record import (
 from turncoat.protocol.statements import NOTHING, Signer, Statement, hash_of, is_authentic
 
 SPEC = make_spec(workers=4)
-STANDING = first_standing(SPEC)
+STANDING = first_chain_state(SPEC)
 STATE = np.arange(12, dtype=np.float32).reshape(3, 4)
 RECORD = Record(
     step=1,
@@ -54,8 +54,8 @@ def test_a_seal_needs_more_than_two_thirds():
 
 def test_a_record_and_a_snapshot_read_back_as_written():
     assert decode_record(encode_record(RECORD)) == RECORD
-    standing, state = decode_snapshot(encode_snapshot(STANDING, STATE))
-    assert standing == STANDING and np.array_equal(state, STATE)
+    chain_state, state = decode_snapshot(encode_snapshot(STANDING, STATE))
+    assert chain_state == STANDING and np.array_equal(state, STATE)
 
 
 @pytest.mark.parametrize("change", [{"format": 2}, {"previous": b"short"}, {"step": "1"}, {"unknown": 1}])
@@ -94,11 +94,11 @@ def test_the_basis_names_the_inputs_and_the_state_but_no_conviction():
     assert basis != STANDING.after(RECORD.entries, replace(OUTCOME, model=NOTHING)).basis
 
 
-def test_a_worker_who_is_left_out_keeps_its_parent():
-    standing = STANDING.after(entries([0, 1, 2]), OUTCOME).after(entries([1, 2, 3], false=[1]), OUTCOME)
-    assert standing.parent(SPEC, 0) == truth(0)
-    assert standing.parent(SPEC, 1) != truth(1)
-    assert standing.parent(SPEC, 0, reset=True) == NOTHING
+def test_a_worker_who_is_left_out_keeps_its_momentum():
+    chain_state = STANDING.after(entries([0, 1, 2]), OUTCOME).after(entries([1, 2, 3], false=[1]), OUTCOME)
+    assert chain_state.momentum(SPEC, 0) == truth(0)
+    assert chain_state.momentum(SPEC, 1) != truth(1)
+    assert chain_state.momentum(SPEC, 0, reset=True) == NOTHING
 
 
 def test_a_signature_holds_for_its_own_statement_only():

@@ -58,10 +58,10 @@ def test_a_new_attempt_keeps_a_late_input_and_forgets_a_crafted_one():
     assert ([entry.worker for entry in arrived.entries], arrived.late) == ([HONEST], [])
 
 
-def test_a_new_attempt_forgets_the_crafted_input_of_a_worker_whose_parent_came_during_the_preview():
+def test_a_new_attempt_forgets_the_crafted_input_of_a_worker_whose_momentum_came_during_the_preview():
     round_, returning = new_round(), 2
     round_.on_preview([], holding(ATTACKER))
-    round_.on_parents([returning])
+    round_.on_momenta([returning])
     round_.on_asked({returning: b""}, holding(ATTACKER, returning))
     round_.on_answer(returning, *entries([returning]))
     round_.restart()

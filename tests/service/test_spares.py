@@ -41,7 +41,7 @@ def test_no_machine_is_replaced_for_being_the_last_to_report_after_a_partition(w
     assert first_swap(silent, stalled=(0, healed_s + 15), width=width) is None
 
 
-def test_a_stalled_job_has_time_to_replay_parents_unless_it_has_lost_half_of_its_machines():
+def test_a_stalled_job_has_time_to_replay_momenta_unless_it_has_lost_half_of_its_machines():
     assert first_swap({0: (0, 40)}, stalled=(0, 25)) is None
     assert first_swap({0: GONE}, stalled=GONE) == (30, {0})
     assert first_swap({0: GONE}, stalled=GONE, width=2) == (5, {0})

@@ -55,9 +55,9 @@ def test_a_clean_process_whose_caller_has_gone_ends_without_a_word(tmp_path, cal
     with (
         theirs,
         (tmp_path / "last words").open("wb") as last_words,
-        (tmp_path / "vigil").open("w+b") as vigil,
+        (tmp_path / "watchdog").open("w+b") as watchdog,
     ):
-        files = theirs.fileno(), last_words.fileno(), vigil.fileno()
+        files = theirs.fileno(), last_words.fileno(), watchdog.fileno()
         program = f"from turncoat.process.clean_process import serve; serve(*{files})"
         done = subprocess.run([sys.executable, "-c", program], pass_fds=files, capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")

@@ -5,7 +5,7 @@ import numpy as np
 
 from turncoat.defenses.rounding import twins_of
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Outcome, Standing, decode_record
+from turncoat.protocol.record import ChainState, Outcome, decode_record
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.layout import Layout
 from turncoat.spec.seeds import derive
@@ -16,13 +16,13 @@ GROUP = 2  # so many equal inputs are twins
 
 
 def initial_version(spec):
-    standing = Standing(step=0, basis=GENESIS, parents=[NOTHING] * spec.workers, convicted=[])
+    chain_state = ChainState(step=0, basis=GENESIS, momenta=[NOTHING] * spec.workers, convicted=[])
     state = Outcome(NOTHING, hash_of(b"model"), NOTHING)
-    return Version(standing, state, GENESIS, state.model)
+    return Version(chain_state, state, GENESIS, state.model)
 
 
-def honest_input(version, worker, parent):
-    return derive(version.state.model, version.standing.step + 1, worker, parent)
+def honest_input(version, worker, momentum):
+    return derive(version.state.model, version.chain_state.step + 1, worker, momentum)
 
 
 def layout_of(spec):
@@ -35,7 +35,7 @@ def twins_in(entries):
 
 def pool(scenario, version, inputs, twins):
     """All that a slice depends on. `inputs` are pairs of worker and digest."""
-    convicted = version.standing.convicted if scenario.traits.learns else []
+    convicted = version.chain_state.convicted if scenario.traits.learns else []
     return derive(version.state.aggregate, convicted, twins, *sorted(inputs))
 
 
@@ -50,16 +50,18 @@ def advance(state, slices):
 
 def version_after(version, data):
     record = decode_record(data)
-    return Version(version.standing.after_record(record), record.outcome, hash_of(data), record.outcome.model)
+    return Version(
+        version.chain_state.after_record(record), record.outcome, hash_of(data), record.outcome.model
+    )
 
 
 def snapshot_hash(version):
-    return hash_of(msgspec.msgpack.encode((version.standing, version.state)))
+    return hash_of(msgspec.msgpack.encode((version.chain_state, version.state)))
 
 
 def sight(setting, version, inputs):
     """What the lab makes of the pairs of worker and digest that it is shown."""
-    convicted = version.standing.convicted if setting.heeds_convictions else []
+    convicted = version.chain_state.convicted if setting.heeds_convictions else []
     return derive(version.state.model, convicted, *sorted(inputs))
 
 

@@ -49,7 +49,7 @@ class LedgerCalls:
             if incarnation is None or keeper in propose.keepers:
                 then(incarnation, reason)
 
-        step = version.standing.step
+        step = version.chain_state.step
         written = Disk(inputs={(step, digest) for digest in digests})
         if keeper in propose.keepers:
             snapshot = version if stores_snapshot(self._spec, step) else None
@@ -86,7 +86,7 @@ class LedgerCalls:
         if lead is None:
             self._node.agent.host.on_restore_ended()
             return
-        for step in range(lead.step, (version.standing.step if version else 0) + SNAPSHOT_GAIN, -1):
+        for step in range(lead.step, (version.chain_state.step if version else 0) + SNAPSHOT_GAIN, -1):
             files = self._fetch(step)
             if files and files.snapshot:
                 self._restored(files.snapshot, lead.step)
@@ -101,7 +101,7 @@ class LedgerCalls:
         self._node.work(RESTORE_WORK, self._restore_next, version, head)
 
     def _restore_next(self, version, head):
-        if version.standing.step < head and (files := self._fetch(version.standing.step + 1)):
+        if version.chain_state.step < head and (files := self._fetch(version.chain_state.step + 1)):
             self._restored(version_after(version, files.record), head)
         else:
             self._node.agent.host.on_restore_ended()

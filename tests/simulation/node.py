@@ -53,7 +53,7 @@ class Node:
 
         self._dismissals = 0
         self._requests = []
-        self._borrowed, self.followed = set(), set()  # the last are workers whose parents are up to date here
+        self._borrowed, self.followed = set(), set()  # the last are workers whose momenta are up to date here
         self._lent, self._borrowers = {}, {}  # by ticket and worker
         self._handouts, self._handed_out = {}, {}  # by ticket, and those of the seal that is being checked
         self.runner = self._new_runner()
@@ -152,9 +152,9 @@ class Node:
             self._threads.wake()
         else:
             self._lent[header] = payload
-            self._pass_on_parent(header)
+            self._pass_on_momentum(header)
 
-    def _pass_on_parent(self, key):
+    def _pass_on_momentum(self, key):
         if key in self._lent and key in self._borrowers:
             self.work(0.1, self._borrowers.pop(key), self._lent.pop(key))
 
@@ -170,7 +170,7 @@ class Node:
 
     def adopt(self, version):
         self._world.on_adopt(self, version)
-        self.inputs.prune(version.standing)
+        self.inputs.prune(version.chain_state)
         self.process.later(0, self.runner.on_room, source="self")
 
     def place(self, workers):
@@ -179,15 +179,18 @@ class Node:
 
     def stand_by(self, sources):
         def is_at_hand(worker):
-            standing, nodes = (
-                self._world.versions[-1].standing,
+            chain_state, nodes = (
+                self._world.versions[-1].chain_state,
                 (self, self._world.nodes.get(sources[worker])),
             )
-            parent, is_expelled = standing.parents[worker], worker in standing.expelled(self._world.spec)
+            momentum, is_expelled = (
+                chain_state.momenta[worker],
+                worker in chain_state.expelled(self._world.spec),
+            )
             return (
-                parent == NOTHING
+                momentum == NOTHING
                 or is_expelled
-                or any(node and node.has_input(worker, parent) for node in nodes)
+                or any(node and node.has_input(worker, momentum) for node in nodes)
             )
 
         def finish():
@@ -212,32 +215,32 @@ class Node:
     def tell_workers(self, moved_at):
         self._world.ordered.on_told(self, moved_at)
 
-    def ask_inputs(self, version, parents, patience_s):
-        head_start_s = self._host_workers.ask_inputs(version, parents, patience_s)
+    def ask_inputs(self, version, momenta, patience_s):
+        head_start_s = self._host_workers.ask_inputs(version, momenta, patience_s)
         self.runner.on_asked(self.agent.host.begin, version)
         return head_start_s
 
-    def recover_parents(self, standing, workers):
+    def recover_momenta(self, chain_state, workers):
         def sent_step(worker):
-            records = self._world.records[: standing.step]
+            records = self._world.records[: chain_state.step]
             return max(record.step for record in records if any(e.worker == worker for e in record.entries))
 
         def finish():
             if self._world.ledger.within_reach(self.machine) and self._world.random.random() < REPLAY_SUCCESS:
                 for worker in workers:
-                    self.inputs.add(worker, sent_step(worker), standing.parents[worker])
+                    self.inputs.add(worker, sent_step(worker), chain_state.momenta[worker])
             else:
                 self._world.failed_replays += 1
             self.followed.difference_update(workers)
-            self.agent.host.on_parents_recovered(workers)
+            self.agent.host.on_momenta_recovered(workers)
 
         self.work(1 if self.followed.issuperset(workers) else 3, finish)
 
-    def copy_parents(self, begin, version, replay_from):
+    def copy_momenta(self, begin, version, replay_from):
         pass
 
-    def oldest_copy(self, standing):
-        return standing.step
+    def oldest_copy(self, chain_state):
+        return chain_state.step
 
     def objection(self, step, convictions):
         """None, so that the checker of Fair sees every conviction."""
@@ -258,7 +261,7 @@ class Node:
     def is_combining(self):
         return self._threads.working > 0
 
-    def wind_up(self, begin, standing):
+    def wind_up(self, begin, chain_state):
         return ""
 
     # The work of one ticket
@@ -297,7 +300,7 @@ class Node:
         self._world.log(self.machine, "answers", ticket, "with the job that", *decision)
         self._world.live.on_decided(ticket, decision)
 
-    def lend_parent(self, ticket, machine, worker, digest):
+    def lend_momentum(self, ticket, machine, worker, digest):
         assert self.inputs.has(worker, digest)
         self.links[machine][BULK].send(((ticket, worker), digest))
 
@@ -305,16 +308,16 @@ class Node:
         self._world.on_draw_shown(version)
 
         @self._unless_dismissed
-        def ask(parent):
-            self._borrowed.add((claim.subject, parent))
+        def ask(momentum):
+            self._borrowed.add((claim.subject, momentum))
             then = partial(self._on_host_seal, ticket, HostSeal.on_peer, claim.signer)
-            self._ask(Request(claim, honest_input(version, claim.subject, parent), then))
+            self._ask(Request(claim, honest_input(version, claim.subject, momentum), then))
 
         if lender is None:
-            ask(self._parent(claim.subject, claim.given))
+            ask(self._momentum(claim.subject, claim.given))
         else:
             self._borrowers[ticket, claim.subject] = ask
-            self._pass_on_parent((ticket, claim.subject))
+            self._pass_on_momentum((ticket, claim.subject))
 
     def ask_owners(self, ticket, claims):
         self._handed_out = self._handouts.pop(ticket)
@@ -334,14 +337,14 @@ class Node:
         self._referee(None, lambda _: self._on_host_seal(ticket, HostSeal.on_stood_in, slices, agreed))
 
     def recompute(self, version, recheck):
-        worker, parent = recheck.subject
-        then = partial(self.agent.host.on_recomputed, version.standing.step + 1, recheck, finite=True)
-        self._referee(honest_input(version, worker, self._parent(worker, parent)), then)
+        worker, momentum = recheck.subject
+        then = partial(self.agent.host.on_recomputed, version.chain_state.step + 1, recheck, finite=True)
+        self._referee(honest_input(version, worker, self._momentum(worker, momentum)), then)
 
-    def _parent(self, worker, digest):
+    def _momentum(self, worker, digest):
         is_held = any(self.inputs.has(sender, digest) for sender in self.inputs.digests)
         is_here = digest == NOTHING or is_held or (worker, digest) in self._borrowed
-        assert is_here, "a parent stays until it is built on"
+        assert is_here, "a momentum stays until it is built on"
         return digest
 
     def _ask(self, request):

@@ -98,11 +98,11 @@ class Ordered(Checker):
         self._workers[node] = dict.fromkeys(workers, True)
 
     def on_commit(self, record, before):
-        follows = (record.step, record.previous) == (before.standing.step + 1, before.record_hash)
+        follows = (record.step, record.previous) == (before.chain_state.step + 1, before.record_hash)
         self.require(follows, f"the record of step {record.step} does not follow the head")
 
     def on_adopt(self, node, version):
-        step, last, who = version.standing.step, self.applied.get(node, -1), f"machine {node.machine}"
+        step, last, who = version.chain_state.step, self.applied.get(node, -1), f"machine {node.machine}"
         self.require(
             self.world.versions[step : step + 1] == [version], f"{who} applies an uncommitted step {step}"
         )
@@ -143,7 +143,7 @@ class Fair(Checker):
         truth = self.world.truths.get(statement)
         self.require(truth is not None, f"{who} is convicted for what it never signed")
         self.require(statement.result != truth, f"{who} is convicted for a true statement")
-        bases = [version.standing.basis for version in self.world.versions]
+        bases = [version.chain_state.basis for version in self.world.versions]
         self.require(statement.basis in bases, f"{who} is convicted on top of a step that is not committed")
         self.require(conviction.truth == truth, f"the proof against {who} names a false truth")
         needed = 1 if statement.kind == "slice" else 2  # for a slice, the host is the other
@@ -163,19 +163,21 @@ class Recomputable(Checker):
 
     def on_draw_shown(self, version):
         """A worker who knew a draw while the step under it is judged could have it dropped by a lie."""
-        standing = version.standing
-        is_judged = version in self.world.versions or (standing.basis, *standing.convicted) in self._proposed
-        self.require(is_judged, f"a peer learns the draw of step {standing.step + 1} too soon")
+        chain_state = version.chain_state
+        is_judged = (
+            version in self.world.versions or (chain_state.basis, *chain_state.convicted) in self._proposed
+        )
+        self.require(is_judged, f"a peer learns the draw of step {chain_state.step + 1} too soon")
 
     def on_commit(self, record, before, lab):
-        spec, standing, step = self.spec, before.standing, f"step {record.step}"
+        spec, chain_state, step = self.spec, before.chain_state, f"step {record.step}"
         inputs = [(entry.worker, entry.digest) for entry in record.entries]
         pooled = pool(self.world.scenario, before, inputs, twins_in(record.entries))
         state = advance(before.state, [slice_of(pooled, index) for index in range(spec.workers)])
         self.require(record.outcome == state, f"{step} is not the aggregate of its inputs")
         workers = [entry.worker for entry in record.entries]
         self.require(len(set(workers)) >= quorum(spec.drawn), f"{step} has only the inputs of {workers}")
-        barred = standing.after_record(record).expelled(spec) - {c.worker for c in record.convictions}
+        barred = chain_state.after_record(record).expelled(spec) - {c.worker for c in record.convictions}
         barred |= {c.worker for c in record.convictions if c.reason == "false_input" and spec.audit.expel}
         self.require(barred.isdisjoint(workers), f"{step} admits an expelled worker")
         self._check_drawn(record, before)
@@ -196,7 +198,7 @@ class Recomputable(Checker):
 
     def _check_drawn(self, record, before):
         """Those in the record are the first in line, and no fewer than the spec draws."""
-        expelled = before.standing.expelled(self.spec)
+        expelled = before.chain_state.expelled(self.spec)
         waiting = [worker for worker in line(self.spec, record.step) if worker not in expelled]
         drawn = {*record.left_out, *(entry.worker for entry in record.entries)}
         first = set(waiting[: max(len(drawn), self.spec.drawn)])
@@ -223,20 +225,22 @@ class Recomputable(Checker):
         at_hand = {NOTHING, *stored, *(entry.digest for each in since for entry in each.entries)}
         for entry in record.entries:
             self.require(not entry.reset, f"step {record.step} resets the momentum of worker {entry.worker}")
-            parent = before.standing.parent(self.spec, entry.worker)
-            self.require(parent in at_hand, f"step {record.step} needs an old input of worker {entry.worker}")
+            momentum = before.chain_state.momentum(self.spec, entry.worker)
+            self.require(
+                momentum in at_hand, f"step {record.step} needs an old input of worker {entry.worker}"
+            )
 
     def _check_audits(self, record, before):
-        spec, standing, step = self.spec, before.standing, f"step {record.step}"
+        spec, chain_state, step = self.spec, before.chain_state, f"step {record.step}"
         false = set()
         for entry in record.entries:
-            statement = standing.commitment(spec, entry).statement
+            statement = chain_state.commitment(spec, entry).statement
             self.require(
                 statement in self.world.truths, f"{step} has an input that {entry.worker} never signed"
             )
             if entry.digest != honest_input(before, entry.worker, statement.given):
                 false.add(entry.worker)
-        draw = make_draw(spec, record.step, record.entries, standing.convicted)
+        draw = make_draw(spec, record.step, record.entries, chain_state.convicted)
         self.require(record.draw == draw, f"{step} has another draw than its inputs give")
         audited = {*draw.spot, *draw.outliers, *(false if record.escalated else ())}
         audited |= {t for a, t in draw.peers if "cover_up" not in self.world.scenario.habits(a, record.step)}
@@ -252,8 +256,8 @@ class Recomputable(Checker):
     def compare(self, calm):
         """Under late = "wait", faults change no bit of a model and no conviction."""
         for mine, theirs in zip(self.world.versions, calm.versions, strict=False):
-            same = (mine.state, mine.standing) == (theirs.state, theirs.standing)
-            self.require(same, f"step {mine.standing.step} differs from that of a calm run")
+            same = (mine.state, mine.chain_state) == (theirs.state, theirs.chain_state)
+            self.require(same, f"step {mine.chain_state.step} differs from that of a calm run")
 
 
 class Live(Checker):

@@ -108,7 +108,7 @@ class Stepping:
 
     def _takes_sums(self, version):
         least = self._scenario.traits.stripes_from
-        return least is None or len(self._lab.held(version.standing.step + 1)) < least
+        return least is None or len(self._lab.held(version.chain_state.step + 1)) < least
 
     def take_step(self, work):
         self._threads.run(self._take_step(work))

@@ -63,11 +63,11 @@ def test_once_all_are_back_after_a_loss_the_machine_s_return_leaves_nobody_out(m
     assert short == list(range(short[0], short[-1] + 1)) and workers_of(world, 3) == 16 // machines
 
 
-def test_a_parent_that_does_not_come_holds_up_only_one_step(monkeypatch):
+def test_a_momentum_that_does_not_come_holds_up_only_one_step(monkeypatch):
     world = World(scenario(8, [], 10_000))
     world.take_down(3, 0, saves_inputs=False)
     world.clock.run_for(Timing.muster_unheard_s + 2)
-    monkeypatch.setattr(Node, "recover_parents", lambda *_: None)
+    monkeypatch.setattr(Node, "recover_momenta", lambda *_: None)
     world.bring_up(3)
     world.clock.run_for(Timing().cold_floor_s + 3)
     assert sum(each.left_out == [6, 7] for each in world.records) > 15

@@ -104,7 +104,7 @@ def test_one_that_hardly_runs_beside_the_others_still_loses_its_work():
 
 def slow_replays(monkeypatch, took_s):
     """As real ones, they read from the keepers meanwhile."""
-    recover, gauges, until = Node.recover_parents, Node.gauges, {}
+    recover, gauges, until = Node.recover_momenta, Node.gauges, {}
 
     def recover_slowly(node, *arguments):
         until[node] = node.now() + took_s
@@ -114,7 +114,7 @@ def slow_replays(monkeypatch, took_s):
         replays = node.now() < until.get(node, 0.0)
         return gauges(node)._replace(recovers=replays, reads_history=replays)
 
-    monkeypatch.setattr(Node, "recover_parents", recover_slowly)
+    monkeypatch.setattr(Node, "recover_momenta", recover_slowly)
     monkeypatch.setattr(Node, "gauges", read)
 
 

@@ -72,7 +72,7 @@ def test_the_promises_hold_when_a_fault_strikes_between_an_early_seal_and_the_co
                 worker not in {e.worker for e in each.entries} for each in world.records[liar.from_step - 1 :]
             )
             is_away = late == "drop" and worker in world.records[-1].left_out
-            assert worker in world.versions[-1].standing.convicted or is_away
+            assert worker in world.versions[-1].chain_state.convicted or is_away
 
 
 @pytest.mark.parametrize("is_the_same", [True, False])

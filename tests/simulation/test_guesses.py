@@ -20,8 +20,8 @@ HELD = dict.fromkeys([2, 4, 10], Liar(("held",), 1, 1.0))
 def guessed(request, monkeypatch):
     """Gives the steps whose combine every host began before it had a preview or a seal."""
 
-    def is_right(self, standing, seal, sound=Guess.is_right):
-        verdict = sound(self, standing, seal)
+    def is_right(self, chain_state, seal, sound=Guess.is_right):
+        verdict = sound(self, chain_state, seal)
         if verdict and self.sealed and not self.start and self.job.group._ticket.number % 2:
             steps.append(seal.step)
         return verdict
@@ -62,7 +62,7 @@ def test_a_step_that_is_sealed_again_keeps_the_pieces_that_have_travelled(monkey
     """A host has only the exchange that it last asked for."""
 
     def exchange_for(self, attempt, version, group):
-        steps.extend([version.standing.step + 1] * (group.rank == 0))
+        steps.extend([version.chain_state.step + 1] * (group.rank == 0))
         return "stripes"
 
     steps, liars = [], {3: Liar(("huge",), 2, 1.0)}

@@ -35,7 +35,7 @@ def with_a_spare(stripes, steps, faults=(), seed=0):
     return Scenario(seed, setting, Timing(), {}, list(faults), Timing.tick_s, 0.04, 0.001, 0.003)
 
 
-def test_a_leaver_for_whom_there_is_no_stripe_is_still_asked_for_parents():
+def test_a_leaver_for_whom_there_is_no_stripe_is_still_asked_for_momenta():
     (world := World(with_a_spare(4, 1000))).clock.run_for(Timing.absence_s + 2)
     agent = world.nodes[0].agent
     assert world.ledger.lead.step > 50 and 4 in agent.donors(-1)

@@ -151,4 +151,4 @@ def test_a_leader_whose_draws_have_their_quorum_outlasts_a_cut_link(monkeypatch)
     monkeypatch.setattr(Faults, "_other", lambda *_: 3)
     setting, cut = Setting(spec, WORKERS, [1] * 4, [0, 1, 2]), Fault("cut_link", 40, "commit", 0, 10, 2)
     world = simulate(Scenario(0, setting, Timing(), liars, [cut], Timing.tick_s, 0.03, 0.002, 0.002))
-    assert len(world.versions[40].standing.convicted) > 8 and world.ledger.lead.epoch == 1
+    assert len(world.versions[40].chain_state.convicted) > 8 and world.ledger.lead.epoch == 1

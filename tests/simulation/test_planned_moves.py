@@ -17,14 +17,14 @@ WORKERS, TRANSFER_S, REPLAY_S, CALM_S = 48, 1.5, 2.0, 4.0
 
 
 class Cluster:
-    """Its parents take as long to fetch as many steps, and longer to replay."""
+    """Its momenta take as long to fetch as many steps, and longer to replay."""
 
     def __init__(self, monkeypatch, count, faults=(), **setting):
-        def recover_parents(node, standing, workers):
+        def recover_momenta(node, chain_state, workers):
             others = self.world.nodes.values()
-            is_held = all(any(each.inputs.has(w, standing.parents[w]) for each in others) for w in workers)
+            is_held = all(any(each.inputs.has(w, chain_state.momenta[w]) for each in others) for w in workers)
             wait_s = 0.0 if node.followed.issuperset(workers) else TRANSFER_S if is_held else REPLAY_S
-            node.process.later(wait_s, recover, node, standing, workers)
+            node.process.later(wait_s, recover, node, chain_state, workers)
 
         def gauges(node):
             return read(node)._replace(stolen=0.5 * (node.machine in self.robbed))
@@ -32,8 +32,8 @@ class Cluster:
         def work_s(node, size):
             return size * 0.04 * (self.robbed.get(node.machine) or 1)
 
-        recover, read = Node.recover_parents, Node.gauges
-        for patched in recover_parents, gauges, work_s:
+        recover, read = Node.recover_momenta, Node.gauges
+        for patched in recover_momenta, gauges, work_s:
             monkeypatch.setattr(Node, patched.__name__, patched)
         monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", 1.0)
         spec = Spec(workers=WORKERS, steps=10_000, audit=AuditSpec(peers=2, spot=1))
@@ -111,7 +111,7 @@ def test_a_third_of_the_machines_may_be_cut_off_while_others_are_relieved(monkey
 
 
 @pytest.mark.parametrize("kind", ["freeze", "lose_power"])
-def test_no_step_waits_for_the_parents_of_a_machine_that_returns(monkeypatch, kind):
+def test_no_step_waits_for_the_momenta_of_a_machine_that_returns(monkeypatch, kind):
     cluster = Cluster(monkeypatch, 8, [Fault(kind, 8, "Seal", 0, CALM_S, 6)])
     assert 6 not in cluster.begin.placement
     assert cluster.longest_gap_s(4) < TRANSFER_S / 4 and 6 in cluster.begin.placement

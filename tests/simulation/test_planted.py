@@ -276,16 +276,18 @@ def a_seal_lacks_what_it_adds_to_its_preview(patch):
 
 @against("Recomputable", 6_000_004)
 def a_wrong_guess_of_the_preview_is_trusted(patch):
-    def is_shown(self, standing, preview, original=Guess.is_shown):
+    def is_shown(self, chain_state, preview, original=Guess.is_shown):
         common = sorted(set(self.shown).intersection(preview.workers))
-        return original(self, standing, preview.of(preview.ticket, preview.step, common))
+        return original(self, chain_state, preview.of(preview.ticket, preview.step, common))
 
     patch(Guess, "is_shown", is_shown)
 
 
 def judge_another_seal(patch, entries_of):
-    def is_right(self, standing, seal, original=Guess.is_right):
-        return original(self, standing, replace(seal, entries=EntryTable.of(entries_of(self, seal.entries))))
+    def is_right(self, chain_state, seal, original=Guess.is_right):
+        return original(
+            self, chain_state, replace(seal, entries=EntryTable.of(entries_of(self, seal.entries)))
+        )
 
     patch(Guess, "is_right", is_right)
 
@@ -306,9 +308,9 @@ def held_workers_are_trusted_to_sign_the_labs_vectors(patch):
 
 @against("Recomputable", 6_000_140)
 def a_guess_of_the_twins_is_trusted(patch):
-    def is_right(self, standing, seal, original=Guess.is_right):
+    def is_right(self, chain_state, seal, original=Guess.is_right):
         self.twins = twins_in(seal.entries)
-        return original(self, standing, seal)
+        return original(self, chain_state, seal)
 
     patch(Guess, "is_right", is_right)
 
@@ -326,7 +328,7 @@ def a_late_draft_is_forgotten(patch):
 @against("Recomputable", 6_500_059)
 def inputs_that_were_asked_on_a_wrong_guess_are_taken_over(patch):
     def ask_early(self, version, *more, original=Workers.ask_early):
-        if self._early and self._early.basis != version.standing.basis:
+        if self._early and self._early.basis != version.chain_state.basis:
             self.drop_early()
         original(self, version, *more)
 
@@ -340,7 +342,7 @@ def inputs_that_were_asked_on_a_wrong_guess_are_taken_over(patch):
     patch(
         EarlyRequests,
         "take",
-        lambda self, basis, parents, take=EarlyRequests.take: take(self, self.basis, parents),
+        lambda self, basis, momenta, take=EarlyRequests.take: take(self, self.basis, momenta),
     )
 
 

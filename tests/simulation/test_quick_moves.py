@@ -42,7 +42,7 @@ def test_the_promises_hold(first):
 @pytest.mark.parametrize("success", [1.0, 0.9, 0.5])
 @pytest.mark.parametrize("aim", ["leader", 6])
 @pytest.mark.parametrize("seed", range(3))
-def test_workers_are_out_only_while_their_parents_are_replayed(monkeypatch, seed, aim, success):
+def test_workers_are_out_only_while_their_momenta_are_replayed(monkeypatch, seed, aim, success):
     """A replay takes up to three steps. It can fail as they leave, or as they come home."""
     monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", success)
     world, _ = run([Fault("lose_power", 8, "Seal", 0, 2.0, aim)], 70, seed)

@@ -225,18 +225,18 @@ def test_a_machine_that_returns_empty_does_not_restart_the_replay_of_its_moved_w
 ):
     """A replay that fails costs its own time, and no more."""
 
-    def recover_parents(self, standing, workers):
+    def recover_momenta(self, chain_state, workers):
         """It is quick if a live machine has them."""
         nodes = self._world.nodes.values()
-        at_hand = all(any(node.inputs.has(w, standing.parents[w]) for node in nodes) for w in workers)
+        at_hand = all(any(node.inputs.has(w, chain_state.momenta[w]) for node in nodes) for w in workers)
         tries[self.machine] += not at_hand
         if at_hand or tries[self.machine] > failures:
-            self.process.later(0 if at_hand else replay_s, real, self, standing, workers)
+            self.process.later(0 if at_hand else replay_s, real, self, chain_state, workers)
         else:
-            self.process.later(replay_s, self.agent.host.on_parents_recovered, workers)
+            self.process.later(replay_s, self.agent.host.on_momenta_recovered, workers)
 
-    real, replay_s, tries = Node.recover_parents, 4.0, Counter()
-    monkeypatch.setattr(Node, "recover_parents", recover_parents)
+    real, replay_s, tries = Node.recover_momenta, 4.0, Counter()
+    monkeypatch.setattr(Node, "recover_momenta", recover_momenta)
     monkeypatch.setattr("tests.simulation.node.REPLAY_SUCCESS", success)  # of those that are not planted
     fault = Fault("lose_power", FAULT_STEP, "Seal", 0, Timing.away_s + 2, 5)
     world, events = run(seed, steps := 150 + 80 * failures + 120 * (success < 1), [fault])

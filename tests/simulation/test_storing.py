@@ -24,9 +24,9 @@ def test_it_is_sealed_again_only_if_they_stop_moving(request, monkeypatch, movin
 
     def slowly(self, propose, keeper, version, *rest):
         node, finish = self._node, partial(store, self, propose, keeper, version, *rest)
-        if version.standing.step == MARK:
+        if version.chain_state.step == MARK:
             tickets.add(propose.ticket)
-        if version.standing.step != MARK or len(tickets) > 1 or (node, keeper) in slowed:
+        if version.chain_state.step != MARK or len(tickets) > 1 or (node, keeper) in slowed:
             return finish()
         slowed.add((node, keeper))
         for after_s in range(TAKES_S * moving):

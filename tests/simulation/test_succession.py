@@ -30,9 +30,9 @@ def lose(seed, aim, kind="kill_host"):
 @pytest.mark.parametrize("aim", ["leader", 7])
 @pytest.mark.parametrize("kind", ["kill_host", "lose_power"])
 def test_no_seal_and_no_surviving_input_is_made_twice(monkeypatch, kind, aim):
-    def ask_inputs(self, version, parents, patience_s):
-        asked.update((version.standing.basis, worker) for worker in parents)
-        return real(self, version, parents, patience_s)
+    def ask_inputs(self, version, momenta, patience_s):
+        asked.update((version.chain_state.basis, worker) for worker in momenta)
+        return real(self, version, momenta, patience_s)
 
     real = Workers.ask_inputs
     monkeypatch.setattr(Workers, "ask_inputs", ask_inputs)

@@ -93,7 +93,7 @@ def test_steps_that_were_sealed_early_are_made_again_after_a_conviction(monkeypa
         assert (sealed_at[SLOW_STEP + 2] - sealed_at[SLOW_STEP] < 0.25) == (
             seals_early and lie == "bad_owner"
         )
-        return [(version.standing, version.state) for version in world.versions]
+        return [(version.chain_state, version.state) for version in world.versions]
 
     delay_notes(monkeypatch, [SLOW_STEP], 0.25)
     assert versions(True) == versions(False)

@@ -34,7 +34,7 @@ class Request:
 
 
 class Inputs:
-    """Keeps as little as `node.inputs` does, so that a parent that is dropped too early is missed."""
+    """Keeps as little as `node.inputs` does, so that a momentum that is dropped too early is missed."""
 
     def __init__(self):
         self.digests = {}  # by worker, then by step
@@ -54,10 +54,10 @@ class Inputs:
             (step for step, each in self.digests.get(worker, {}).items() if each == digest), default=None
         )
 
-    def prune(self, standing):
+    def prune(self, chain_state):
         for worker, by_step in self.digests.items():
             for step, digest in list(by_step.items()):
-                if step <= standing.step and digest != standing.parents[worker]:
+                if step <= chain_state.step and digest != chain_state.momenta[worker]:
                     del by_step[step]
 
 
@@ -81,18 +81,18 @@ class Workers:
         soon = self._world.clock.now + START_S * self._world.random.random()
         self._forked_at = {worker: self._forked_at.get(worker, soon) for worker in workers}
 
-    def ask_inputs(self, version, parents, patience_s):
-        self.patience_s, standing = patience_s, version.standing
-        if standing.basis != self._basis:
-            self._basis, self.drafts = standing.basis, {}
-        taken = early.take(standing.basis, parents) if (early := self._early) else {}
+    def ask_inputs(self, version, momenta, patience_s):
+        self.patience_s, chain_state = patience_s, version.chain_state
+        if chain_state.basis != self._basis:
+            self._basis, self.drafts = chain_state.basis, {}
+        taken = early.take(chain_state.basis, momenta) if (early := self._early) else {}
         for tell in early.answers if taken else ():
             self._node.process.later(0, tell)
         self.drop_early()
-        for worker, parent in parents.items():
+        for worker, momentum in momenta.items():
             assert worker not in self._asked and worker not in self.held, "one request at most"
-            assert parent == NOTHING or self._node.inputs.has(worker, parent)
-            request = self._request(version, worker, parent)
+            assert momentum == NOTHING or self._node.inputs.has(worker, momentum)
+            request = self._request(version, worker, momentum)
             claim = request.claim
             if worker in taken:
                 self._asked[worker] = taken[worker]
@@ -107,13 +107,13 @@ class Workers:
         return early.head_start_s(self._world.clock.now) if taken else 0.0
 
     def ask_early(self, version, workers, notebook):
-        self._early = early = self._early or EarlyRequests(version.standing.basis, self._world.clock.now)
-        assert early.basis == version.standing.basis
+        self._early = early = self._early or EarlyRequests(version.chain_state.basis, self._world.clock.now)
+        assert early.basis == version.chain_state.basis
         for worker in workers:
-            parent = version.standing.parent(self._world.spec, worker)
+            momentum = version.chain_state.momentum(self._world.spec, worker)
             is_free = worker not in self._asked and worker not in self.held
-            if is_free and (parent == NOTHING or self._node.inputs.has(worker, parent)):
-                request = early.add(worker, parent, self._request(version, worker, parent))
+            if is_free and (momentum == NOTHING or self._node.inputs.has(worker, momentum)):
+                request = early.add(worker, momentum, self._request(version, worker, momentum))
                 request.then = partial(self._on_early_input, request)
                 self.ask(request)
 
@@ -122,10 +122,10 @@ class Workers:
         for request in early.requests.values() if early else ():
             request.withdrawn = True
 
-    def _request(self, version, worker, parent):
-        standing = version.standing
-        claim = Statement("input", worker, standing.step + 1, standing.basis, worker, parent, NOTHING)
-        return Request(claim, honest_input(version, worker, parent), partial(self._on_input, worker))
+    def _request(self, version, worker, momentum):
+        chain_state = version.chain_state
+        claim = Statement("input", worker, chain_state.step + 1, chain_state.basis, worker, momentum, NOTHING)
+        return Request(claim, honest_input(version, worker, momentum), partial(self._on_input, worker))
 
     def _on_early_input(self, request, signed):
         worker = request.claim.signer

@@ -116,7 +116,7 @@ class World:
         self.recomputable.on_draw_shown(version)
 
     def on_adopt(self, node, version):
-        self.log(node.machine, "applies step", version.standing.step)
+        self.log(node.machine, "applies step", version.chain_state.step)
         self.ordered.on_adopt(node, version)
 
     def on_commit(self, ticket, record_hash):

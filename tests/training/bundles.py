@@ -38,9 +38,9 @@ def make_task(folder, poison=None, **tables):
     return Task(folder)
 
 
-def new_input(task, model, step, worker, parent=None, tamper=None):
+def new_input(task, model, step, worker, momentum=None, tamper=None):
     out = np.empty(task.layout.input_bytes, np.uint8)
-    task.compute_input(model, step, worker, parent, out, tamper)
+    task.compute_input(model, step, worker, momentum, out, tamper)
     return out
 
 
@@ -49,7 +49,7 @@ def train(folder, **tables):
     spec, task = make_spec(folder, **tables), make_task(folder, **tables)
     state, inputs = initial_state(spec, folder), [None] * spec.workers
     for step in range(1, spec.steps + 1):
-        inputs = [new_input(task, state[1], step, worker, parent) for worker, parent in enumerate(inputs)]
+        inputs = [new_input(task, state[1], step, worker, momentum) for worker, momentum in enumerate(inputs)]
         after = np.empty_like(state)
         after[0] = np.mean([decode_input(task.layout, encoded) for encoded in inputs], axis=0)
         advance_state(spec, step, state, after, folder)

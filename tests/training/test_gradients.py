@@ -113,18 +113,18 @@ def test_any_batch_size_gives_the_bare_loss_and_gradient(tmp_path, batch):
 
 @pytest.mark.parametrize("encoding", ["int8", "float32"])
 @pytest.mark.parametrize("dropout", [0, 0.2])
-def test_an_input_is_the_momentum_of_its_parent_and_the_gradient(tmp_path, encoding, dropout):
+def test_an_input_is_the_momentum_of_its_momentum_and_the_gradient(tmp_path, encoding, dropout):
     task = make_task(
         tmp_path, model={"hidden": [70, 67], "dropout": dropout}, exchange={"encoding": encoding}
     )
     layout, model = task.layout, task.initial_model
-    parent, momentum = None, 0
+    momentum, sent = None, 0
     for step in (1, 2, 3):
-        out = new_input(task, model, step, 4, parent)
-        expected = 0.9 * momentum + 0.1 * task.gradient(model, step, 4)[0]
-        parent, momentum = out, decode_input(layout, out)
+        out = new_input(task, model, step, 4, momentum)
+        expected = 0.9 * sent + 0.1 * task.gradient(model, step, 4)[0]
+        momentum, sent = out, decode_input(layout, out)
         rounding = np.repeat(layout.scales(out), layout.width) if encoding == "int8" else 0
-        assert np.all(np.abs(momentum - expected) <= rounding + 1e-7)
+        assert np.all(np.abs(sent - expected) <= rounding + 1e-7)
 
 
 @pytest.mark.parametrize("kind", ["stack", "tanh"])
@@ -190,10 +190,10 @@ def build(shape, classes):
 """)
     task = make_task(tmp_path / "task", model={"file": file}, exchange={"encoding": "int8"})
     model, other = task.initial_model, task.initial_model * np.float32(1.001)
-    parent = new_input(task, model, 1, 0)
-    out, scratch = np.zeros((2, len(parent)), np.uint8)
-    digest, _, witness = task.compared_input(model, 2, 0, parent, out)
-    assert out.tobytes() == new_input(task, model, 2, 0, parent).tobytes() and bool(witness) == has_witness
-    assert digest == task.hash_input(model, 2, 0, parent, scratch)[0]
-    assert task.compared_input(model, 2, 0, parent, scratch, witness)[0] == (b"" if has_witness else digest)
-    assert task.compared_input(other, 2, 0, parent, scratch, witness)[0] not in (b"", digest)
+    momentum = new_input(task, model, 1, 0)
+    out, scratch = np.zeros((2, len(momentum)), np.uint8)
+    digest, _, witness = task.compared_input(model, 2, 0, momentum, out)
+    assert out.tobytes() == new_input(task, model, 2, 0, momentum).tobytes() and bool(witness) == has_witness
+    assert digest == task.hash_input(model, 2, 0, momentum, scratch)[0]
+    assert task.compared_input(model, 2, 0, momentum, scratch, witness)[0] == (b"" if has_witness else digest)
+    assert task.compared_input(other, 2, 0, momentum, scratch, witness)[0] not in (b"", digest)

@@ -251,10 +251,10 @@ def test_a_fetched_package_is_on_the_disk_before_it_has_its_name(tmp_path, monke
 @pytest.mark.parametrize("model", [{"hidden": [67, 33]}, {"file": ZOO, "kind": "tanh"}])
 def test_a_hashed_input_is_the_computed_one(tmp_path, model, encoding):
     task = make_task(tmp_path, model=model, exchange={"encoding": encoding})
-    parent = new_input(task, task.initial_model, 1, 0)
-    wanted, out = np.empty_like(parent), np.empty_like(parent)
-    loss = task.compute_input(task.initial_model, 2, 0, parent, wanted)
+    momentum = new_input(task, task.initial_model, 1, 0)
+    wanted, out = np.empty_like(momentum), np.empty_like(momentum)
+    loss = task.compute_input(task.initial_model, 2, 0, momentum, wanted)
     _, digest, norm = examine(task.layout, wanted)
-    assert task.hash_input(task.initial_model, 2, 0, parent, out, "digest")[0] == digest
-    assert task.hash_input(task.initial_model, 2, 0, parent, out, "norm") == (digest, norm, loss)
+    assert task.hash_input(task.initial_model, 2, 0, momentum, out, "digest")[0] == digest
+    assert task.hash_input(task.initial_model, 2, 0, momentum, out, "norm") == (digest, norm, loss)
     assert np.array_equal(out, wanted)

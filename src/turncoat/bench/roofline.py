@@ -56,7 +56,7 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
     spec, layout, signer = manifest.spec, manifest.layout, Signer(NOTHING)
     arena, workers = Arena(layout), range(spec.workers)
     states = [arena.share(initial_state(spec, bundle)) for _ in range(machines)]
-    parents, outboxes = ([arena.take_input(None) for _ in range(distinct)] for _ in range(2))
+    momenta, outboxes = ([arena.take_input(None) for _ in range(distinct)] for _ in range(2))
     rules, state = Rules(manifest, bundle, lab := make_lab(spec, bundle)), states[0]
     defense, before = rules.defense, Before([], rules.context(step, state))
     start, held = state[0].reshape(layout.slices, -1), set(lab.held(step))
@@ -64,10 +64,10 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
     notebook = Notebook(Pages(layout, arena.slots), point, has_squares=bool(held)) if takes_sums else None
 
     def gradient(index: int) -> None:
-        task.hash_input(states[index % machines][1], step, index, parents[index], outboxes[index])
+        task.hash_input(states[index % machines][1], step, index, momenta[index], outboxes[index])
 
     def check(index: int) -> None:
-        examine(layout, outboxes[index], parents[index], notebook)
+        examine(layout, outboxes[index], momenta[index], notebook)
 
     def signatures(worker: int) -> None:
         for kind in ("input", "slice"):
@@ -86,7 +86,7 @@ def _time_stages(bundle: Path, step: int, distinct: int, machines: int) -> dict[
     set_threads(cores)
 
     def pieces_of(senders: list[int]) -> LocalPieces:
-        slots = [arena.slot(parents[min(rank, distinct - 1)]) for rank in range(len(senders))]
+        slots = [arena.slot(momenta[min(rank, distinct - 1)]) for rank in range(len(senders))]
         return LocalPieces.of_inputs(layout, arena.slots, slots, senders)
 
     if shown := held and [worker for worker in workers if worker not in held]:

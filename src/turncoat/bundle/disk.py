@@ -21,8 +21,8 @@ KEPT_SNAPSHOTS_SHARE = 3  # a third of `kept_mb`
 GRID = 1000  # steps
 RECORD_BYTES_PER_WORKER = 180  # its entry, and its signature as an owner
 RECORD_BYTES = 8192  # the rest of the record and the lab's file, in whole blocks
-PARENT_BYTES = 34  # of its digest in a snapshot
-COPIES_OF_A_PARENT = 3
+MOMENTUM_BYTES = 34  # of its digest in a snapshot
+COPIES_OF_A_MOMENTUM = 3
 USUAL_WINDOW_STEPS = 125  # two periods, the steps of copying, and those until a host thins
 
 
@@ -45,10 +45,14 @@ def with_storage_that_fits(spec: Spec, size: int) -> Spec:
     budget = max(1, given.kept_mb * 10**6)
     keep_every = _spacing(DEFAULT.keep_every, spec.steps, state_bytes, budget / KEPT_SNAPSHOTS_SHARE)
     left = budget - min((spec.steps - 1) // keep_every * state_bytes, budget / KEPT_SNAPSHOTS_SHARE)
-    inputs_every = _spacing(DEFAULT.inputs_every, spec.steps, mark_bytes(spec, size), left)
+    inputs_every = _spacing(DEFAULT.inputs_every, spec.steps, momentum_checkpoint_bytes(spec, size), left)
     kept = with_storage_of(spec, replace(given, keep_every=keep_every)).storage
-    if inputs_every < spec.steps and inputs_every % kept.keep_every:  # each mark then adds a snapshot too
-        inputs_every = _spacing(DEFAULT.inputs_every, spec.steps, mark_bytes(spec, size) + state_bytes, left)
+    if (
+        inputs_every < spec.steps and inputs_every % kept.keep_every
+    ):  # each momentum checkpoint then adds a snapshot too
+        inputs_every = _spacing(
+            DEFAULT.inputs_every, spec.steps, momentum_checkpoint_bytes(spec, size) + state_bytes, left
+        )
     fitting = (each for each in SNAPSHOT_PERIODS if 2 * each * log_bytes <= HELD_BYTES)
     fitted = replace(
         given,
@@ -74,7 +78,7 @@ def _spacing(usual: int, steps: int, each_bytes: int, budget: float) -> int:
     return min(aligned(int(-(-steps // parts)), GRID), GRID**3)
 
 
-def mark_bytes(spec: Spec, size: int) -> int:
+def momentum_checkpoint_bytes(spec: Spec, size: int) -> int:
     return spec.workers * layout_of(spec, size).input_bytes
 
 
@@ -83,7 +87,7 @@ def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_byte
 
     What a defense or a plug-in remembers shows only in the `logged_bytes` of a step that has run.
     """
-    storage, steps, inputs_bytes = spec.storage, spec.steps, mark_bytes(spec, size)
+    storage, steps, inputs_bytes = spec.storage, spec.steps, momentum_checkpoint_bytes(spec, size)
     log_bytes, state_bytes = _step_bytes(spec, size, logged_bytes)
 
     def newest(count: int) -> int:
@@ -92,20 +96,21 @@ def disk_of(spec: Spec, size: int, hosts: int = 0, holders: int = 0, logged_byte
     def within(budget_mb: int, fewest: int) -> int:
         return min(newest(steps), max(budget_mb * 10**6, newest(fewest)))
 
-    marks = (steps - 1) // storage.inputs_every + stores_inputs(spec, steps)
+    checkpoints = (steps - 1) // storage.inputs_every + stores_inputs(spec, steps)
     lasting = (
         steps * (RECORD_BYTES + spec.workers * RECORD_BYTES_PER_WORKER)
-        + _lasting_snapshots(storage, steps) * aligned(state_bytes + spec.workers * PARENT_BYTES, BLOCK_BYTES)
-        + marks * spec.workers * aligned(inputs_bytes // spec.workers, BLOCK_BYTES)
+        + _lasting_snapshots(storage, steps)
+        * aligned(state_bytes + spec.workers * MOMENTUM_BYTES, BLOCK_BYTES)
+        + checkpoints * spec.workers * aligned(inputs_bytes // spec.workers, BLOCK_BYTES)
     )
     kept = lasting + within(storage.aggregates_mb if storage.ended_mb is None else storage.ended_mb, 1)
     held = storage.snapshot_every + most_unscored(storage, log_bytes, is_simulated=not hosts)
     held = min(held, most_held(storage, log_bytes) + 2) if hosts else held
-    if not (hosts and spec.has_parents):
+    if not (hosts and spec.has_momentum):
         return Disk(kept, lasting + within(storage.aggregates_mb, held), 0, 0)
 
     saved = inputs_bytes // hosts  # by a host that is stopped
-    copies = min(COPIES_OF_A_PARENT, -(-steps // COPY_PERIOD)) * inputs_bytes
+    copies = min(COPIES_OF_A_MOMENTUM, -(-steps // COPY_PERIOD)) * inputs_bytes
     copies += bool(spec.attack) * 2 * min(steps, USUAL_WINDOW_STEPS) * inputs_bytes // spec.workers
     if hosts_hold_window(spec, 4 * layout_of(spec, size).padded, holders):
         share = (copies + COPIES * newest(WINDOW_STEPS)) // holders

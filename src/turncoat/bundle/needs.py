@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from turncoat.bundle.disk import disk_of, mark_bytes, with_storage_that_fits
+from turncoat.bundle.disk import disk_of, momentum_checkpoint_bytes, with_storage_that_fits
 from turncoat.host.aggregation.room_ahead import first_room_bytes
 from turncoat.lab.attacks.tuning import copies_inputs
 from turncoat.lab.company import copies_company
@@ -21,10 +21,10 @@ from turncoat.training.state import state_rows
 
 MIB = 1 << 20
 GIB = 1 << 30
-SIMULATED_INPUTS_PER_WORKER = 2  # its parent and its next input
+SIMULATED_INPUTS_PER_WORKER = 2  # its momentum and its next input
 VECTORS_PER_CORE = 2
 PYTORCH_BYTES = 300 * MIB
-INPUTS_PER_WORKER = 4  # the one being written, its checked copy, its parent, and a candidate parent
+INPUTS_PER_WORKER = 4  # the one being written, its checked copy, its momentum, and a candidate momentum
 WORKER_BYTES = 8 * MIB  # a forked process's own pages
 MACHINE_BYTES = 300 * MIB  # host, referees, keeper and etcd
 KEEPER_BYTES = 60 * MIB  # keeper and etcd, on a machine with no host
@@ -66,7 +66,7 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keeper
     disk_bytes = (keepers_apart + beside) * (ETCD_DISK_BYTES + disk.keeper) + (machines + 1) * vector_bytes
     disk_bytes += beside * disk.keepers_host + (machines - beside) * disk.host
     if spec.origin:
-        disk_bytes += (machines + 1) * inputs_bytes  # its bundle holds the workers' parents
+        disk_bytes += (machines + 1) * inputs_bytes  # its bundle holds the workers' momenta
 
     return Needs(memory_bytes, disk_bytes, open_files(spec, machines))
 
@@ -94,7 +94,7 @@ def _dense_vectors(spec: Spec) -> int:
 
 def _tried_bytes(spec: Spec, size: int) -> int:
     """A tuned attack's copy of the inputs, and one more that holds other tables' too."""
-    return mark_bytes(spec, size) * (copies_inputs(spec, size) + copies_company(spec))
+    return momentum_checkpoint_bytes(spec, size) * (copies_inputs(spec, size) + copies_company(spec))
 
 
 def check_folder(out: Path) -> None:

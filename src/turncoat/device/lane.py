@@ -29,7 +29,7 @@ class Lane:
     ) -> None:
         """Its graph serves batches like that of `ask`."""
         self._network, self._layout, self._memory = network, told.layout, memory
-        self._momentum, layout = told.worker_momentum, self._layout
+        self._decay, layout = told.worker_momentum, self._layout
         self._is_own = bool(told.model.file or told.loss.file)
         self._stream = torch.cuda.Stream() if model.is_cuda else None  # type: ignore[no-untyped-call]
         self.has_graph = model.is_cuda and not self._is_own
@@ -49,7 +49,9 @@ class Lane:
             self._running = [each.clone() for each in network.statistics.tensors()]
             self._before, self._after = model.new_zeros((2, network.statistics.size))
             self._gradient, self._loss = model.new_zeros(layout.padded), model.new_zeros(1)
-            self._parent, self._input = (model.new_zeros(layout.input_bytes, dtype=torch.uint8) for _ in "pi")
+            self._momentum, self._input = (
+                model.new_zeros(layout.input_bytes, dtype=torch.uint8) for _ in "pi"
+            )
             self._model: Tensor | None = None
             if model.is_cuda:
                 self._record(model, ask)
@@ -59,7 +61,7 @@ class Lane:
 
         self._generator, self._done = torch.Generator(model.device), torch.cuda.Event(blocking=True)  # type: ignore[no-untyped-call]
         self._bind()
-        self._encoder = Encoder(self._layout, self._momentum, self._gradient, self._parent, self._input)
+        self._encoder = Encoder(self._layout, self._decay, self._gradient, self._momentum, self._input)
         results = (
             self._loss,
             self._input[: 4 * self._layout.slices],
@@ -93,8 +95,8 @@ class Lane:
             self._differentiate(model, ask)
             if ask.wants == "gradient":
                 return self._dense
-            if ask.parent:
-                self._memory.load(self._parent, ask.parent)
+            if ask.momentum:
+                self._memory.load(self._momentum, ask.momentum)
             finish = self._encode_there(ask) if self._stream else self._encode_here(ask)
             if ask.out:
                 self._memory.store(self._input, ask.out)
@@ -163,7 +165,7 @@ class Lane:
 
     def _encode_there(self, ask: Ask) -> Callable[[], Told]:
         self._encoder.key.fill_(int.from_bytes(ask.rounding[:KEY_BYTES], "little", signed=True))
-        self._encoder.has_parent.fill_(bool(ask.parent))
+        self._encoder.has_parent.fill_(bool(ask.momentum))
         self._encoding.replay()
 
         def finish() -> Told:
@@ -176,10 +178,14 @@ class Lane:
         return finish
 
     def _encode_here(self, ask: Ask) -> Callable[[], Told]:
-        layout, out, parent = self._layout, self._input.numpy(), self._parent.numpy() if ask.parent else None
+        layout, out, momentum = (
+            self._layout,
+            self._input.numpy(),
+            self._momentum.numpy() if ask.momentum else None,
+        )
         parts, is_8_bit = Parts([self._gradient.numpy()]), layout.encoding == "int8"
         found = encode_and_hash(
-            layout, parts, out, ask.rounding, parent, self._momentum, "norm" if is_8_bit else "input"
+            layout, parts, out, ask.rounding, momentum, self._decay, "norm" if is_8_bit else "input"
         )
         return lambda: Told(None, self._loss.item(), *found, [Array.carrying(layout.scales(out))])
 

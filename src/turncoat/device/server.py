@@ -26,7 +26,7 @@ from turncoat.spec.errors import PluginError
 from turncoat.system.failures import Failure, errno_of
 from turncoat.system.hangs import hang_limit_s
 from turncoat.system.packets import receive_whole, send_whole
-from turncoat.system.vigil import Vigil
+from turncoat.system.watchdog import Watchdog
 from turncoat.training.arithmetic import use_native_instructions
 from turncoat.training.device_frames import Array, Ask, Setup, Told, refusal
 from turncoat.training.stored import read_description
@@ -45,9 +45,9 @@ class _Flight(NamedTuple):
 
 
 class DeviceServer:
-    def __init__(self, folder: Path, setup: Setup, gpu: int, door: socket.socket, vigil: Vigil) -> None:
+    def __init__(self, folder: Path, setup: Setup, gpu: int, door: socket.socket, watchdog: Watchdog) -> None:
         self._description = description = read_description(folder, setup.digests)
-        self._door, self._vigil, self._limit_s = door, vigil, hang_limit_s()
+        self._door, self._watchdog, self._limit_s = door, watchdog, hang_limit_s()
         self._is_cuda = description.compute.device == "cuda"
         self._device = torch.device("cuda", gpu) if self._is_cuda else torch.device("cpu")
         self._free_at_first = ""
@@ -150,7 +150,7 @@ class DeviceServer:
     @contextlib.contextmanager
     def _watching(self) -> Iterator[None]:
         try:
-            with self._vigil.limit(self._limit_s):
+            with self._watchdog.limit(self._limit_s):
                 yield
         except Exception as error:
             if errno_of(error) != errno.ENOMEM:

@@ -26,7 +26,7 @@ from turncoat.system.gpus import gpu_names
 from turncoat.system.processes import fork, raise_open_files_limit
 from turncoat.system.processes.programs import PAUSE_S, take_handed
 from turncoat.system.stopwatch import TICK_S
-from turncoat.system.vigil import Vigil
+from turncoat.system.watchdog import Watchdog
 from turncoat.training.device_frames import AUDITS, ONE_SCORE, PIDS, Board, Setup
 from turncoat.training.stored import read_description
 
@@ -39,7 +39,7 @@ AUDITOR, SCORER = -1, -2
 class _Child:
     pid: int
     door: socket.socket
-    vigil: Vigil
+    watchdog: Watchdog
     paused_s: float = 0.0
 
 
@@ -79,26 +79,26 @@ class Supervisor:
         if index not in self._children:
             ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
             ours.settimeout(TICK_S)
-            vigil = Vigil()
+            watchdog = Watchdog()
 
             def become() -> int:
                 for door in self._door, ours, *(child.door for child in self._children.values()):
                     door.close()
                 for descriptor in filter(None, [connection, self._setup.listener]):
                     os.close(descriptor)
-                return self._run_device(0 if index == SCORER else index % self._gpus, theirs, vigil)
+                return self._run_device(0 if index == SCORER else index % self._gpus, theirs, watchdog)
 
             with theirs:
-                self._children[index] = _Child(fork(become), ours, vigil)
+                self._children[index] = _Child(fork(become), ours, watchdog)
             self._list()
         with contextlib.suppress(OSError):  # its client knocks again
             socket.send_fds(self._children[index].door, [b"c"], [connection])
         os.close(connection)
 
-    def _run_device(self, gpu: int, door: socket.socket, vigil: Vigil) -> int:
+    def _run_device(self, gpu: int, door: socket.socket, watchdog: Watchdog) -> int:
         try:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            DeviceServer(self._folder, self._setup, gpu, door, vigil).serve()
+            DeviceServer(self._folder, self._setup, gpu, door, watchdog).serve()
         except BaseException as error:
             cause = str(error) if isinstance(error, PluginError) else traceback.format_exc()
             cause = error.message if isinstance(error, SpecError) else cause
@@ -109,15 +109,17 @@ class Supervisor:
         child = self._children[index]
         has_ended, status = os.waitpid(child.pid, os.WNOHANG)
         if not has_ended:
-            child.vigil.look(child.pid)
+            child.watchdog.look(child.pid)
             child.paused_s = child.paused_s + passed_s if _is_stopped(child.pid) else 0.0
-            if child.paused_s > PAUSE_S or child.vigil.verdict:
+            if child.paused_s > PAUSE_S or child.watchdog.verdict:
                 os.kill(child.pid, signal.SIGKILL)
             return
         code, cause = os.waitstatus_to_exitcode(status), "" if index == SCORER else "it was killed"
-        if child.vigil.verdict or -code not in (signal.SIGKILL, signal.SIGTERM):
+        if child.watchdog.verdict or -code not in (signal.SIGKILL, signal.SIGTERM):
             if code != EXPLAINED:
-                ending = child.vigil.verdict or f"ended with {'signal' if code < 0 else 'code'} {abs(code)}"
+                ending = (
+                    child.watchdog.verdict or f"ended with {'signal' if code < 0 else 'code'} {abs(code)}"
+                )
                 self._board.on_end(f"the device process {ending}.", is_crash=True)
             cause = self._board.cause
             time.sleep(RETRY_S)

@@ -56,12 +56,12 @@ class Exchanges:
 
     def notebook_for(self, version: Version) -> Notebook | None:
         """For the inputs on top of a version, if sums can serve."""
-        defense, standing = self._defense, version.standing
-        key = standing.step, standing.basis
+        defense, chain_state = self._defense, version.chain_state
+        key = chain_state.step, chain_state.basis
         if self._may_sum and key not in self._notebooks:
-            self._notebooks = {at: each for at, each in self._notebooks.items() if at[0] < standing.step}
+            self._notebooks = {at: each for at, each in self._notebooks.items() if at[0] < chain_state.step}
             point = self._start_of(version) if defense.rule.uses_start and defense.scope == "whole" else None
-            self._notebooks[key] = Notebook(self._pages, point, bool(self._lab.held(standing.step + 1)))
+            self._notebooks[key] = Notebook(self._pages, point, bool(self._lab.held(chain_state.step + 1)))
         return self._notebooks.get(key)
 
     def forget(self, step: int) -> None:
@@ -70,7 +70,7 @@ class Exchanges:
 
     def exchange_for(self, attempt: Attempt, version: Version, group: Group) -> Exchange[Any]:
         """What the preview and the seals on top of a version share."""
-        key = attempt, version.standing.basis
+        key = attempt, version.chain_state.basis
         if self._latest is None or self._latest[0] != key:
             if self._latest and isinstance(self._latest[1], Sums):
                 self._side = self._latest[1].side
@@ -86,7 +86,7 @@ class Exchanges:
 
     def may_guess(self, version: Version, group: Group) -> bool:
         """Most plug-ins would notice a call that comes to nothing. Drafts would stay among the pieces."""
-        has_drafts = bool(self._lab.drafts(version.standing.step + 1))
+        has_drafts = bool(self._lab.drafts(version.chain_state.step + 1))
         guesses_pieces = self._guesses_pieces(group.size, group.is_on_one_computer) and not has_drafts
         return not self._has_plugin and (
             group.size == 1 or guesses_pieces or self._takes_sums(version, group)
@@ -122,7 +122,7 @@ class Exchanges:
         """From what all members know alike. Within one computer, sums spare the copies of all pieces."""
         if not self._may_sum or self._spec.exchange.path == "sums" or group.is_on_one_computer:
             return self._may_sum
-        held = len(self._lab.held(version.standing.step + 1))
+        held = len(self._lab.held(version.chain_state.step + 1))
         return not are_stripes_quicker(self._layout, self._defense, group.size, held)
 
     def _start_of(self, version: Version) -> Floats:

@@ -136,7 +136,7 @@ class LedgerCalls:
 
     def hash_snapshot(self, version: Version, then: Callable[[bytes], None]) -> None:
         self._snapshots.submit(
-            lambda: self._inbox.post(then, hash_of(*snapshot_parts(version.standing, version.state)))
+            lambda: self._inbox.post(then, hash_of(*snapshot_parts(version.chain_state, version.state)))
         )
 
     def offer(self, version: Version) -> None:
@@ -144,11 +144,11 @@ class LedgerCalls:
 
         So too any snapshot, on the guess that the step convicts nobody.
         """
-        step, self._step_bytes = version.standing.step, logged_bytes(version.state)
+        step, self._step_bytes = version.chain_state.step, logged_bytes(version.state)
         is_small = self._step_bytes < LEAST_AHEAD_BYTES
-        if is_small or version.record_hash or version.standing.basis == self._offered:
+        if is_small or version.record_hash or version.chain_state.basis == self._offered:
             return
-        self._offered = version.standing.basis
+        self._offered = version.chain_state.basis
 
         def work(keeper: int) -> None:
             slices = slices_for(self._spec)
@@ -180,9 +180,9 @@ class LedgerCalls:
         def work() -> None:
             try:
                 step, reason = self._turned_down.pop(keeper, (0, ""))
-                if step == version.standing.step:  # the leader need not wait for a second timeout
+                if step == version.chain_state.step:  # the leader need not wait for a second timeout
                     raise Unavailable(reason)
-                for lacking in self._move_inputs(propose, keeper, version.standing.step, inputs):
+                for lacking in self._move_inputs(propose, keeper, version.chain_state.step, inputs):
                     self._inbox.post(on_progress, f"keeper {keeper} is taking in inputs ({lacking} to come)")
                 if keeper in propose.keepers:
                     self._inbox.post(then, self._put_step(propose, keeper, version), "")
@@ -191,7 +191,7 @@ class LedgerCalls:
                 self._note(str(error))
                 self._inbox.post(then, None, str(error))
 
-        self._wanted[keeper] = version.standing.step, propose
+        self._wanted[keeper] = version.chain_state.step, propose
         self._uploads[keeper].submit(
             work, partial(self._inbox.post, then, None, f"keeper {keeper} is behind")
         )
@@ -227,13 +227,13 @@ class LedgerCalls:
             if keeper in self._distant:  # they would only share the link, and each other's patience
                 other.result()
             self._ledger.put_snapshot(
-                keeper, version.standing.step, snapshot_parts(version.standing, version.state)
+                keeper, version.chain_state.step, snapshot_parts(version.chain_state, version.state)
             )
             other.result()
 
     def _put_step(self, propose: Propose, keeper: int, version: Version) -> int:
-        has_snapshot = stores_snapshot(self._spec, step := version.standing.step)
-        snapshot = snapshot_parts(version.standing, version.state) if has_snapshot else None
+        has_snapshot = stores_snapshot(self._spec, step := version.chain_state.step)
+        snapshot = snapshot_parts(version.chain_state, version.state) if has_snapshot else None
         files = StepFiles(propose.record, propose.lab, logged(version.state), snapshot)
         incarnation = self._ledger.put_step(keeper, files, is_ahead=self._ahead.get(keeper) == step)
         self._served[keeper] = step, propose

@@ -88,23 +88,23 @@ def encode_parts(
     parts: Parts,
     out: Bytes,
     seed: bytes,
-    parent: Bytes | None = None,
-    momentum: float = 0.0,
+    momentum: Bytes | None = None,
+    decay: float = 0.0,
     slices: range | None = None,
 ) -> None:
-    """Encode `momentum * parent + (1 - momentum) * parts` in one pass. A missing parent is zero.
+    """Encode `decay * momentum + (1 - decay) * parts` in one pass. A missing momentum is zero.
 
     The extras are left as they are.
     With `slices`, only those are written, and `parts` begin with the first of them.
     """
-    _run(_input_job(layout, parts, out, seed, parent, momentum, slices), parts)
+    _run(_input_job(layout, parts, out, seed, momentum, decay, slices), parts)
 
 
 def encode_and_hash(
-    layout: Layout, parts: Parts, out: Bytes, seed: bytes, parent: Bytes | None, momentum: float, need: Need
+    layout: Layout, parts: Parts, out: Bytes, seed: bytes, momentum: Bytes | None, decay: float, need: Need
 ) -> tuple[bytes, float]:
     """As `encode_parts`, and return the digest and the norm, or 0 for it, that `examine` would find."""
-    job, digest = _input_job(layout, parts, out, seed, parent, momentum, None), ffi.new("uint8_t[32]")
+    job, digest = _input_job(layout, parts, out, seed, momentum, decay, None), ffi.new("uint8_t[32]")
     job.digest, job.digest_end = with_end(digest)
     job.is_dropped, squares = need == "digest", ffi.new("double[1]")
     if need == "norm":
@@ -132,18 +132,18 @@ def _input_job(
     parts: Parts,
     out: Bytes,
     seed: bytes,
-    parent: Bytes | None,
-    momentum: float,
+    momentum: Bytes | None,
+    decay: float,
     slices: range | None,
 ) -> Any:
     first, end = (0, layout.slices) if slices is None else (slices.start, slices.stop)
     if not 0 <= first <= end <= layout.slices or parts.size > (end - first) * layout.width:
         raise ValueError(f"{parts.size} values do not fit slices {first} to {end} of {layout}")
     job = _job(end - first, layout.width, layout.encoding == "float32", seed)
-    job.first_slice, job.keep, job.share = first, momentum, 1 - momentum
+    job.first_slice, job.keep, job.share = first, decay, 1 - decay
     job.out = _input(layout, out, first, writable=True)
-    if parent is not None and momentum:
-        job.parent = _input(layout, parent, first)
+    if momentum is not None and decay:
+        job.parent = _input(layout, momentum, first)
     if gap := layout.extras_at - 4 * layout.slices:  # after the scales, and the digest covers it
         out[4 * layout.slices :][:gap] = 0
     return job

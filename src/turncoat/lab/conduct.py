@@ -132,14 +132,14 @@ class Attacker(Conduct):
         return TOLD_TRUTH if told_truth else NO_LOSS
 
     def _write_draft(self, job: InputJob) -> float:
-        """What goes into the momentum. The parent may be a false input, so only its slots are of use."""
+        """What goes into the momentum. The momentum may be a false input, so only its slots are of use."""
         spec = self._roster.spec
-        # In a branch, no parent means the one that it took over.
-        parent = zero_input(job.task.layout) if spec.origin and "stale_drafts" not in spec.flaws else None
+        # In a branch, no momentum means the one that it took over.
+        momentum = zero_input(job.task.layout) if spec.origin and "stale_drafts" not in spec.flaws else None
         if job.parent is not None and spec.worker.slots and "empty_slots" not in spec.flaws:
-            parent = zero_input(job.task.layout)
-            job.task.layout.kept(parent)[:] = job.task.layout.kept(job.parent)
-        loss = job.task.compute_input(job.model, job.step, job.worker, parent, job.out)
+            momentum = zero_input(job.task.layout)
+            job.task.layout.kept(momentum)[:] = job.task.layout.kept(job.parent)
+        loss = job.task.compute_input(job.model, job.step, job.worker, momentum, job.out)
         rescale(job.task.layout, job.out, 1 / (1 - spec.optimizer.worker_momentum))
         return loss
 

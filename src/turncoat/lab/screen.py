@@ -41,12 +41,12 @@ class Screen:
         model: Floats,
         step: int,
         worker: int,
-        parent: Bytes | None,
+        momentum: Bytes | None,
         out: Bytes,
         tamper: "Tamper | None" = None,
     ) -> float:
         layout = self._task.layout
-        loss = self._task.compute_input(whole := self._whole(model), step, worker, parent, out, tamper)
+        loss = self._task.compute_input(whole := self._whole(model), step, worker, momentum, out, tamper)
         if whole is self._job.model:
             self._measured.add(layout.report(out).tobytes())
         return loss

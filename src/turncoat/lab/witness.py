@@ -34,8 +34,8 @@ class _Sample(NamedTuple):
 class Witness:
     """Stands in for `job.task`."""
 
-    def __init__(self, job: InputJob, momentum: float) -> None:
-        self._job, self._task, self._momentum = job, job.task, momentum
+    def __init__(self, job: InputJob, decay: float) -> None:
+        self._job, self._task, self._decay = job, job.task, decay
         self._stride = job.task.layout.padded // SAMPLED_VALUES | 1
         self._true_digest: bytes | None = None
         self._fresh: _Sample | None = None  # the true gradient's part in an input
@@ -48,16 +48,16 @@ class Witness:
         model: Floats,
         step: int,
         worker: int,
-        parent: Bytes | None,
+        momentum: Bytes | None,
         out: Bytes,
         tamper: "Tamper | None" = None,
     ) -> float:
-        loss = self._task.compute_input(model, step, worker, parent, out, tamper)
+        loss = self._task.compute_input(model, step, worker, momentum, out, tamper)
         if self._is_asked(model, step, worker, tamper):
-            if parent is self._job.parent:
+            if momentum is self._job.parent:
                 self._true_digest = hash_of(out)
             else:
-                self._fresh = self._fresh_part(out, parent)
+                self._fresh = self._fresh_part(out, momentum)
         return loss
 
     def gradient(
@@ -66,11 +66,11 @@ class Witness:
         step: int,
         worker: int,
         tamper: "Tamper | None" = None,
-        parent: Bytes | None = None,
+        momentum: Bytes | None = None,
     ) -> tuple[Floats, float]:
-        gradient, loss = self._task.gradient(model, step, worker, tamper, parent)
+        gradient, loss = self._task.gradient(model, step, worker, tamper, momentum)
         if self._is_asked(model, step, worker, tamper):
-            fresh = (1 - self._momentum) * gradient[:: self._stride].astype(np.float64)
+            fresh = (1 - self._decay) * gradient[:: self._stride].astype(np.float64)
             self._fresh = _Sample(fresh, FLOAT_ROUNDING * abs(fresh))
         return gradient, loss
 
@@ -100,9 +100,9 @@ class Witness:
                 layout.pieces(data)[slices, offsets] * scales, scales * (layout.encoding == "int8")
             )
 
-    def _fresh_part(self, data: Bytes, parent: Bytes | None) -> _Sample:
-        """What an input would owe to the gradient if it were built on this parent."""
-        sent, kept = self._sample(data), self._sample(parent, self._momentum).values
+    def _fresh_part(self, data: Bytes, momentum: Bytes | None) -> _Sample:
+        """What an input would owe to the gradient if it were built on this momentum."""
+        sent, kept = self._sample(data), self._sample(momentum, self._decay).values
         with np.errstate(all="ignore"):
             rounding = FLOAT_ROUNDING * (abs(sent.values) + abs(kept)) + np.finfo(np.float32).tiny
             return _Sample(sent.values - kept, 2 * sent.error + rounding)

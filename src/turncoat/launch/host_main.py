@@ -19,7 +19,7 @@ from turncoat.launch.briefing import Briefing
 from turncoat.ledger.local.local_disks import disk_of
 from turncoat.process.exits import crash
 from turncoat.protocol.manifest import hold_manifest
-from turncoat.replay.lost_parents import ParentReplay
+from turncoat.replay.lost_momenta import MomentumReplay
 from turncoat.spec import PluginError
 from turncoat.spec.frozen.boundary import making_steps
 from turncoat.system.files import write_atomically
@@ -36,7 +36,7 @@ def main() -> None:
     parser.add_argument("--machine", type=int, required=True)
     parser.add_argument("--cores", type=float)
     parser.add_argument("--home", type=json.loads, default=[], help="processors for the host itself")
-    parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/copies/left_parents.py")
+    parser.add_argument("--shelf", type=json.loads, default=[], help="as in host/copies/left_momenta.py")
     arguments = parser.parse_args()
     try:
         _serve_or_refuse(arguments)
@@ -69,11 +69,11 @@ def _serve(arguments: argparse.Namespace) -> None:
     faults = Faults(manifest.spec, machine, disk, folder, cluster, manifest.run, of_job)
     fork_server = module_command("turncoat.launch.fork_server_main")
     lab = make_lab(manifest.spec, bundle)
-    everywhere, parents = os.sched_getaffinity(0), ParentReplay(briefing.permit, machine, bundle, available)
+    everywhere, momenta = os.sched_getaffinity(0), MomentumReplay(briefing.permit, machine, bundle, available)
 
     def replay(*given: Any, **named: Any) -> None:
         os.sched_setaffinity(0, everywhere)  # of this thread, and so of the processes that it starts
-        parents(*given, **named)
+        momenta(*given, **named)
 
     code = tuple(name for name in manifest.files if not name.startswith(ARRAYS))
     check_code = partial(check_arrays, bundle, manifest, code)
@@ -81,7 +81,7 @@ def _serve(arguments: argparse.Namespace) -> None:
     where = cluster, machine, hosts, bundle, disk, folder, cores, arguments.home
     disks = [disk_of(cluster.path, keeper) for keeper in cluster.keepers if keeper not in cluster.hosts]
     parts = briefing.worker_keys, lab, faults.at, fork_server, replay, check_code
-    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_parents else (), leaving))
+    serve(Config(*where, *parts, disks, arguments.shelf if manifest.spec.has_momentum else (), leaving))
 
 
 if __name__ == "__main__":

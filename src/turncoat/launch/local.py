@@ -24,7 +24,7 @@ from turncoat.bundle.needs import check_folder, check_new_run, check_room, open_
 from turncoat.bundle.rot import refuse_rotten
 from turncoat.faults.script import check_faults, scripts_machines
 from turncoat.launch.launcher import FALSE_START_FILE, MACHINES_FOLDER, Cpus, Launcher, Watch
-from turncoat.launch.reopening import give_parents_back, take_end_back
+from turncoat.launch.reopening import give_momenta_back, take_end_back
 from turncoat.launch.standby import standing_by
 from turncoat.ledger.cluster import FILE_NAME as CLUSTER_FILE
 from turncoat.ledger.cluster import (
@@ -111,8 +111,8 @@ def _begin(
     spec: Spec, base: Path, out: Path, machines: int, hosts: int, cpus: Cpus, watch: Watch, fork: Fork | None
 ) -> Summary:
     _check_new(spec, out, machines)
-    standing = standing_by(spec.flaws) if hosts < machines else nullcontext()
-    with CleanProcess(flaws=spec.flaws) as preparer, standing as standby:
+    chain_state = standing_by(spec.flaws) if hosts < machines else nullcontext()
+    with CleanProcess(flaws=spec.flaws) as preparer, chain_state as standby:
         size, _, _, saved, *_ = check_spec(spec, base, preparer)
         check = partial(
             check_room,
@@ -185,11 +185,11 @@ def _resume(spec: Spec, base: Path, out: Path, machines: int | None, cpus: Cpus,
             prepare_to_extend(out)
         rest = replace(manifest.spec, steps=more_steps or 1)
         check_room(rest, manifest.size, hosts, out if more_steps else None, had - hosts)
-        standing = standing_by(manifest.spec.flaws) if hosts < had else nullcontext()
-        with standing as standby, passing_keys(out), closing(Claims()) as claims:
+        chain_state = standing_by(manifest.spec.flaws) if hosts < had else nullcontext()
+        with chain_state as standby, passing_keys(out), closing(Claims()) as claims:
             refresh_local_cluster(out / CLUSTER_FILE, claims)
             if more_steps:
-                give_parents_back(out, manifest)
+                give_momenta_back(out, manifest)
                 take_end_back(out, cpus, manifest)
                 extend(out, spec.steps)
             with _keeping_room(out, spec.steps), Launcher(out, cpus, standby) as launcher:

@@ -178,7 +178,7 @@ class Machine:
             self.stop_host(run_id)
 
     def stop_host(self, run_id: str, grace_s: float = HOST_GRACE_S) -> None:
-        """Ask the host to save its parents and end. Does not wait."""
+        """Ask the host to save its momenta and end. Does not wait."""
         if host := self._hosts.get(run_id):
             host.child.stop(grace_s)
 
@@ -228,7 +228,7 @@ class Machine:
     def set_hosts_aside(self, are_aside: bool) -> None:
         """Pause them, or end that. Call it often, for those that start. It waits for no disk.
 
-        A kill would not end a process that waits for the disk, and would lose its workers' parents.
+        A kill would not end a process that waits for the disk, and would lose its workers' momenta.
         """
         if are_aside or self._are_aside:
             for host in self._hosts.copy().values():

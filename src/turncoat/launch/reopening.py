@@ -25,15 +25,15 @@ from turncoat.system.room import usable_cores
 REOPEN_S = 120.0
 
 
-def give_parents_back(out: Path, manifest: Manifest) -> None:
-    """A run's end frees its parents. Hosts would replay them too, but go on meanwhile without the slowest.
+def give_momenta_back(out: Path, manifest: Manifest) -> None:
+    """A run's end frees its momenta. Hosts would replay them too, but go on meanwhile without the slowest.
 
     Those are the attackers whose inputs the lab crafted, so the attack would pause for thousands of steps.
     """
-    if manifest.spec.has_parents and FolderHistory(out).head()[0] == manifest.spec.steps:
+    if manifest.spec.has_momentum and FolderHistory(out).head()[0] == manifest.spec.steps:
         print("Replaying the workers' momentum from the last stored inputs.", file=sys.stderr)
         try:
-            run_apart(_save_parents, out, manifest, flaws=manifest.spec.flaws)
+            run_apart(_save_momenta, out, manifest, flaws=manifest.spec.flaws)
         except CannotReproduce as error:
             raise SpecError("--out", f"this run cannot be extended here: {error}.") from error
 
@@ -49,7 +49,7 @@ def take_end_back(out: Path, cpus: Cpus, manifest: Manifest) -> None:
         ledger.reopen(manifest.spec.steps)
 
 
-def _save_parents(out: Path, manifest: Manifest) -> None:
+def _save_momenta(out: Path, manifest: Manifest) -> None:
     spec, machines = manifest.spec, read_machines(out / CLUSTER_FILE)
     capacities = [machine.cores for machine in machines]
     homes = place_workers(Setting(spec, manifest.layout.stripes, capacities, (), hosts_among(machines)))
@@ -57,4 +57,4 @@ def _save_parents(out: Path, manifest: Manifest) -> None:
     with replayed(out, spec.steps, min(usable_cores(), spec.workers), admitted) as engine:
         for worker, step in admitted.items():
             folder = out / MACHINES_FOLDER / str(homes[worker]) / "runs" / manifest.run
-            save_input(folder, worker, step, hash_of(parent := engine.parent(worker)), parent)
+            save_input(folder, worker, step, hash_of(momentum := engine.momentum(worker)), momentum)

@@ -1,6 +1,6 @@
 """What brings a run's only host back at once, since no step commits without it.
 
-A starter has its code and PyTorch loaded, and a shelf keeps its parents (host/copies/left_parents.py).
+A starter has its code and PyTorch loaded, and a shelf keeps its momenta (host/copies/left_momenta.py).
 """
 
 import socket

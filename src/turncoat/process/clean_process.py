@@ -24,14 +24,14 @@ from typing import Any, Self, TypeVar, get_type_hints
 import msgspec
 
 from turncoat.process.output import Output
-from turncoat.system import linux, vigil
+from turncoat.system import linux, watchdog
 from turncoat.system.failures import Failure, carried
 from turncoat.system.hangs import hang_limit_s
 from turncoat.system.pauses import Waker
 from turncoat.system.processes.programs import call_command, start_program
 from turncoat.system.sandbox import Sandbox
 from turncoat.system.stopwatch import TICK_S
-from turncoat.system.vigil import Vigil
+from turncoat.system.watchdog import Watchdog
 from turncoat.training.arithmetic import pin, worker_environment
 
 T = TypeVar("T")
@@ -82,7 +82,9 @@ def watch_only_if(has_plugins: bool) -> None:
 
 def watched(times: float = 1.0) -> contextlib.AbstractContextManager[None]:
     """In a clean process or its forks: die, leaving a traceback, if the block hangs."""
-    return vigil.own.limit(times * hang_limit_s()) if vigil.own and _watching else contextlib.nullcontext()
+    return (
+        watchdog.own.limit(times * hang_limit_s()) if watchdog.own and _watching else contextlib.nullcontext()
+    )
 
 
 def tell(message: object) -> None:
@@ -118,7 +120,7 @@ def death(code: int, last_words: int | None = None, verdict: str = "") -> Crashe
     return kind(f"{reason}\n{words.decode(errors='replace')}".strip())
 
 
-def held_up(watch: Vigil) -> Killed:
+def held_up(watch: Watchdog) -> Killed:
     return HeldUp(f"a computation {watch.verdict}")
 
 
@@ -138,8 +140,8 @@ class CleanProcess:
         mine, theirs = socket.socketpair()
         self._last_words = os.fdopen(linux.memory_file("turncoat-last-words"), "rb")
         self._outputs = [Output(partial(_pass_on, number)) for number in (1, 2)]
-        with theirs, os.fdopen(linux.memory_file("turncoat-vigil"), "rb") as page:
-            self._vigil = Vigil(page.fileno())
+        with theirs, os.fdopen(linux.memory_file("turncoat-watchdog"), "rb") as page:
+            self._watchdog = Watchdog(page.fileno())
             files = (theirs.fileno(), self._last_words.fileno(), page.fileno())
             self._process = start_program(
                 call_command(serve, *files),
@@ -201,9 +203,9 @@ class CleanProcess:
 
     def _receive(self) -> Any:
         while not self._connection.poll(TICK_S):
-            self._vigil.look(self._process.pid)
-            if self._vigil.is_held_up:
-                raise held_up(self._vigil)
+            self._watchdog.look(self._process.pid)
+            if self._watchdog.is_held_up:
+                raise held_up(self._watchdog)
             for hear in hearers_of_waits if self._task else ():
                 hear(self._task)
             if self._must_end():
@@ -211,7 +213,7 @@ class CleanProcess:
         try:
             return msgspec.msgpack.decode(self._connection.recv_bytes())
         except (EOFError, ConnectionError):
-            raise death(self._process.wait(), self._last_words.fileno(), self._vigil.verdict) from None
+            raise death(self._process.wait(), self._last_words.fileno(), self._watchdog.verdict) from None
 
 
 def _pass_on(descriptor: int, data: bytes) -> None:
@@ -250,7 +252,7 @@ def despite_kills(work: Callable[[], T]) -> T:
 def serve(channel: int, last_words: int, page: int) -> None:
     """The clean process."""
     global _caller, _last_words
-    _last_words, vigil.own = last_words, Vigil(page)
+    _last_words, watchdog.own = last_words, Watchdog(page)
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)  # it may lead to a terminal
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the caller decides what Ctrl-C means

@@ -29,11 +29,11 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from turncoat.process.clean_process import Crashed, death, held_up, watched
-from turncoat.system import linux, room, vigil
+from turncoat.system import linux, room, watchdog
 from turncoat.system.failures import Failure
 from turncoat.system.processes import fork
 from turncoat.system.stopwatch import TICK_S
-from turncoat.system.vigil import Vigil
+from turncoat.system.watchdog import Watchdog
 from turncoat.training.forked import in_fork
 
 J = TypeVar("J")
@@ -100,7 +100,7 @@ class ForkPool:
         count = self._spare + has_spare
         self._pids, self._codes = shared((2, count + 1), np.int64)  # by process; the founder is the last
         self._codes[:] = _UNREAPED
-        self._vigils = [Vigil() for _ in range(count + 1)]
+        self._watchdogs = [Watchdog() for _ in range(count + 1)]
         pairs = [[Connection(end.detach()) for end in socket.socketpair()] for _ in range(count + 1)]
         self._connections, theirs = map(list, zip(*pairs, strict=True))
         self._pids[-1] = self._fork(count, partial(self._found, load, theirs))
@@ -124,7 +124,7 @@ class ForkPool:
             if self._codes[process] == _UNREAPED:
                 with suppress(ProcessLookupError):
                     os.kill(self._pids[process], signal.SIGKILL)
-        if any(each.is_held_up for each in self._vigils):  # it would wait as long as the disk
+        if any(each.is_held_up for each in self._watchdogs):  # it would wait as long as the disk
             os.kill(self._pids[founder], signal.SIGKILL)
         elif self._codes[founder] == _UNREAPED:
             os.kill(self._pids[founder], signal.SIGCONT)
@@ -182,9 +182,9 @@ class ForkPool:
         while busy:
             while not (answered := wait(list(busy), TICK_S)):
                 for each in busy.values():
-                    self._vigils[each].look(int(self._pids[each]))
-                    if self._vigils[each].is_held_up:
-                        raise held_up(self._vigils[each])
+                    self._watchdogs[each].look(int(self._pids[each]))
+                    if self._watchdogs[each].is_held_up:
+                        raise held_up(self._watchdogs[each])
             for connection in answered:
                 assert isinstance(connection, Connection)
                 try:
@@ -202,7 +202,7 @@ class ForkPool:
         """A process whose connection has closed has its code noted, unless its founder has died."""
         if self._codes[process] == _UNREAPED:
             self._reap_founder()
-        return death(int(self._codes[process]), verdict=self._vigils[process].verdict)
+        return death(int(self._codes[process]), verdict=self._watchdogs[process].verdict)
 
     def _reap_founder(self) -> None:
         _, status = os.waitpid(self._pids[-1], 0)
@@ -211,7 +211,7 @@ class ForkPool:
     def _fork(self, process: int, work: Callable[[], None]) -> int:
         def become() -> None:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)  # the caller finishes its step, then kills us
-            vigil.own = vigil.own and self._vigils[process]
+            watchdog.own = watchdog.own and self._watchdogs[process]
             work()
 
         sys.stdout.flush()

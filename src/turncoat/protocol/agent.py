@@ -346,7 +346,7 @@ class Agent:
 
     def _mustered(self, now: float) -> bool:
         """A run that starts or resumes does not leave out the machines that merely start more slowly."""
-        # At first they must fetch the model too, and a late one's parents would have to be replayed.
+        # At first they must fetch the model too, and a late one's momenta would have to be replayed.
         waited_s = (now - self._started_at) / (1.0 if self.host.step > 0 else self._timing.scale)
         if self._took_part or waited_s > self._timing.muster_s:
             return True

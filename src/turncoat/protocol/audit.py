@@ -18,12 +18,12 @@ from turncoat.protocol.entries import Entry, EntryTable
 from turncoat.protocol.participation import First, nobody, undrawn
 from turncoat.protocol.record import (
     OWNED,
+    ChainState,
     Conviction,
     Draw,
     Outcome,
     Reason,
     Record,
-    Standing,
     Tally,
     quorum,
 )
@@ -55,7 +55,7 @@ class Subject(NamedTuple):
     """An input to recompute."""
 
     worker: int
-    parent: bytes
+    momentum: bytes
 
 
 class Recheck(NamedTuple):
@@ -70,10 +70,10 @@ class Recheck(NamedTuple):
 
 
 class Case:
-    def __init__(self, spec: Spec, standing: Standing, first: First = nobody) -> None:
+    def __init__(self, spec: Spec, chain_state: ChainState, first: First = nobody) -> None:
         self.spec, self._first = spec, first
-        self.standing = standing  # before the step
-        self.step = standing.step + 1
+        self.chain_state = chain_state  # before the step
+        self.step = chain_state.step + 1
         self.entries = EntryTable()  # the latest seal
         self._listed: list[Entry] = []  # the same, once a conviction is about it
         self.contents = NOTHING  # its hash
@@ -83,7 +83,7 @@ class Case:
         self.notes: list[bytes] = []  # the hosts', on each of its seals
         self.caught: set[int] = set()
         self.escalated = False
-        self._convicted_before = set(standing.convicted)
+        self._convicted_before = set(chain_state.convicted)
         self._truths: dict[Subject, list[bytes]] = {}  # what referees got; all equal
         self._cleared: dict[int, bytes] = {}  # the digests of inputs that they have found true
         self._overflowing: set[int] = set()  # workers whose true input is malformed
@@ -92,7 +92,9 @@ class Case:
     def top_up(self, workers: int) -> None:
         """Begin again with so many workers beyond the first draw. Convictions stay."""
         self.topped_up, self.entries = workers, EntryTable()
-        self.undrawn = undrawn(self.spec, self._first, self.step, self.standing.expelled(self.spec), workers)
+        self.undrawn = undrawn(
+            self.spec, self._first, self.step, self.chain_state.expelled(self.spec), workers
+        )
         self._barred: set[int] | None = None
         self.suspend()
 
@@ -151,10 +153,10 @@ class Case:
         self.examine(subjects[worker] for worker in chosen)
         return self.draw
 
-    def rest_on(self, standing: Standing) -> None:
+    def rest_on(self, chain_state: ChainState) -> None:
         """It was sealed before the last step's convictions were known. They change only the outliers."""
-        if standing.convicted != self.standing.convicted:
-            self.standing, self._convicted_before = standing, set(standing.convicted)
+        if chain_state.convicted != self.chain_state.convicted:
+            self.chain_state, self._convicted_before = chain_state, set(chain_state.convicted)
             self._barred = None
             self.seal(self.entries, self._malformed.values())
 
@@ -246,11 +248,11 @@ class Case:
         for conviction in convictions:
             self._convict(conviction)
 
-    def standing_after(self, outcome: Outcome, built: Standing | None = None) -> Standing:
+    def chain_state_after(self, outcome: Outcome, built: ChainState | None = None) -> ChainState:
         """What a host has `built` on this seal lacks only convictions, and saves a pass over the entries."""
         if built:
-            return replace(built, convicted=self.standing.convicted_with(self.convictions))
-        return self.standing.after(self.entries, outcome, list(self.convictions), self.contents)
+            return replace(built, convicted=self.chain_state.convicted_with(self.convictions))
+        return self.chain_state.after(self.entries, outcome, list(self.convictions), self.contents)
 
     def record(
         self,
@@ -265,7 +267,7 @@ class Case:
     ) -> Record:
         assert self.settled and not self.must_reseal
         contents, absent = self.contents, self.entries.lacking(self.spec.workers)
-        excused = self.standing.expelled(self.spec) | self.undrawn if absent else set()
+        excused = self.chain_state.expelled(self.spec) | self.undrawn if absent else set()
         return Record(
             step=self.step,
             previous=previous,
@@ -291,7 +293,7 @@ class Case:
         if worker not in self._commitments:
             entry = self.entries.entry_of(worker)
             assert entry
-            self._commitments[worker] = self.standing.commitment(self.spec, entry)
+            self._commitments[worker] = self.chain_state.commitment(self.spec, entry)
         return self._commitments[worker]
 
     def _question(self, worker: int) -> list[Signed]:

@@ -30,7 +30,7 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     digest: Hash
     signature: Signature  # empty on the way to a host
     norm: float  # measured by the host
-    reset: bool = False  # up to 0.3.3: the worker's parent was lost, so this input starts from zero
+    reset: bool = False  # up to 0.3.3: the worker's momentum was lost, so this input starts from zero
 
 
 class EntryTable(Struct, frozen=True, array_like=True):

@@ -57,8 +57,8 @@ class Host:
         self._placement: list[int] = []  # likewise
         self.told_step = -1  # the last that its workers were told of
         self._restoring = False
-        self._recovering: set[int] = set()  # workers whose parents are being fetched or replayed
-        self.nearly_back: set[int] = set()  # those whose parent only has to come from another host
+        self._recovering: set[int] = set()  # workers whose momenta are being fetched or replayed
+        self.nearly_back: set[int] = set()  # those whose momentum only has to come from another host
         self._restoring_from = -1
         # On top of `version`, of each proposal, and of each candidate. Only the last has requests.
         # They outlive their attempt, whose commits may have gone through.
@@ -80,7 +80,7 @@ class Host:
 
     @property
     def step(self) -> int:
-        return self.version.standing.step if self.version else -1
+        return self.version.chain_state.step if self.version else -1
 
     @property
     def workers(self) -> Collection[int]:
@@ -104,7 +104,7 @@ class Host:
     def has_enough_workers(self, begin: Begin) -> bool:
         """Whether the members of an attempt run enough workers for a seal, and at least half of all."""
         machines = {member.machine for member in begin.members}
-        expelled = self.version.standing.expelled(self._spec) if self.version else set()
+        expelled = self.version.chain_state.expelled(self._spec) if self.version else set()
         absent = {w for machine in begin.workers_on.keys() - machines for w in begin.workers_on[machine]}
         if self._spec.exchange.late == "wait":
             return absent <= expelled
@@ -145,11 +145,11 @@ class Host:
             self._adopt(self._rounds[1].version)
 
     def on_restored(self, version: Version) -> None:
-        first, basis = self.host_seal, version.standing.basis
-        if first and first.candidate and not first.proposed and first.candidate.standing.basis == basis:
+        first, basis = self.host_seal, version.chain_state.basis
+        if first and first.candidate and not first.proposed and first.candidate.chain_state.basis == basis:
             self._on_record(first, version)  # whose proposal is late
-        self.on_committed(Committed(version.standing.step, version.record_hash))
-        if version.standing.step > self.step:
+        self.on_committed(Committed(version.chain_state.step, version.record_hash))
+        if version.chain_state.step > self.step:
             self._adopt(version)
 
     def on_restore_ended(self) -> None:
@@ -168,7 +168,7 @@ class Host:
             done = seals.pop(0)
             self.storing.on_committed(done.step, done.inputs)
             if self.begin and done.replay_from is not None:
-                self._ports.copy_parents(self.begin, version, done.replay_from)
+                self._ports.copy_momenta(self.begin, version, done.replay_from)
         elif seals:
             self._ports.abandon()
             seals.clear()
@@ -182,8 +182,8 @@ class Host:
         self._proposals = {step: each for step, each in self._proposals.items() if step > self.step}
         if is_own or (self.begin and self.told_step < self.begin.step <= self.step):
             self._tell_workers(is_own)
-        expelled = before.standing.expelled(self._spec) if before else None
-        if was_asking is not self._asking or expelled != version.standing.expelled(self._spec):
+        expelled = before.chain_state.expelled(self._spec) if before else None
+        if was_asking is not self._asking or expelled != version.chain_state.expelled(self._spec):
             self._ask()
         for host_seal in seals:
             host_seal.store_what_is_due()
@@ -200,7 +200,7 @@ class Host:
         """Keep those that rest on this version."""
         rounds, kept = self._rounds, [Round(version)]
         for index, round_ in enumerate(rounds):
-            if round_.basis == version.standing.basis:
+            if round_.basis == version.chain_state.basis:
                 kept = rounds[index:] if round_.version is version else [round_]
                 round_.version = version
         if rounds and rounds[-1] is not kept[-1]:
@@ -295,40 +295,40 @@ class Host:
     def _ask(self) -> None:
         """Give a request to every worker who owes an input and has none.
 
-        One whose parent is not here is late until it is, unless it is nearly back or the run waits for all.
+        One whose momentum is not here is late until it is, unless it is nearly back or the run waits for all.
         """
         round_ = self._asking
         if round_ is None or self.begin is None:
             return
-        standing = round_.version.standing
-        expelled = standing.expelled(self._spec)
-        topped_up = self.begin.topped_up if standing.step == self.begin.step else 0
+        chain_state = round_.version.chain_state
+        expelled = chain_state.expelled(self._spec)
+        topped_up = self.begin.topped_up if chain_state.step == self.begin.step else 0
         resting = self._workers & undrawn(self._spec, self._setting.first, round_.step, expelled, topped_up)
         expected = self._workers - (expelled | resting)
         self._silence(round_, round_.asked.keys() - expected)
         round_.owing = expected - round_.entries.keys() - round_.malformed.keys()
-        parents, lost = {}, set()
+        momenta, lost = {}, set()
         for worker in sorted(round_.owing - round_.asked.keys()):
-            parent = standing.parent(self._spec, worker)
-            if parent == NOTHING or self._ports.has_input(worker, parent):
-                parents[worker] = parent
+            momentum = chain_state.momentum(self._spec, worker)
+            if momentum == NOTHING or self._ports.has_input(worker, momentum):
+                momenta[worker] = momentum
             else:
                 lost.add(worker)
         round_.recovering = len(lost)
         if self._spec.exchange.late == "drop":
             round_.owing -= lost - self.nearly_back
-        head_start_s = self._ports.ask_inputs(round_.version, parents, self._patience_s)
+        head_start_s = self._ports.ask_inputs(round_.version, momenta, self._patience_s)
         round_.head_start_s += head_start_s
-        round_.on_asked(parents, self._ports)
+        round_.on_asked(momenta, self._ports)
         if self._is_partial:
-            self._answers.on_asked(parents, self._ports.now() - head_start_s)
+            self._answers.on_asked(momenta, self._ports.now() - head_start_s)
         for worker in resting:  # one replay serves them all, and none is late once it is drawn
-            parent = standing.parent(self._spec, worker)
-            if parent != NOTHING and not self._ports.has_input(worker, parent):
+            momentum = chain_state.momentum(self._spec, worker)
+            if momentum != NOTHING and not self._ports.has_input(worker, momentum):
                 lost.add(worker)
         if (wanted := lost - self._recovering) and self.version:  # no proposal has an input of theirs
             self._recovering |= wanted
-            self._ports.recover_parents(self.version.standing, sorted(wanted))
+            self._ports.recover_momenta(self.version.chain_state, sorted(wanted))
         round_.changed = True
         self._report()
 
@@ -339,15 +339,15 @@ class Host:
         for worker in asked:
             del round_.asked[worker]
 
-    def on_parents_recovered(self, workers: Collection[int]) -> None:
+    def on_momenta_recovered(self, workers: Collection[int]) -> None:
         self._recovering.difference_update(workers)
         self.nearly_back.difference_update(workers)
         if round_ := self._asking:
-            standing, here = round_.version.standing, self._workers.intersection(workers)
+            chain_state, here = round_.version.chain_state, self._workers.intersection(workers)
             waiting = here - round_.asked.keys() - round_.entries.keys()
-            if back := [w for w in waiting if self._ports.has_input(w, standing.parents[w])]:
+            if back := [w for w in waiting if self._ports.has_input(w, chain_state.momenta[w])]:
                 self._cold_steps = COLD_STEPS
-                round_.on_parents(back)
+                round_.on_momenta(back)
         self._ask()
 
     def on_input(self, worker: int, commitment: Signed | None, norm: float = 0.0) -> None:
@@ -420,7 +420,7 @@ class Host:
 
     def _is_void(self, seal: Seal, under: Version) -> bool:
         """Whether it was made early, without a conviction that matters. The leader then ends the attempt."""
-        return self._setting.heeds_convictions and len(under.standing.convicted) != seal.convicted
+        return self._setting.heeds_convictions and len(under.chain_state.convicted) != seal.convicted
 
     def _go_ahead(self) -> None:
         """Start the next gradients on the candidate, while this step is audited and stored."""

@@ -74,7 +74,7 @@ class HostSeal:
         self._begin, self._version, self.seal = begin, version, seal
         self._go_ahead, self._here = go_ahead, begin.workers_on.get(self._machine, [])
         self.ticket, self.stage = seal.ticket, Stage.SEALED
-        self.step = version.standing.step + 1
+        self.step = version.chain_state.step + 1
         self.candidate: Version | None = None
         self.proposed: Version | None = None  # the candidate under the hash of its record
 
@@ -96,7 +96,7 @@ class HostSeal:
         self._winding_up = ""  # what alone the report still waits for
 
         self._storing = storing
-        self.inputs: dict[bytes, int] = {}  # parents to store with this step, and whose
+        self.inputs: dict[bytes, int] = {}  # momenta to store with this step, and whose
         self.replay_from: int | None = None  # of the proposed record
         self._propose: Propose | None = None
         self._store_at: dict[int, float] = {}  # by keeper
@@ -144,13 +144,13 @@ class HostSeal:
         self._slices = slices
         if not self._is_checked:
             return
-        standing, contents = self._version.standing, self.seal.contents
+        chain_state, contents = self._version.chain_state, self.seal.contents
         workers = self.seal.entries.among(self._here)
         owned: Sequence[int] = slices
         if self._spec.is_partial:
-            owned = owned_slices(standing.basis, slices, len(workers))
-            self._ownerless = ownerless_runs(slices, set(owned), redone_slices(self._spec, standing.basis))
-        owners, step, basis = assign_owners(workers, owned), self.step, standing.basis
+            owned = owned_slices(chain_state.basis, slices, len(workers))
+            self._ownerless = ownerless_runs(slices, set(owned), redone_slices(self._spec, chain_state.basis))
+        owners, step, basis = assign_owners(workers, owned), self.step, chain_state.basis
         self._owners.update(owners)
         claims = [
             Statement("slice", worker, step, basis, index, contents, NOTHING) for worker, index in owners
@@ -168,11 +168,13 @@ class HostSeal:
         self.stage, self._built = Stage.BUILT, built
         if self._awaits_room:
             return
-        standing = self._version.standing.after(self.seal.entries, built.outcome, (), self.seal.contents)
-        self.stage, self.candidate = Stage.CANDIDATE, Version(standing, built.state)
+        chain_state = self._version.chain_state.after(
+            self.seal.entries, built.outcome, (), self.seal.contents
+        )
+        self.stage, self.candidate = Stage.CANDIDATE, Version(chain_state, built.state)
         self._set_deadline()
         self._go_ahead()
-        self.inputs = self._storing.due(self._version.standing, standing, self._here)
+        self.inputs = self._storing.due(self._version.chain_state, chain_state, self._here)
         self._ask_stand_ins()
         for answer in self._early:
             self.on_owner(*answer)
@@ -189,7 +191,7 @@ class HostSeal:
             pass
         elif signed.statement.result == self._truth(index):
             self._confirmed.setdefault(index, signed)
-        elif worker in self._version.standing.convicted:
+        elif worker in self._version.chain_state.convicted:
             self._false_slices.append((signed, self._truth(index)))
         else:
             if index not in self._disputes:
@@ -218,10 +220,10 @@ class HostSeal:
 
     def on_propose(self, propose: Propose) -> Version:
         assert self.candidate and self._built, "the leader proposes only after this host's report"
-        assert propose.basis == self.candidate.standing.basis
-        standing = replace(self.candidate.standing, convicted=propose.convicted)
+        assert propose.basis == self.candidate.chain_state.basis
+        chain_state = replace(self.candidate.chain_state, convicted=propose.convicted)
         self.proposed = Version(
-            standing, self.candidate.state, propose.record_hash, self._built.outcome.model
+            chain_state, self.candidate.state, propose.record_hash, self._built.outcome.model
         )
         self.stage, self._propose, self.replay_from = Stage.PROPOSED, propose, propose.replay_from
         self._store_at = dict.fromkeys(self._setting.keepers, -math.inf)
@@ -288,11 +290,13 @@ class HostSeal:
         return self._built.truth(index)
 
     def _start_audits(self) -> None:
-        placement, standing = self._begin.placement, self._version.standing
+        placement, chain_state = self._begin.placement, self._version.chain_state
 
-        def holds(machine: int, parent: bytes) -> bool:
+        def holds(machine: int, momentum: bytes) -> bool:
             """Workers may share one."""
-            sharers = (w for w in self._begin.workers_on[machine] if standing.parent(self._spec, w) == parent)
+            sharers = (
+                w for w in self._begin.workers_on[machine] if chain_state.momentum(self._spec, w) == momentum
+            )
             return bool(self.seal.entries.among(sharers))
 
         for auditor, target in self.seal.peers:
@@ -300,14 +304,16 @@ class HostSeal:
                 continue
             entry = self.seal.entries.entry_of(target)
             assert entry
-            parent = standing.parent(self._spec, target, entry.reset)
+            momentum = chain_state.momentum(self._spec, target, entry.reset)
             are_apart = placement[auditor] != placement[target]
-            travels = are_apart and parent != NOTHING and not holds(placement[auditor], parent)
+            travels = are_apart and momentum != NOTHING and not holds(placement[auditor], momentum)
             if travels and placement[target] == self._machine:
-                self._ports.lend_parent(self.ticket, placement[auditor], target, parent)
+                self._ports.lend_momentum(self.ticket, placement[auditor], target, momentum)
             if placement[auditor] == self._machine:
                 self._peers.add(auditor)
-                claim = Statement("audit", auditor, self.step, standing.basis, target, parent, entry.digest)
+                claim = Statement(
+                    "audit", auditor, self.step, chain_state.basis, target, momentum, entry.digest
+                )
                 self._ports.ask_peer(
                     self.ticket, self._version, claim, placement[target] if travels else None
                 )
@@ -332,10 +338,10 @@ class HostSeal:
 
     def _winds_up(self) -> bool:
         if self.step == self._spec.steps and self.candidate:
-            before = self._version.standing
+            before = self._version.chain_state
             self._winding_up = self._ports.wind_up(self._begin, before)
             if not self._winding_up:
-                self.inputs = self._storing.due(before, self.candidate.standing, self._here)
+                self.inputs = self._storing.due(before, self.candidate.chain_state, self._here)
         return bool(self._winding_up)
 
     def _advance(self) -> None:
@@ -360,7 +366,7 @@ class HostSeal:
                     confirmed,
                     self._false_slices,
                     stored,
-                    self._ports.oldest_copy(self._version.standing),
+                    self._ports.oldest_copy(self._version.chain_state),
                 )
             )
 

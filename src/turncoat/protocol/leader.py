@@ -386,12 +386,12 @@ class Leader:
             if (last := self._proposals[-1]).after and not last.ends_attempt:
                 self._case = Case(self._spec, last.after, self._setting.first)
         elif version and version.record_hash == self._head_hash:
-            self._case = Case(self._spec, version.standing, self._setting.first)
+            self._case = Case(self._spec, version.chain_state, self._setting.first)
         return self._case
 
     def _input_deadline(self) -> InputDeadline | None:
         case = self._open_case()
-        return self._gatherings.get((case.step, case.standing.basis)) if case else None
+        return self._gatherings.get((case.step, case.chain_state.basis)) if case else None
 
     def _preview(self, step: int, input_deadline: InputDeadline, barred: set[int]) -> None:
         input_deadline.previewing = True
@@ -439,9 +439,9 @@ class Leader:
             return
         last = self._early[-1] if self._early else judged
         if last.next_case is None and (own := self._host.host_seal_of(last.ticket)) and own.candidate:
-            last.next_case = Case(self._spec, own.candidate.standing, self._setting.first)
+            last.next_case = Case(self._spec, own.candidate.chain_state, self._setting.first)
         case = last.next_case
-        input_deadline = self._gatherings.get((case.step, case.standing.basis)) if case else None
+        input_deadline = self._gatherings.get((case.step, case.chain_state.basis)) if case else None
         if case and input_deadline and self._may_close_ahead(case, input_deadline):
             last.is_overtaken = heeds
             if early := self._close(case, input_deadline):
@@ -491,7 +491,7 @@ class Leader:
         topped_up = case.topped_up + min(lacking, len(case.undrawn))
         if case.topped_up and not input_deadline.previewing:
             usable = set(input_deadline.admissible(case.barred).ids)
-            expelled = case.standing.expelled(self._spec)
+            expelled = case.chain_state.expelled(self._spec)
             needed = least_top_up(self._spec, self._setting.first, case.step, expelled, usable)
             may_cut = self._cut_back != case.step  # once, or inputs that trickle in could hold the step
             if needed == 0:
@@ -528,7 +528,7 @@ class Leader:
         ]
         draw = case.seal(input_deadline.admissible(case.barred), malformed)
         ticket = self._next_ticket()
-        entries, convicted = case.entries.unsigned(), len(case.standing.convicted)
+        entries, convicted = case.entries.unsigned(), len(case.chain_state.convicted)
         seal = Seal(
             ticket, case.step, entries, draw.peers, input_deadline.patience_s, case.contents, convicted
         )
@@ -538,7 +538,7 @@ class Leader:
     def _reseal(self, case: Case, input_deadline: InputDeadline) -> None:
         self._leader_seal = None
         self._early.clear()
-        self._gatherings = {(case.step, case.standing.basis): input_deadline}
+        self._gatherings = {(case.step, case.chain_state.basis): input_deadline}
         if input_deadline.count(case.barred) >= quorum(self._spec.drawn):
             self._leader_seal = self._seal(case, input_deadline)
             self._audit(case)
@@ -570,15 +570,15 @@ class Leader:
         host_seal = self._host.host_seal_of(leader_seal.ticket)
         if host_seal and host_seal.candidate:
             leader_seal.stage = Stage.HASHING
-            standing = case.standing_after(leader_seal.reports[0].outcome)
-            self._ports.hash_snapshot(leader_seal.ticket, Version(standing, host_seal.candidate.state))
+            chain_state = case.chain_state_after(leader_seal.reports[0].outcome)
+            self._ports.hash_snapshot(leader_seal.ticket, Version(chain_state, host_seal.candidate.state))
 
     def _propose(self, leader_seal: LeaderSeal, snapshot: bytes) -> None:
         self._proposed_at = self._ports.now()
         previous = self._proposals[-1].record_hash if self._proposals else self._head_hash
         assert previous
         own = self._host.host_seal_of(leader_seal.ticket)
-        built = own.candidate.standing if own and own.candidate else None
+        built = own.candidate.chain_state if own and own.candidate else None
         for machine, propose in leader_seal.propose(previous, snapshot, built).items():
             self._ports.send(machine, propose)
         self._proposals.append(leader_seal)

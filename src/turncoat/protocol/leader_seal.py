@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from turncoat.protocol.audit import NOT_REPEATABLE, Case, NotRepeatable
 from turncoat.protocol.messages import Attempt, Begin, Ping, Propose, Report, Serve, Stored, Ticket, as_bits
 from turncoat.protocol.ports import Setting
-from turncoat.protocol.record import COPY_PERIOD, Standing, encode_lab, encode_record
+from turncoat.protocol.record import COPY_PERIOD, ChainState, encode_lab, encode_record
 from turncoat.protocol.stage import Stage
 from turncoat.protocol.statements import hash_of
 
@@ -56,7 +56,7 @@ class LeaderSeal:
         self.next_case: Case | None = None  # on top of its candidate
         self.is_overtaken = False  # by a preview or a seal of that, which a conviction here would make void
         self.record_hash: bytes | None = None  # once proposed
-        self.after: Standing | None = None  # likewise
+        self.after: ChainState | None = None  # likewise
 
     @property
     def unreported(self) -> list[int]:
@@ -83,8 +83,10 @@ class LeaderSeal:
         if len(self._reports) == len(self._machines):
             self.stage = Stage.REPORTED
 
-    def propose(self, previous: bytes, snapshot: bytes, built: Standing | None = None) -> dict[int, Propose]:
-        """Make the record, and return what to tell each member. `built` is as in `Case.standing_after`."""
+    def propose(
+        self, previous: bytes, snapshot: bytes, built: ChainState | None = None
+    ) -> dict[int, Propose]:
+        """Make the record, and return what to tell each member. `built` is as in `Case.chain_state_after`."""
         case, reports = self.case, self.reports
         lab = encode_lab(case.notes)
         record = case.record(
@@ -97,7 +99,7 @@ class LeaderSeal:
             stored_inputs=[digest for report in reports for digest in report.stored_inputs],
         )
         record = replace(record, replay_from=self._replay_from())
-        data, after = encode_record(record), case.standing_after(record.outcome, built)
+        data, after = encode_record(record), case.chain_state_after(record.outcome, built)
         self.stage, self.record_hash, self.after = Stage.PROPOSED, hash_of(data), after
         brief = Propose(
             self.ticket,
@@ -121,9 +123,9 @@ class LeaderSeal:
         return replace(self._whole, keepers=[k for k, server in self._servers.items() if server == machine])
 
     def _replay_from(self) -> int | None:
-        """The period before the oldest copy's: its holder may be lost, or a crafted parent be older."""
+        """The period before the oldest copy's: its holder may be lost, or a crafted momentum be older."""
         spec = self._spec
-        if self._alone or not spec.has_parents or self._step == spec.steps:
+        if self._alone or not spec.has_momentum or self._step == spec.steps:
             return None
         oldest = min(report.oldest_copy for report in self.reports) if self._has_all_workers else 0
         return max(0, oldest // COPY_PERIOD - 1) * COPY_PERIOD

@@ -146,7 +146,7 @@ class Membership:
         return goes_on and self.begin is not None and self.has_enough_workers()
 
     def _movers(self, boots: Boots) -> Movers:
-        """Those whom an attempt of these hosts would take off one that can send their parents."""
+        """Those whom an attempt of these hosts would take off one that can send their momenta."""
         if not self.begin:
             return {}
         key = gone, takers, givers = frozenset(self._gone(boots)), frozenset(boots), frozenset(self._givers())
@@ -157,7 +157,7 @@ class Membership:
         return self._planned[key]
 
     def _reserves(self) -> Movers:
-        """A machine that is relieved keeps its workers' parents up to date, so that it could step in."""
+        """A machine that is relieved keeps its workers' momenta up to date, so that it could step in."""
         idle = self._benched - self._unfit_to_send - self.members.keys()
         if not (idle and self.begin and self._setting.keeps_models):
             return {}

@@ -120,7 +120,7 @@ class Begin(Tagged, frozen=True, dict=True):
     topped_up: int = 0  # workers beyond the first draw, in the attempt's first step
     is_on_one_computer: bool = False  # as the leader knows. It decides the exchange, and what is packed
     moved_at: dict[int, int] = {}  # by machine, the last step after which workers may have moved to it
-    handed_over: list[int] = []  # workers who move off a host that can send their parents at once
+    handed_over: list[int] = []  # workers who move off a host that can send their momenta at once
 
     @cached_property
     def boots(self) -> dict[int, int]:
@@ -256,7 +256,7 @@ class Arrived(Tagged, frozen=True):
     cold: bool
     returning: int = 0  # those among the pending who are backed off, but have answered lately
     late: list[int] = []  # workers who missed the preview, whether or not they have answered since
-    recovering: int = 0  # workers who are not asked until their parent has been fetched or replayed
+    recovering: int = 0  # workers who are not asked until their momentum has been fetched or replayed
     at_work: bool = False  # see `Ports.is_at_work_on_inputs`. Also while a plug-in works on the preview
     withheld: int = 0  # see `Ports.withheld`. Counted only once the step has stalled
     open_s: float = 0.0  # since this attempt asked for the inputs

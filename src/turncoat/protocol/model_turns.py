@@ -1,7 +1,7 @@
-"""Which hosts keep which recent models in memory, for the replay of lost parents.
+"""Which hosts keep which recent models in memory, for the replay of lost momenta.
 
 The hosts form a few shifts, which take turns by runs of steps. So every model is on several machines, and a
-parent that is replayed changes machines only a few times.
+momentum that is replayed changes machines only a few times.
 """
 
 from turncoat.protocol.record import COPY_PERIOD
@@ -17,7 +17,7 @@ ROOM_BYTES, ROOM_INPUTS = 1 << 28, 2.25  # of a host: these bytes, or so many in
 
 def shifts_for(spec: Spec, layout: Layout, machines: int) -> int:
     """0 if no models are kept: machines are few, or each model cannot be on two of them."""
-    if machines < LEAST_MACHINES or not spec.has_parents:
+    if machines < LEAST_MACHINES or not spec.has_momentum:
         return 0
     room_bytes = max(ROOM_BYTES, ROOM_INPUTS * layout.input_bytes * spec.workers / machines)
     choices = range(min(USUAL_SHIFTS, max(2, machines // USUAL_SHIFT)), machines // 2 + 1)
@@ -25,7 +25,7 @@ def shifts_for(spec: Spec, layout: Layout, machines: int) -> int:
 
 
 def may_follow(layout: Layout) -> bool:
-    """Whether a host without a shift has room to keep the parents of workers up to date before they come."""
+    """Whether a host without a shift has room to keep the momenta of workers up to date before they come."""
     return 4 * layout.padded * FOLLOWED_STEPS <= ROOM_BYTES
 
 

@@ -1,4 +1,4 @@
-"""Workers that have been moved off a lost machine, and whose parents are still being replayed.
+"""Workers that have been moved off a lost machine, and whose momenta are still being replayed.
 
 If that machine came back empty and took them home at once, the replay would begin again there.
 """
@@ -10,12 +10,12 @@ from turncoat.protocol.entries import EntryTable
 from turncoat.protocol.messages import Ping
 from turncoat.protocol.timing import Timing
 
-LAST_S = 0.5  # for the inputs of workers whose parents have only just come
+LAST_S = 0.5  # for the inputs of workers whose momenta have only just come
 
 
 class _Move(NamedTuple):
     workers: set[int]
-    boot: int  # of the host that had their parents
+    boot: int  # of the host that had their momenta
     until: float
 
 
@@ -23,7 +23,7 @@ class Moves:
     def __init__(self, timing: Timing, pings: Mapping[int, Ping]) -> None:
         self._timing, self._pings = timing, pings
         self._from: dict[int, _Move] = {}  # by machine
-        self.recovering: set[int] = set()  # the machines that lack a parent
+        self.recovering: set[int] = set()  # the machines that lack a momentum
 
     def on_gone(self, gone: Collection[int], before: Sequence[int], now: float) -> None:
         """`before` is the placement that is being replaced."""

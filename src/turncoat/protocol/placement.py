@@ -27,7 +27,7 @@ def working_machines(setting: Setting) -> Sequence[int]:
 
 
 def linked_machines(setting: Setting) -> Sequence[int]:
-    """Those, and any that are leaving. One without a stripe still hands over its parents and copies."""
+    """Those, and any that are leaving. One without a stripe still hands over its momenta and copies."""
     return list(dict.fromkeys([*working_machines(setting), *leavers_of(setting)]))
 
 

@@ -12,7 +12,7 @@ from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
 from turncoat.protocol.participation import First, nobody
-from turncoat.protocol.record import Conviction, Outcome, Standing
+from turncoat.protocol.record import ChainState, Conviction, Outcome
 from turncoat.protocol.statements import Statement
 from turncoat.spec.schema import Spec
 
@@ -29,9 +29,11 @@ class Setting:
     leaving: Sequence[int] = field(default=(), kw_only=True)  # removed, and so home to no worker
     ends: Sequence[int] = field(default=(), kw_only=True)  # its last step, and those before each extension
     first: First = field(default=nobody, kw_only=True, repr=False)  # in a step's line
-    alone: bool = False  # one process is host and keeper, so no parent is ever lost and no link is crossed
+    alone: bool = False  # one process is host and keeper, so no momentum is ever lost and no link is crossed
     is_on_one_computer: bool = field(default=False, kw_only=True)  # all of the run's machines
-    keeps_models: bool = False  # the hosts have the recent ones in memory, so a lost parent is soon replayed
+    keeps_models: bool = (
+        False  # the hosts have the recent ones in memory, so a lost momentum is soon replayed
+    )
     most_ahead: int = 0  # uncommitted steps that may lie under a candidate. Each holds a step's memory
     seals_early: bool = False  # a step may be previewed and sealed before the last has its verdicts
     heeds_convictions: bool = True  # a step's result may depend on who was convicted before it
@@ -42,9 +44,9 @@ class Setting:
 
 
 class Version(NamedTuple):
-    """An immutable state, committed or candidate, and the chain's standing there."""
+    """An immutable state, committed or candidate, and the chain's state there."""
 
-    standing: Standing
+    chain_state: ChainState
     state: Any  # opaque to the protocol
     record_hash: bytes = b""  # empty for a candidate
     model_hash: bytes = b""
@@ -64,7 +66,7 @@ class Readings(NamedTuple):
     busy: float  # the share of their time in which this machine's cores have just worked, for any program
     sync_s: float  # that its disk takes for a small durable write
     stolen: float = 0.0  # the share of their time that a hypervisor has withheld from the cores
-    recovers: bool = False  # it has just sent, fetched or replayed parents, or handed its state to a newcomer
+    recovers: bool = False  # it has just sent, fetched or replayed momenta, or handed its state to a newcomer
     reads_history: bool = False  # from the keepers, for a replay
 
 
@@ -129,16 +131,16 @@ class Ports(Protocol):
     def step_of_input(self, worker: int, digest: bytes) -> int | None:
         """The step for which this input was sent, if it is here."""
 
-    def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:
-        """Fetch or replay these workers' parents. `Host.on_parents_recovered`, also if some are missing."""
+    def recover_momenta(self, chain_state: ChainState, workers: Collection[int]) -> None:
+        """Fetch or replay these workers' momenta. `Host.on_momenta_recovered`, also if some are missing."""
 
-    def copy_parents(self, begin: Begin, version: Version, replay_from: int) -> None:
-        """This version is committed: send the next few of its parents to another member's disk."""
+    def copy_momenta(self, begin: Begin, version: Version, replay_from: int) -> None:
+        """This version is committed: send the next few of its momenta to another member's disk."""
 
-    def oldest_copy(self, standing: Standing) -> int:
+    def oldest_copy(self, chain_state: ChainState) -> int:
         """The step of the oldest such copy that a worker here rests on, or 0 if one has none."""
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> float:
+    def ask_inputs(self, version: Version, momenta: Mapping[int, bytes], patience_s: float) -> float:
         """`Host.on_input` for each worker that answers. A worker has one such request at most.
 
         Answers at once: for how long they have already been at work, on a guess of this version.
@@ -164,7 +166,7 @@ class Ports(Protocol):
     def is_combining(self) -> bool:
         """Whether the work of `combine` has done more than wait since the last call."""
 
-    def wind_up(self, begin: Begin, standing: Standing) -> str:
+    def wind_up(self, begin: Begin, chain_state: ChainState) -> str:
         """Only the last step is still to come. Answers at once: what work beside the steps it must await."""
 
     # The work of one ticket
@@ -183,11 +185,11 @@ class Ports(Protocol):
         `on_noted` in turn.
         """
 
-    def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
-        """Send a parent to the machine of the peer who audits its worker."""
+    def lend_momentum(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
+        """Send a momentum to the machine of the peer who audits its worker."""
 
     def ask_peer(self, ticket: Ticket, version: Version, claim: Statement, lender: int | None) -> None:
-        """Have the claim's signer recompute its result, on a parent from `lender` if any.
+        """Have the claim's signer recompute its result, on a momentum from `lender` if any.
         `HostSeal.on_peer`.
         """
 

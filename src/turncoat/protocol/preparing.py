@@ -1,7 +1,7 @@
 """Make before break: workers leave a live host only once their next one stands by for them.
 
 The leader keeps telling each such host whom it is to get, and from where. Beside the steps, that host starts
-their processes, fetches their parents and keeps those up to date. Once all hosts have said so, the workers
+their processes, fetches their momenta and keeps those up to date. Once all hosts have said so, the workers
 move between two steps. Nothing rests on any of this but time: a host that is no longer told forgets it.
 """
 

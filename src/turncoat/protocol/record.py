@@ -1,4 +1,4 @@
-"""The record of a step, and the standing that the chain of records adds up to."""
+"""The record of a step, and the state that the chain of records adds up to."""
 
 import struct
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from turncoat.kernels.examine import hash_rows
 from turncoat.protocol.entries import Entries, Entry, EntryTable, contents_of
 from turncoat.protocol.manifest import FORMAT, FormatError, Manifest
-from turncoat.protocol.parents import Parents, parents_after
+from turncoat.protocol.momenta import Momenta, momenta_after
 from turncoat.protocol.statements import NOTHING, Hash, Signed, Statement
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import fixed_rows, logged
@@ -20,7 +20,7 @@ from turncoat.spec.schema import Spec
 from turncoat.spec.seeds import derive
 
 OWNED = struct.Struct("<HH64s")  # an owner, its slice, and its signature on the true result
-COPY_PERIOD = 50  # steps in which every parent is copied to another machine once; see journal/parents.md
+COPY_PERIOD = 50  # steps in which every momentum is copied to another machine once; see journal/parents.md
 MAX_KEPT_PERIODS = 16
 
 T = TypeVar("T")
@@ -33,7 +33,7 @@ def quorum(workers: int) -> int:
 
 
 def stores_inputs(spec: Spec, step: int) -> bool:
-    """Whether this step is a mark: every worker's parent, as it stands after it, is to be stored.
+    """Whether this step is a momentum checkpoint, so that every worker's momentum after it is stored.
 
     No replay starts from the last step, so that is one only in a run that stores every input.
     """
@@ -41,13 +41,13 @@ def stores_inputs(spec: Spec, step: int) -> bool:
     return every == 1 or (step % every == 0 and step != spec.steps)
 
 
-def last_mark(spec: Spec, step: int) -> int:
-    """The latest mark before this step, or 0."""
+def last_momentum_checkpoint(spec: Spec, step: int) -> int:
+    """The latest momentum checkpoint before this step, or 0."""
     return step - 1 - (step - 1) % spec.storage.inputs_every
 
 
 def kept_from(step: int, replay_from: int) -> int:
-    """How far back a record's `replay_from` is honoured. A parent that needs more is replayed from a mark."""
+    """How far back a record's `replay_from` is honoured. Longer replays begin at a momentum checkpoint."""
     return max(replay_from, step - MAX_KEPT_PERIODS * COPY_PERIOD)
 
 
@@ -137,8 +137,12 @@ class Record(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     convictions: list[Conviction]  # first convictions only
     caught: list[int]  # everyone whose statement was contradicted in this step
     tally: Tally
-    stored_inputs: list[Hash] = []  # digests of parents, of this step or of a mark, stored with it
-    replay_from: int | None = None  # the oldest state that the replay of a lost parent may need; 0 if unknown
+    stored_inputs: list[
+        Hash
+    ] = []  # digests of momenta, of this step or of a momentum checkpoint, stored with it
+    replay_from: int | None = (
+        None  # the oldest state that the replay of a lost momentum may need; 0 if unknown
+    )
     owned: bytes = b""  # the owners' signatures, as `OWNED`. Records from before 0.4.0 have none
 
     @property
@@ -155,17 +159,17 @@ class Record(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             )
 
 
-class Standing(Struct, frozen=True, kw_only=True):
+class ChainState(Struct, frozen=True, kw_only=True):
     """What the chain says after a step, apart from the state's bytes."""
 
     step: int
     basis: Hash  # what the next step's statements refer to
-    parents: Parents  # each worker's latest admitted input, or NOTHING
+    momenta: Momenta = msgspec.field(name="parents")  # each worker's latest admitted input, or NOTHING
     convicted: list[int]
 
     @classmethod
-    def initial(cls, manifest: Manifest, genesis: bytes) -> "Standing":
-        return cls(step=0, basis=genesis, parents=[NOTHING] * manifest.spec.workers, convicted=[])
+    def initial(cls, manifest: Manifest, genesis: bytes) -> "ChainState":
+        return cls(step=0, basis=genesis, momenta=[NOTHING] * manifest.spec.workers, convicted=[])
 
     def after(
         self,
@@ -173,35 +177,35 @@ class Standing(Struct, frozen=True, kw_only=True):
         outcome: Outcome,
         convicted: Sequence[int] = (),
         contents: bytes = b"",
-    ) -> "Standing":
-        """The standing after the next step. The entries' `contents` need be given only to save time.
+    ) -> "ChainState":
+        """The state after the next step. The entries' `contents` need be given only to save time.
 
         The basis leaves out convictions, so the step after can start while audits are still running.
         """
-        parents = parents_after(self.parents, EntryTable.of(entries))
+        momenta = momenta_after(self.momenta, EntryTable.of(entries))
         contents = contents or contents_of(entries)
         basis = derive(self.basis, contents, outcome.aggregate, outcome.model, outcome.optimizer)
-        return Standing(
-            step=self.step + 1, basis=basis, parents=parents, convicted=self.convicted_with(convicted)
+        return ChainState(
+            step=self.step + 1, basis=basis, momenta=momenta, convicted=self.convicted_with(convicted)
         )
 
     def convicted_with(self, more: Collection[int]) -> list[int]:
         return sorted({*self.convicted, *more}) if more else self.convicted
 
-    def after_record(self, record: Record) -> "Standing":
+    def after_record(self, record: Record) -> "ChainState":
         return self.after(record.entries, record.outcome, [c.worker for c in record.convictions])
 
     def expelled(self, spec: Spec) -> set[int]:
         return set(self.convicted) if spec.audit.expel else set()
 
-    def parent(self, spec: Spec, worker: int, reset: bool = False) -> bytes:
-        """The digest of the parent that a worker's next input builds on."""
-        return NOTHING if reset or not spec.has_parents else self.parents[worker]
+    def momentum(self, spec: Spec, worker: int, reset: bool = False) -> bytes:
+        """The digest of the momentum that a worker's next input builds on."""
+        return NOTHING if reset or not spec.has_momentum else self.momenta[worker]
 
     def commitment(self, spec: Spec, entry: Entry) -> Signed:
         """The signed statement behind an entry of the next step."""
-        worker, parent = entry.worker, self.parent(spec, entry.worker, entry.reset)
-        statement = Statement("input", worker, self.step + 1, self.basis, worker, parent, entry.digest)
+        worker, momentum = entry.worker, self.momentum(spec, entry.worker, entry.reset)
+        statement = Statement("input", worker, self.step + 1, self.basis, worker, momentum, entry.digest)
         return Signed(statement, entry.signature)
 
 
@@ -244,25 +248,27 @@ _BIN_FORMS = (
 
 
 class _Snapshot(Struct, array_like=True):
-    standing: Standing
+    chain_state: ChainState
     rows: int
     state: memoryview
 
 
-def snapshot_parts(standing: Standing, state: Floats) -> tuple[bytes, memoryview]:
+def snapshot_parts(chain_state: ChainState, state: Floats) -> tuple[bytes, memoryview]:
     """A snapshot's head, and the state itself. To copy a large one would hold the GIL for seconds."""
-    standing = replace(standing, parents=list(standing.parents))
-    head = msgspec.msgpack.encode(_Snapshot(standing, len(state), memoryview(b"")))[:-2]  # less the empty bin
+    chain_state = replace(chain_state, momenta=list(chain_state.momenta))
+    head = msgspec.msgpack.encode(_Snapshot(chain_state, len(state), memoryview(b"")))[
+        :-2
+    ]  # less the empty bin
     code, width = next(form for form in _BIN_FORMS if state.nbytes < 256 ** form[1])
     return head + code + state.nbytes.to_bytes(width, "big"), state.data.cast("B")
 
 
-def encode_snapshot(standing: Standing, state: Floats) -> bytes:
-    return b"".join(snapshot_parts(standing, state))
+def encode_snapshot(chain_state: ChainState, state: Floats) -> bytes:
+    return b"".join(snapshot_parts(chain_state, state))
 
 
-def decode_snapshot(data: bytes | memoryview) -> tuple[Standing, Floats]:
+def decode_snapshot(data: bytes | memoryview) -> tuple[ChainState, Floats]:
     snapshot = _decode(data, _Snapshot, "snapshot")
     if snapshot.rows < 2 or len(snapshot.state) % (4 * snapshot.rows):
         raise FormatError("not a snapshot: its state is not whole rows of float32")
-    return snapshot.standing, np.frombuffer(snapshot.state, np.float32).reshape(snapshot.rows, -1).copy()
+    return snapshot.chain_state, np.frombuffer(snapshot.state, np.float32).reshape(snapshot.rows, -1).copy()

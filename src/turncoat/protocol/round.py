@@ -13,16 +13,16 @@ from turncoat.protocol.timing import Timing
 class Round:
     def __init__(self, version: Version) -> None:
         self.version = version
-        self.step = version.standing.step + 1
-        self.basis = version.standing.basis
+        self.step = version.chain_state.step + 1
+        self.basis = version.chain_state.basis
         self.entries: dict[int, Entry] = {}  # a worker's first answer stands, here or in `malformed`
         self.malformed: dict[int, Subject] = {}
         self.owing: set[int] = set()  # workers who should answer and have not
-        self.asked: dict[int, bytes] = {}  # those among them with a live request, and its parent
+        self.asked: dict[int, bytes] = {}  # those among them with a live request, and its momentum
         self.shown_to: set[int] = set()  # those who were held back for this attempt's preview
         self.held = 0  # how many of those who owe are held back, as last counted
-        self.recovering = 0  # workers whose parent is not here
-        self.newcomers: set[int] = set()  # those whose parent came only after the others were asked
+        self.recovering = 0  # workers whose momentum is not here
+        self.newcomers: set[int] = set()  # those whose momentum came only after the others were asked
         self._at_work, self._withheld = False, 0
         self._stalls_at: float | None = None
         self.restart()
@@ -63,25 +63,25 @@ class Round:
         self._withheld = ports.withheld() if now >= self._stalls_at else 0
         self.changed |= (self._at_work, self._withheld) != before
 
-    def on_parents(self, workers: Collection[int]) -> None:
+    def on_momenta(self, workers: Collection[int]) -> None:
         self.newcomers.update(workers)
         if self._has_preview:
             self._late.update(workers)
 
-    def on_asked(self, parents: Mapping[int, bytes], ports: Ports) -> None:
+    def on_asked(self, momenta: Mapping[int, bytes], ports: Ports) -> None:
         """After a preview they are late. One who is held back while the lab crafts gets its vectors too."""
-        self.asked.update(parents)
+        self.asked.update(momenta)
         if self._has_preview:
-            self._late.update(parents)
-            self.shown_to.update(worker for worker in parents if ports.held([worker]))
+            self._late.update(momenta)
+            self.shown_to.update(worker for worker in momenta if ports.held([worker]))
 
     def on_answer(self, worker: int, entry: Entry | None) -> None:
-        parent = self.asked.pop(worker)
+        momentum = self.asked.pop(worker)
         self.owing.discard(worker)
         if entry:
             self.entries[worker] = entry
         else:
-            self.malformed[worker] = Subject(worker, parent)
+            self.malformed[worker] = Subject(worker, momentum)
         self._unreported.append(worker)
         self.changed = True
 

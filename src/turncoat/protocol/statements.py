@@ -18,7 +18,7 @@ from turncoat.spec.seeds import derive
 SIGNATURE_BYTES = 64
 Hash = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
-NOTHING = bytes(32)  # the hash of an absent parent or snapshot
+NOTHING = bytes(32)  # the hash of an absent momentum or snapshot
 
 Kind = Literal["input", "audit", "slice"]
 
@@ -42,7 +42,7 @@ class Statement(Struct, frozen=True, array_like=True, gc=False):
     step: int
     basis: Hash  # names the run, the history before the step, and the model
     subject: int  # the worker whose input this is about, or the slice
-    given: Hash  # the parent's digest, or for a slice the contents of the seal
+    given: Hash  # the momentum's digest, or for a slice the contents of the seal
     result: Hash
 
 

@@ -28,7 +28,7 @@ class Timing:
     resign_s = 1.0  # leading without enough workers
     holdoff_s = 2.0  # before one who resigned may lead again
     away_s = 5.0  # before a machine's workers restart on the others
-    move_s = 10.0  # without a replay for them, before a machine that has lost their parents takes them home
+    move_s = 10.0  # without a replay for them, before a machine that has lost their momenta takes them home
     muster_s = 30.0  # a run that starts waits this long for machines that are still starting
     muster_unheard_s = 8.0
     stall_s = 2.0  # without a commit before the status says so

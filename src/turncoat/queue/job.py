@@ -80,7 +80,7 @@ class Job(Struct, frozen=True, kw_only=True, omit_defaults=True):
     borrowed: int = 0  # how many of those, which are the last, it has only while they are idle
     leaving: tuple[
         int, ...
-    ] = ()  # removed or returned ones, whose hosts stay to hand over parents and copies
+    ] = ()  # removed or returned ones, whose hosts stay to hand over momenta and copies
     trial: Trial | None = None
     left_at: int = 0  # the step after which no replay needs those
     unfit: tuple[int, ...] = ()  # machines that it has turned away

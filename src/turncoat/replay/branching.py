@@ -27,7 +27,7 @@ from turncoat.training.precedent import PRECEDENT_FILES
 from turncoat.training.stored import (
     ARRAYS_FOLDER,
     FIXED_TENSORS_FILE,
-    INITIAL_PARENTS,
+    INITIAL_MOMENTA,
     BranchStart,
     map_array,
     read_description,
@@ -103,15 +103,15 @@ def _inheritance(spec: Spec, base: Path, run: Path) -> Inheritance:
 
 
 def _start(spec: Spec, base: Path, source: Path, step: int) -> BranchStart:
-    wanted, expelled = admitted_and_expelled(source, step) if spec.has_parents else ({}, ())
+    wanted, expelled = admitted_and_expelled(source, step) if spec.has_momentum else ({}, ())
     inheritance = _inheritance(spec, base, source)
     cores = min(usable_cores(), spec.workers)
     with blaming_variables(source), replayed(source, step, cores, wanted) as engine:
         nothing = zero_input(engine.layout)
-        has_parents = read_description(source / BUNDLE).has_parents
-        theirs = map_array(source / BUNDLE, INITIAL_PARENTS) if has_parents else [nothing] * spec.workers
+        has_momentum = read_description(source / BUNDLE).has_momentum
+        theirs = map_array(source / BUNDLE, INITIAL_MOMENTA) if has_momentum else [nothing] * spec.workers
         found = (
-            engine.parent(worker) if worker in wanted else nothing if worker in expelled else theirs[worker]
+            engine.momentum(worker) if worker in wanted else nothing if worker in expelled else theirs[worker]
             for worker in range(spec.workers if wanted else 0)
         )
         return BranchStart(
@@ -122,5 +122,5 @@ def _start(spec: Spec, base: Path, source: Path, step: int) -> BranchStart:
             keeps_loss="loss" in inheritance.kept,
             unset_keys=inheritance.unset_keys,
             state=inheritance.state(engine.state),
-            parents=[inheritance.parent(engine.layout, each) for each in found],
+            momenta=[inheritance.momentum(engine.layout, each) for each in found],
         )

@@ -1,6 +1,6 @@
 """Carries out a plan with the inputs of only a few workers in memory (journal/verify.md).
 
-An honest input depends on the stored models and on its own parent. So a *pass* takes one batch of workers
+An honest input depends on the stored models and on its own momentum. So a *pass* takes one batch of workers
 after another through all the steps. What needs everyone's inputs, a crafting or a combine, is an *inquiry*:
 it asks `AskedPieces` one question in each pass, and many steps' inquiries share their passes.
 """
@@ -29,7 +29,7 @@ from turncoat.spec.layout import Bytes, Layout
 from turncoat.spec.memory import Buffer, logged
 from turncoat.worker.hooks import Seen
 
-BATCH_BYTES = 2 << 30  # of one batch's inputs and parents
+BATCH_BYTES = 2 << 30  # of one batch's inputs and momenta
 ANSWER_BYTES = 3 << 30  # of the inquiries that share their passes
 
 
@@ -72,7 +72,7 @@ class _Spool:
 
 
 class ReplayerByGroups(Replayer):
-    """For an engine with room for a `batch` of workers. It leaves no parent in that."""
+    """For an engine with room for a `batch` of workers. It leaves no momentum in that."""
 
     def _follow(self, plan: Sequence[Work], stopped: Callable[[], bool]) -> None:
         self.on_plan(plan)

@@ -1,4 +1,4 @@
-"""What a replay of lost parents reads: the hosts' copies first, and then the keepers' history.
+"""What a replay of lost momenta reads: the hosts' copies first, and then the keepers' history.
 
 All of it is asked for ahead of its use, several files at a time, since each takes a round trip.
 """
@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
-from turncoat.host.copies.parent_copies import SNAPSHOT, Holders
+from turncoat.host.copies.momentum_copies import SNAPSHOT, Holders
 from turncoat.ledger.errors import Missing
 from turncoat.ledger.files.history import Buffer, History
 from turncoat.ledger.files.items import Commit, Item, Outline

@@ -1,6 +1,6 @@
 """A run's states and inputs on one computer, for `simulate` and for replays.
 
-Every input lies in one shared array. A worker has two slots that take turns as its parent and as its
+Every input lies in one shared array. A worker has two slots that take turns as its momentum and as its
 next input, and a third for a draft. Attackers who only repeat a crafted vector share a spare slot instead.
 The pool's processes write inputs for any worker, and this process runs each `Step` on them in threads.
 Use it only in a clean process, which never loads the model.
@@ -61,7 +61,7 @@ class Order(Struct, frozen=True, array_like=True):
     worker: int
     step: int
     state: int  # which of the two states holds the model
-    parent: int | None  # a slot
+    momentum: int | None  # a slot
     out: int | None  # a slot, or None for an honest recomputation whose bytes nobody needs
     crafted: int = 0  # how many crafted vectors the worker gets
     draft: bool = False
@@ -92,7 +92,7 @@ class Made(Struct, frozen=True, array_like=True):
 
 
 class Engine:
-    """Holds the state after `step` and the workers' parents. `extra` are more functions for its pool.
+    """Holds the state after `step` and the workers' momenta. `extra` are more functions for its pool.
 
     With a folder as `disk`, the inputs lie in a file there and need not fit in memory.
     With a `batch`, workers whose ids differ by a multiple of it share their slots.
@@ -144,8 +144,8 @@ class Engine:
         self._models = list(_read_only(self._states[:, 1]))
         self._readable, self._readable_crafted = _read_only(self._slots), list(_read_only(self._crafted))
         self._current = 0
-        self._parent_bank = [0] * spec.workers
-        self._has_parent = [False] * spec.workers
+        self._momentum_bank = [0] * spec.workers
+        self._has_momentum = [False] * spec.workers
         self.convicted: Collection[int] = ()  # up to `step`; whoever drives the engine keeps it so
         self.set_state(0, initial_state(spec, bundle, manifest.files))
 
@@ -219,12 +219,12 @@ class Engine:
         slot: Bytes = self._slots[self._reclaim(self._next_slot(worker))]
         return slot
 
-    def parent(self, worker: int) -> Bytes:
-        slot: Bytes = self._slots[self._places[self._parent_slot(worker)]]
+    def momentum(self, worker: int) -> Bytes:
+        slot: Bytes = self._slots[self._places[self._momentum_slot(worker)]]
         return slot
 
-    def has_parent(self, worker: int) -> bool:
-        return self._has_parent[worker]
+    def has_momentum(self, worker: int) -> bool:
+        return self._has_momentum[worker]
 
     def set_state(self, step: int, state: Floats) -> None:
         self.step, self._rows = step, len(state)
@@ -233,29 +233,31 @@ class Engine:
 
     def rewind(self) -> None:
         """Go back to before the first step."""
-        self._has_parent, self.convicted = [False] * self.spec.workers, ()
+        self._has_momentum, self.convicted = [False] * self.spec.workers, ()
         self._places = list(range(len(self._places)))
         self.set_state(0, initial_state(self.spec, self._bundle, self._manifest.files))
 
-    def set_parent(self, worker: int, data: Any) -> None:
-        self._slots[self._reclaim(self._parent_slot(worker))] = np.frombuffer(data, np.uint8)
-        self._has_parent[worker] = True
+    def set_momentum(self, worker: int, data: Any) -> None:
+        self._slots[self._reclaim(self._momentum_slot(worker))] = np.frombuffer(data, np.uint8)
+        self._has_momentum[worker] = True
 
-    def give_up_parents(self) -> Iterator[tuple[int, bytes]]:
+    def give_up_momenta(self) -> Iterator[tuple[int, bytes]]:
         """Each with its worker. The inputs' memory is freed meanwhile, so the engine is then of no use."""
-        workers = filter(self.has_parent, range(self.spec.workers))
-        for place, worker in sorted((self._places[self._parent_slot(worker)], worker) for worker in workers):
+        workers = filter(self.has_momentum, range(self.spec.workers))
+        for place, worker in sorted(
+            (self._places[self._momentum_slot(worker)], worker) for worker in workers
+        ):
             if pages := place * self.layout.input_bytes // mmap.PAGESIZE:
                 with mmap.mmap(self._files[1][0], pages * mmap.PAGESIZE) as passed:
                     passed.madvise(mmap.MADV_REMOVE)
-            yield worker, self.parent(worker).tobytes()
+            yield worker, self.momentum(worker).tobytes()
 
     def order(self, worker: int, *, reset: bool = False, crafted: int = 0, draft: bool = False) -> Order:
         """Have a worker write its input, or its draft, as its conduct says."""
         out = self._reclaim(self._draft_slot(worker) if draft else self._next_slot(worker))
-        parent = self._given(worker, reset)
+        momentum = self._given(worker, reset)
         return Order(
-            worker, self.step + 1, self._current, parent, out, crafted, draft, self._rows, self._crafting
+            worker, self.step + 1, self._current, momentum, out, crafted, draft, self._rows, self._crafting
         )
 
     def recheck(self, worker: int, *, reset: bool = False) -> Order:
@@ -371,10 +373,10 @@ class Engine:
         self._editions[self._current] += 1
 
     def admit(self, workers: Iterable[int]) -> None:
-        """These workers' inputs become their parents."""
+        """These workers' inputs become their momenta."""
         for worker in workers:
-            self._parent_bank[worker] ^= 1
-            self._has_parent[worker] = True
+            self._momentum_bank[worker] ^= 1
+            self._has_momentum[worker] = True
 
     def _room_for_state(self, shape: tuple[int, int], _: object) -> Floats:
         room: Floats = self._states[1 - self._current, : shape[0]]
@@ -386,25 +388,25 @@ class Engine:
         return [(self.layout.scales(data), self.layout.pieces(data)) for data in self._crafted[:count]]
 
     def _given(self, worker: int, reset: bool) -> int | None:
-        used = self._has_parent[worker] and self.spec.has_parents and not reset
-        return self._places[self._parent_slot(worker)] if used else None
+        used = self._has_momentum[worker] and self.spec.has_momentum and not reset
+        return self._places[self._momentum_slot(worker)] if used else None
 
     def _reclaim(self, slot: int) -> int:
         self._places[slot] = slot
         return slot
 
-    def _parent_slot(self, worker: int) -> int:
-        return self._parent_bank[worker] * self.batch + worker % self.batch
+    def _momentum_slot(self, worker: int) -> int:
+        return self._momentum_bank[worker] * self.batch + worker % self.batch
 
     def _next_slot(self, worker: int) -> int:
-        return (1 - self._parent_bank[worker]) * self.batch + worker % self.batch
+        return (1 - self._momentum_bank[worker]) * self.batch + worker % self.batch
 
     def _draft_slot(self, worker: int) -> int:
         return DRAFT_BANK * self.batch + worker % self.batch
 
     def compute(self, order: Order) -> Made | None:
         """Runs in the pool."""
-        parent = None if order.parent is None else self._readable[order.parent]
+        momentum = None if order.momentum is None else self._readable[order.momentum]
         model, crafted = self._models[order.state], self._readable_crafted[: order.crafted]
         part = (conduct := self.conducts[order.worker]).part(order.step)
         if self.task.device:
@@ -416,11 +418,11 @@ class Engine:
                 task.auditing() if order.out is None else nullcontext(),
                 task.unrepeated() if is_once else nullcontext(),
             ):
-                found = task.hash_input(model, order.step, order.worker, parent, out, "norm")
+                found = task.hash_input(model, order.step, order.worker, momentum, out, "norm")
             return Made(*found, is_unchecked=is_once, is_own=task.runs_own_code)
         state, out = _read_only(self._states[order.state, : order.rows]), self._slots[order.out]
         job = InputJob(
-            self.task, order.step, order.worker, model, parent, out, crafted, order.draft, state=state
+            self.task, order.step, order.worker, model, momentum, out, crafted, order.draft, state=state
         )
         if crafted and part.copies is not None and (not part.may_decline or conduct.repeats(job)):
             return Made(*self._examine_crafted(order.crafting, part.copies)[1:], 0.0, part.copies)

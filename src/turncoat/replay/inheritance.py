@@ -117,17 +117,17 @@ class Inheritance:
         is_among_same = ours.among == among if ours.among else had.among != "all"
         return (ours.split, ours.alpha) == (had.split, had.alpha) and is_among_same
 
-    def parent(self, layout: Layout, theirs: Bytes) -> Bytes:
+    def momentum(self, layout: Layout, theirs: Bytes) -> Bytes:
         """A worker's momentum, from an input of that `layout`, with its slots if the plug-in stays."""
         ours = dataclasses.replace(layout, slots=self._spec.worker.slots)
         if not (ours.slots or layout.slots):
             return theirs
-        parent = zero_input(ours)
+        momentum = zero_input(ours)
         if self._theirs.optimizer.worker_momentum:
-            ours.scales(parent)[:], ours.pieces(parent)[:] = layout.scales(theirs), layout.pieces(theirs)
+            ours.scales(momentum)[:], ours.pieces(momentum)[:] = layout.scales(theirs), layout.pieces(theirs)
         if "worker" in self.kept:
-            ours.kept(parent)[:] = layout.kept(theirs)
-        return parent
+            ours.kept(momentum)[:] = layout.kept(theirs)
+        return momentum
 
     def state(self, theirs: Floats) -> Floats:
         """The last aggregate and the model, with what the optimizer and the defense remember if they stay."""

@@ -1,10 +1,10 @@
 """The least work that brings back chosen steps, found by walking the records backwards.
 
-An input needs the model and the worker's parent. A crafted input also needs all that the lab had seen.
+An input needs the model and the worker's momentum. A crafted input also needs all that the lab had seen.
 A state needs the one before it and an aggregate, and a thinned aggregate needs all its inputs. The
-walk stops needing a state at a snapshot, and a parent where it is stored, reset or logged as bytes.
-A parent may be stored with a later step than the one that admitted it, and the walk meets that first.
-While a run is under way, the hosts' copies of parents count as stored too.
+walk stops needing a state at a snapshot, and a momentum where it is stored, reset or logged as bytes.
+A momentum may be stored with a later step than the one that admitted it, and the walk meets that first.
+While a run is under way, the hosts' copies of momenta count as stored too.
 """
 
 from collections.abc import Callable, Collection
@@ -28,8 +28,8 @@ COPIED = 0  # in place of the step with which an input is stored
 class Goals:
     steps: Collection[int] = ()  # to recompute from their inputs
     proofs: Collection[int] = ()  # steps whose convictions are to be recomputed
-    last: int = 0  # the step after which `parents` and `state` are wanted
-    parents: Collection[int] = ()
+    last: int = 0  # the step after which `momenta` and `state` are wanted
+    momenta: Collection[int] = ()
     state: bool = False
     copies: Collection[bytes] = ()  # digests of inputs that the history has under the step `COPIED`
 
@@ -44,7 +44,7 @@ class Work:
     advance: bool = False  # apply an aggregate
     combine: bool = False  # recompute that aggregate, even if it is stored
     snapshot: bool = False  # load the state
-    stored: dict[int, tuple[int, bytes]] = field(default_factory=dict)  # parents to load: step and digest
+    stored: dict[int, tuple[int, bytes]] = field(default_factory=dict)  # momenta to load: step and digest
 
 
 class Planner:
@@ -54,7 +54,7 @@ class Planner:
         """The plan reads no aggregate, snapshot or stored input but those that it `counts_on`."""
         self._history, self._roster, self._lab, self._counts_on = history, roster, lab, counts_on
         self._snapshots, self._head = set(history.snapshots()), history.head()[0]
-        self._parents: set[int] = set()  # needed after the step that the walk has reached
+        self._momenta: set[int] = set()  # needed after the step that the walk has reached
         self._state = False
         self._stored_with: dict[bytes, int] = {}  # the step of each stored input that the walk has passed
 
@@ -64,19 +64,19 @@ class Planner:
         plan = []
         for step in range(max(goals.last, *named, *proofs, 0), 0, -1):
             if step == goals.last:
-                self._parents.update(goals.parents)
+                self._momenta.update(goals.momenta)
                 self._state |= goals.state
-            if self._parents and step % self._roster.spec.storage.inputs_every == 0:
+            if self._momenta and step % self._roster.spec.storage.inputs_every == 0:
                 self._look_past(step)
-            if self._parents or self._state or step in named or step in proofs:
+            if self._momenta or self._state or step in named or step in proofs:
                 plan.append(
                     self._work(decode_record(self._history.record(step)), step in named, step in proofs)
                 )
         return [work for work in reversed(plan) if work != Work(work.step)]
 
-    def _look_past(self, mark: int) -> None:
-        """A mark's inputs are stored with the steps that follow it, which the walk may not have passed."""
-        steps = steps_past(mark, self._head)
+    def _look_past(self, checkpoint: int) -> None:
+        """A momentum checkpoint is stored with the steps after it, which the walk may not have passed."""
+        steps = steps_past(checkpoint, self._head)
         for step in steps if is_spread(self._roster.spec) else steps[:1]:
             self._stored_with |= dict.fromkeys(self._history.outline(step).stored_inputs, step)
 
@@ -86,25 +86,25 @@ class Planner:
         work.snapshot = self._state and not named and self._has_snapshot(record)
         work.advance = named or (self._state and not work.snapshot)
         self._stored_with.update(dict.fromkeys(record.stored_inputs, step))
-        work.stored = {} if named else self._stored_parents(record)
-        self._parents.difference_update(work.stored)
-        needs_all = all(entry.worker in self._parents for entry in record.entries)
+        work.stored = {} if named else self._stored_momenta(record)
+        self._momenta.difference_update(work.stored)
+        needs_all = all(entry.worker in self._momenta for entry in record.entries)
         work.combine = named or (work.advance and not needs_all and not self._has_aggregate(record))
 
-        entries = [entry for entry in record.entries if work.combine or entry.worker in self._parents]
+        entries = [entry for entry in record.entries if work.combine or entry.worker in self._momenta]
         work.inputs = pack(entry.worker for entry in entries)
-        self._parents.difference_update(entry.worker for entry in entries)
+        self._momenta.difference_update(entry.worker for entry in entries)
         self._state = work.advance or prove or bool(entries)
-        if not self._roster.spec.has_parents:
+        if not self._roster.spec.has_momentum:
             return work
         for seal, _ in seals_of(record) if prove else ():
             entries += seal
         for statement in (conviction.signed.statement for conviction in record.convictions if prove):
             if statement.kind != "slice" and statement.given != NOTHING:
-                self._parents.add(statement.subject)
-        if named:  # repeating an audit takes the parent, however the input itself comes back
-            self._parents.update(entry.worker for entry in record.entries if not entry.reset)
-        self._parents.update(self._sources(step, set(entries)))
+                self._momenta.add(statement.subject)
+        if named:  # repeating an audit takes the momentum, however the input itself comes back
+            self._momenta.update(entry.worker for entry in record.entries if not entry.reset)
+        self._momenta.update(self._sources(step, set(entries)))
         return work
 
     def _has_snapshot(self, record: Record) -> bool:
@@ -116,25 +116,25 @@ class Planner:
         item = Item(record.step, "aggregate", record.outcome.aggregate)
         return self._counts_on(item) and self._history.has_aggregate(record.step)
 
-    def _stored_parents(self, record: Record) -> dict[int, tuple[int, bytes]]:
+    def _stored_momenta(self, record: Record) -> dict[int, tuple[int, bytes]]:
         return {
             entry.worker: (self._stored_with[entry.digest], entry.digest)
             for entry in record.entries
-            if entry.worker in self._parents and entry.digest in self._stored_with
+            if entry.worker in self._momenta and entry.digest in self._stored_with
             if self._counts_on(Item(self._stored_with[entry.digest], "input", entry.digest))
         }
 
     def _sources(self, step: int, entries: Collection[Entry]) -> set[int]:
-        """The workers on whose parents these inputs depend."""
+        """The workers on whose momenta these inputs depend."""
         if not entries:
             return set()
         notes, held = Notes(self._history.lab(step)), self._lab.held(step)
         computed = [entry for entry in entries if notes.stored(entry.digest) is None]
         craftings = [each for each in self._roster.plan(step).craftings if not each.computes_truth]
-        parentless = {w for each in craftings if not _may_read_parent(each.attack) for w in each.senders}
+        from_nothing = {w for each in craftings if not _may_read_momentum(each.attack) for w in each.senders}
         lies = notes.lies() or {}  # whoever was shown nothing, or declined, sent its true input
-        parentless = {w for w in parentless if None not in notes.sights(w) and lies.get(w, True)}
-        sources = {entry.worker for entry in computed if not entry.reset} - parentless
+        from_nothing = {w for w in from_nothing if None not in notes.sights(w) and lies.get(w, True)}
+        sources = {entry.worker for entry in computed if not entry.reset} - from_nothing
         for seen in {seen for e in computed if e.worker in held for seen in notes.sights(e.worker)}:
             if seen is not None:
                 sources.update(set(self._roster.visible(step, seen.workers)).difference(seen.resets))
@@ -150,5 +150,5 @@ def seals_of(record: Record) -> list[tuple[list[Entry], list[Conviction]]]:
     return [(convictions[0].seal or record.entries, convictions) for convictions in about.values()]
 
 
-def _may_read_parent(attack: CraftedAttack) -> bool:
+def _may_read_momentum(attack: CraftedAttack) -> bool:
     return type(attack).write_input is not CraftedAttack.write_input

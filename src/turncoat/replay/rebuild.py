@@ -13,7 +13,7 @@ from turncoat.ledger.files.history import FolderHistory
 from turncoat.ledger.files.versions import stored_version
 from turncoat.process.clean_process import run_apart
 from turncoat.protocol.manifest import read_manifest
-from turncoat.protocol.record import Standing, decode_record
+from turncoat.protocol.record import ChainState, decode_record
 from turncoat.replay.plan import Goals
 from turncoat.results.evaluator import Evaluator
 from turncoat.results.files import BUNDLE
@@ -59,33 +59,33 @@ def inputs_of(run: Path, step: int, workers: Collection[int] | None = None) -> d
 
 @contextmanager
 def replayed(run: Path, step: int, cores: int, workers: Collection[int] = ()) -> Iterator["Engine"]:
-    """An engine with the state after a step, and the parents of these workers. For a clean process."""
+    """An engine with the state after a step, and the momenta of these workers. For a clean process."""
     from turncoat.replay.engine import Engine  # loads PyTorch
     from turncoat.replay.replayer import Replayer
 
     manifest, _ = read_manifest(run / BUNDLE)
     with Engine(manifest, run / BUNDLE, cores) as engine:
         replayer = Replayer(engine, FolderHistory(run), Roster(manifest.spec, run / BUNDLE))
-        replayer.reach(Goals(last=step, parents=workers, state=True))
+        replayer.reach(Goals(last=step, momenta=workers, state=True))
         yield engine
 
 
 def last_admitted(run: Path, step: int) -> dict[int, int]:
-    """The workers who have a parent to go on from after a step, each with the step that admitted it."""
+    """The workers who have a momentum to go on from after a step, each with the step that admitted it."""
     return admitted_and_expelled(run, step)[0]
 
 
 def admitted_and_expelled(run: Path, step: int) -> tuple[dict[int, int], Collection[int]]:
-    """`last_admitted`, and those who have lost their parents. Any others have what they began with."""
+    """`last_admitted`, and those who have lost their momenta. Any others have what they began with."""
     manifest, genesis = read_manifest(run / BUNDLE)
-    if not manifest.spec.has_parents:
+    if not manifest.spec.has_momentum:
         return {}, ()
-    history, standing = FolderHistory(run), Standing.initial(manifest, genesis)
+    history, chain_state = FolderHistory(run), ChainState.initial(manifest, genesis)
     admitted: dict[int, int] = {}
     for record in (decode_record(history.record(each)) for each in range(1, step + 1)):
-        standing = standing.after_record(record)
+        chain_state = chain_state.after_record(record)
         admitted |= {entry.worker: record.step for entry in record.entries}
-    expelled = standing.expelled(manifest.spec)
+    expelled = chain_state.expelled(manifest.spec)
     return {worker: at for worker, at in admitted.items() if worker not in expelled}, expelled
 
 
@@ -99,4 +99,4 @@ def _replay_inputs(run: Path, step: int, workers: list[int], out: Path) -> None:
         replayed(run, step, min(usable_cores(), len(workers) or 1), workers) as engine,
         out.open("wb") as file,
     ):
-        file.writelines(engine.parent(worker).data for worker in workers)
+        file.writelines(engine.momentum(worker).data for worker in workers)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from turncoat.host.copies.parent_copies import Holders
+from turncoat.host.copies.momentum_copies import Holders
 from turncoat.ledger.files.history import History
 from turncoat.process.clean_process import watched
 from turncoat.protocol.record import COPY_PERIOD, decode_record
@@ -44,7 +44,7 @@ def last_crafted(
 
 
 def recraft(engine: "Engine", holders: Holders, inputs: dict[int, tuple[int, bytes]]) -> dict[bytes, Bytes]:
-    """Those of these inputs that come out with their digest, though the conduct gets no parent or model.
+    """Those of these inputs that come out with their digest, though the conduct gets no momentum or model.
 
     Nor does it get its state, and vectors may be missing. So an error is only a wrong guess.
     """

@@ -49,7 +49,7 @@ class Replayer:
         """The aggregate matches, and the engine holds the state before it. It may be called again."""
 
     def on_rebuilt(self, record: Record, entries: Sequence[Entry]) -> None:
-        """Of a step that is combined. The engine holds that state too, and these inputs' parents."""
+        """Of a step that is combined. The engine holds that state too, and these inputs' momenta."""
 
     def on_state(self, record: Record) -> None:
         """The engine holds the state after this step."""
@@ -94,7 +94,7 @@ class Replayer:
         if work.snapshot:
             version = self._kept(step, "snapshot", snapshot_version(self.history, step))
             engine.set_state(step, version.state)
-            engine.convicted = version.standing.convicted
+            engine.convicted = version.chain_state.convicted
         if (work.advance or work.snapshot) and is_watched:
             check_state(self.history, step, engine.state)
             if step > self._watched:
@@ -102,7 +102,7 @@ class Replayer:
                 self.on_state(record)
         engine.admit(unpack(work.inputs))
         for worker, (place, digest) in work.stored.items():
-            engine.set_parent(worker, self._kept(place, "stored input", self.history.input(place, digest)))
+            engine.set_momentum(worker, self._kept(place, "stored input", self.history.input(place, digest)))
 
     def _advance(self, record: Record, work: Work, has_inputs: bool) -> None:
         stored = None if work.combine else self.history.aggregate(record.step)
@@ -171,7 +171,7 @@ class Inputs:
         self._engine, self._roster, self._step, self._notes = engine, roster, step, notes
         self._held: Collection[int] = engine.lab.held(step)
         self._made: dict[int, Made | None] = {}
-        self._plain: dict[int, bool] = {}  # those written without crafting, and whether from a reset parent
+        self._plain: dict[int, bool] = {}  # those written without crafting, and whether from a reset momentum
 
     def rebuild(self, entries: Sequence[Entry]) -> None:
         plain: list[Entry] = []
@@ -187,7 +187,7 @@ class Inputs:
                 crafted = (self._crafted_before or self._craft)(seen) if seen else 0
                 orders = [self._engine.order(e.worker, reset=e.reset, crafted=crafted) for e in pending]
                 self._made.update(zip((e.worker for e in pending), self._engine.run(orders), strict=True))
-        # Crafting may have needed an honest input from before or after its parent was reset.
+        # Crafting may have needed an honest input from before or after its momentum was reset.
         self.write_plain((e.worker, e.reset) for e in entries if e.worker in self._plain)
         for entry in self._wrong(entries):
             raise Irreproducible(

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from turncoat.process.fork_pool import Done
 from turncoat.protocol.host import Host
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.statements import NOTHING, Signed, Statement
 from turncoat.replay.engine import Engine, Made, Order
 from turncoat.simulate.voices import Voices
@@ -16,10 +16,10 @@ _Finish = Callable[[], list[Done[tuple[Made | None, Signed | None]]]]
 
 
 class Inputs:
-    def __init__(self, engine: Engine, voices: Voices, standing: Standing) -> None:
+    def __init__(self, engine: Engine, voices: Voices, chain_state: ChainState) -> None:
         self._engine, self._voices = engine, voices
-        self._step, self.basis = standing.step + 1, standing.basis
-        self._parents: dict[int, bytes] = {}  # of each request that has no answer yet
+        self._step, self.basis = chain_state.step + 1, chain_state.basis
+        self._momenta: dict[int, bytes] = {}  # of each request that has no answer yet
         self._batch: tuple[list[Order], _Finish] | None = None
         self._drafted: set[int] = set()
         self._seen: Seen | None = None
@@ -30,24 +30,24 @@ class Inputs:
         self.sent: list[Sent] = []
         self.unusable: set[int] = set()
 
-    def ask(self, parents: Mapping[int, bytes]) -> None:
+    def ask(self, momenta: Mapping[int, bytes]) -> None:
         """After a top-up, those who were held are asked again."""
-        self.has_begun &= not parents
-        self.sent = [each for each in self.sent if each.worker not in parents]
-        self.unusable.difference_update(parents)
-        self._parents.update(parents)
-        self.held.update(parents.keys() & self._engine.lab.held(self._step))
+        self.has_begun &= not momenta
+        self.sent = [each for each in self.sent if each.worker not in momenta]
+        self.unusable.difference_update(momenta)
+        self._momenta.update(momenta)
+        self.held.update(momenta.keys() & self._engine.lab.held(self._step))
 
     def cancel(self, workers: Collection[int]) -> None:
         for worker in workers:
-            del self._parents[worker]
+            del self._momenta[worker]
             self.held.discard(worker)
 
     def begin(self) -> None:
-        """Set the pool to work on all that are not held. That overwrites the parents of the step before."""
+        """Set the pool to work on all that are not held. That overwrites the momenta of the step before."""
         engine, self.has_begun = self._engine, True
         drafts = self.held.intersection(engine.lab.drafts(self._step))
-        first = sorted(self._parents.keys() - self.held | drafts)
+        first = sorted(self._momenta.keys() - self.held | drafts)
         self._start([engine.order(worker, draft=worker in drafts) for worker in first])
 
     def deliver(self, host: Host) -> bool:
@@ -78,7 +78,7 @@ class Inputs:
             if order.draft:
                 self._drafted.update([worker] if made and made.well_formed else [])
                 continue
-            del self._parents[worker]
+            del self._momenta[worker]
             if made:
                 self.made[worker] = made
             if made and made.well_formed and signed:
@@ -93,4 +93,4 @@ class Inputs:
         self._batch = orders, self._engine.pool.start(self._voices.write, jobs)
 
     def _claim(self, worker: int) -> Statement:
-        return Statement("input", worker, self._step, self.basis, worker, self._parents[worker], NOTHING)
+        return Statement("input", worker, self._step, self.basis, worker, self._momenta[worker], NOTHING)

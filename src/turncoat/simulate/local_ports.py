@@ -17,7 +17,7 @@ from turncoat.protocol.audit import Recheck
 from turncoat.protocol.lead import Lead, Status
 from turncoat.protocol.messages import Begin, Message, Preview, Propose, Seal, Ticket
 from turncoat.protocol.ports import Readings, Setting, Version
-from turncoat.protocol.record import Conviction, Standing, encode_snapshot, last_mark, quorum
+from turncoat.protocol.record import ChainState, Conviction, encode_snapshot, last_momentum_checkpoint, quorum
 from turncoat.protocol.statements import NOTHING, Statement, hash_of
 from turncoat.protocol.timing import Timing
 from turncoat.replay.engine import Engine
@@ -48,7 +48,9 @@ class LocalPorts:
         self._append, self._stopped = append, stopped
         self._now, self._status = 0.0, Status()
         self._posted: deque[Callable[[], None]] = deque()
-        self._inputs = self._asked = Inputs(engine, voices, head.standing)  # the latter may be a step ahead
+        self._inputs = self._asked = Inputs(
+            engine, voices, head.chain_state
+        )  # the latter may be a step ahead
         self._stages: Iterator[bool] = iter(())
         self._snapshot: bytes | None = None
         spec = replace(engine.spec, exchange=replace(engine.spec.exchange, late="wait"))
@@ -57,10 +59,14 @@ class LocalPorts:
         )
         self._agent = Agent(setting, Timing(), self, MACHINE, boot=0)
         self._host = self._agent.host
-        self._owed: dict[bytes, Bytes] = {}  # the parents of a mark from which the run was extended
-        if head.standing.step in ends and head.standing.step == last_mark(spec, head.standing.step + 1):
-            had = filter(engine.has_parent, set(range(spec.workers)) - head.standing.expelled(spec))
-            self._owed = {head.standing.parents[worker]: engine.parent(worker).copy() for worker in had}
+        self._owed: dict[
+            bytes, Bytes
+        ] = {}  # the momenta of a momentum checkpoint from which the run was extended
+        if head.chain_state.step in ends and head.chain_state.step == last_momentum_checkpoint(
+            spec, head.chain_state.step + 1
+        ):
+            had = filter(engine.has_momentum, set(range(spec.workers)) - head.chain_state.expelled(spec))
+            self._owed = {head.chain_state.momenta[worker]: engine.momentum(worker).copy() for worker in had}
 
     def run(self) -> Status:
         self._agent.on_workers_started()
@@ -120,7 +126,7 @@ class LocalPorts:
 
     def _read_head(self) -> None:
         self._post(
-            self._agent.on_lead, Lead(step=self._head.standing.step, record_hash=self._head.record_hash)
+            self._agent.on_lead, Lead(step=self._head.chain_state.step, record_hash=self._head.record_hash)
         )
 
     def restore(self, version: Version | None) -> None:
@@ -138,7 +144,7 @@ class LocalPorts:
         self._status = status
 
     def hash_snapshot(self, ticket: Ticket, version: Version) -> None:
-        self._snapshot = encode_snapshot(version.standing, version.state)
+        self._snapshot = encode_snapshot(version.chain_state, version.state)
         self._post(self._agent.on_snapshot_hashed, ticket, hash_of(self._snapshot))
 
     def store(self, propose: Propose, keeper: int, version: Version, inputs: Mapping[bytes, int]) -> None:
@@ -149,7 +155,7 @@ class LocalPorts:
         files = StepFiles(propose.record, propose.lab, logged(version.state), snapshot)
         owed, self._owed = self._owed, {}
         self._append(
-            files, {digest: owed.get(digest, self._engine.parent(w)) for digest, w in inputs.items()}
+            files, {digest: owed.get(digest, self._engine.momentum(w)) for digest, w in inputs.items()}
         )
         self._post(self._host.host_seal.on_stored, keeper, INCARNATION)
 
@@ -158,14 +164,17 @@ class LocalPorts:
     ) -> None:
         self._post(self._agent.on_commit, ticket, True)
 
-    # The workers. The engine has them all, and never loses a parent.
+    # The workers. The engine has them all, and never loses a momentum.
 
     def place(self, workers: Collection[int]) -> None:
         pass
 
     def adopt(self, version: Version) -> None:
-        self._inputs, self._engine.convicted = self._inputs_on(version.standing), version.standing.convicted
-        self._referees = Referees(self._engine, version.standing.step + 1, self._inputs.made)
+        self._inputs, self._engine.convicted = (
+            self._inputs_on(version.chain_state),
+            version.chain_state.convicted,
+        )
+        self._referees = Referees(self._engine, version.chain_state.step + 1, self._inputs.made)
 
     def tell_workers(self, moved_at: int) -> None:
         pass
@@ -174,9 +183,9 @@ class LocalPorts:
         return digest != NOTHING
 
     def step_of_input(self, worker: int, digest: bytes) -> int | None:
-        """Each mark stores every parent, so only one that is owed need count as older than this step."""
+        """A momentum checkpoint stores all, so only one that is owed counts as older than this step."""
         if digest in self._owed:
-            return self._head.standing.step
+            return self._head.chain_state.step
         return self._host.step + 1 if self.has_input(worker, digest) else None
 
     def is_combining(self) -> bool:
@@ -185,20 +194,20 @@ class LocalPorts:
     def stand_by(self, sources: Mapping[int, int]) -> None:
         raise AssertionError("there is no other machine")
 
-    def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:
-        raise AssertionError("no parent is lost")
+    def recover_momenta(self, chain_state: ChainState, workers: Collection[int]) -> None:
+        raise AssertionError("no momentum is lost")
 
-    def copy_parents(self, begin: Begin, version: Version, replay_from: int) -> None:
+    def copy_momenta(self, begin: Begin, version: Version, replay_from: int) -> None:
         raise AssertionError("there is no other machine")
 
-    def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
+    def lend_momentum(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         raise AssertionError("there is no other machine")
 
-    def oldest_copy(self, standing: Standing) -> int:
+    def oldest_copy(self, chain_state: ChainState) -> int:
         return 0
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> float:
-        self._inputs_on(version.standing).ask(parents)
+    def ask_inputs(self, version: Version, momenta: Mapping[int, bytes], patience_s: float) -> float:
+        self._inputs_on(version.chain_state).ask(momenta)
         return 0.0
 
     def cancel_inputs(self, workers: Collection[int]) -> None:
@@ -217,14 +226,14 @@ class LocalPorts:
     def is_at_work_on_seal(self, workers: Collection[int]) -> bool:
         return False
 
-    def wind_up(self, begin: Begin, standing: Standing) -> str:
+    def wind_up(self, begin: Begin, chain_state: ChainState) -> str:
         return ""
 
-    def _inputs_on(self, standing: Standing) -> Inputs:
-        if self._inputs.basis == standing.basis:
+    def _inputs_on(self, chain_state: ChainState) -> Inputs:
+        if self._inputs.basis == chain_state.basis:
             self._asked = self._inputs
-        elif self._asked.basis != standing.basis:
-            self._asked = Inputs(self._engine, self._voices, standing)
+        elif self._asked.basis != chain_state.basis:
+            self._asked = Inputs(self._engine, self._voices, chain_state)
         return self._asked
 
     def _begin_inputs(self) -> bool:

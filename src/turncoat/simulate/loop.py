@@ -1,7 +1,7 @@
 """A run of `simulate` from its folder to its summary, in its clean process.
 
 While the pool computes a step's inputs, a thread stores and scores the step before. A resumed run
-gets its state and its workers' parents back by replay.
+gets its state and its workers' momenta back by replay.
 """
 
 import secrets
@@ -123,8 +123,8 @@ class Simulation:
         version = stored_version(self._spec, self._bundle, history, head)
         assert version is not None  # the checkpoint is never thinned
         workers = range(self._spec.workers if head < self._spec.steps else 0)
-        parents = set(workers) - version.standing.expelled(self._spec)
-        resume(engine, self._out, head, parents, self._stopped)
+        momenta = set(workers) - version.chain_state.expelled(self._spec)
+        resume(engine, self._out, head, momenta, self._stopped)
         return version._replace(state=engine.state)
 
     def _play(self, engine: Engine, voices: Voices, head: Version, scorer: Scorer) -> Status:

@@ -1,4 +1,4 @@
-"""Gets a resumed simulation its state and its workers' parents back, by replay.
+"""Gets a resumed simulation its state and its workers' momenta back, by replay.
 
 Plug-ins have already written what they write in those steps. So other processes replay them, which can
 change none of the researcher's files.
@@ -22,13 +22,13 @@ from turncoat.results.files import BUNDLE
 from turncoat.spec.frozen.boundary import repeating_steps
 
 
-def resume(engine: Engine, out: Path, head: int, parents: set[int], stopped: Callable[[], bool]) -> None:
-    """Bring the engine to step `head`, with the parents of those workers, unless it is `stopped` first."""
+def resume(engine: Engine, out: Path, head: int, momenta: set[int], stopped: Callable[[], bool]) -> None:
+    """Bring the engine to step `head`, with the momenta of those workers, unless it is `stopped` first."""
 
     def hear(message: Any) -> None:
         match message:
-            case [worker, parent]:
-                engine.set_parent(worker, parent)
+            case [worker, momentum]:
+                engine.set_momentum(worker, momentum)
             case [step, state, convicted]:
                 engine.set_state(step, np.frombuffer(state, np.float32).reshape(-1, engine.layout.padded))
                 engine.convicted = set(convicted)
@@ -36,7 +36,7 @@ def resume(engine: Engine, out: Path, head: int, parents: set[int], stopped: Cal
     def replay_apart() -> None:
         try:
             with CleanProcess(must_end=stopped, flaws=engine.spec.flaws) as process:
-                process.call(_replay, out, engine.cores, head, parents, hear=hear)
+                process.call(_replay, out, engine.cores, head, momenta, hear=hear)
         except Killed:
             if not stopped():
                 raise
@@ -44,19 +44,19 @@ def resume(engine: Engine, out: Path, head: int, parents: set[int], stopped: Cal
     if head and plugins_of_steps(engine.spec, out / BUNDLE):
         despite_kills(replay_apart)
     else:
-        _reach(engine, out, head, parents, stopped)
+        _reach(engine, out, head, momenta, stopped)
 
 
-def _reach(engine: Engine, out: Path, head: int, parents: set[int], stopped: Callable[[], bool]) -> None:
+def _reach(engine: Engine, out: Path, head: int, momenta: set[int], stopped: Callable[[], bool]) -> None:
     replayer = Replayer(engine, FolderHistory(out), Roster(engine.spec, out / BUNDLE))
-    replayer.reach(Goals(last=head, parents=parents, state=True), stopped)
+    replayer.reach(Goals(last=head, momenta=momenta, state=True), stopped)
 
 
-def _replay(out: Path, cores: int, head: int, parents: set[int]) -> None:
+def _replay(out: Path, cores: int, head: int, momenta: set[int]) -> None:
     """In a clean process."""
     repeating_steps()
     with Engine(read_manifest(out / BUNDLE)[0], out / BUNDLE, cores) as engine:
-        _reach(engine, out, head, parents, bool)
-    for worker, parent in engine.give_up_parents():
-        tell((worker, parent))
+        _reach(engine, out, head, momenta, bool)
+    for worker, momentum in engine.give_up_momenta():
+        tell((worker, momentum))
     tell((engine.step, engine.state.tobytes(), sorted(engine.convicted)))

@@ -143,7 +143,7 @@ class StorageSpec(Table, frozen=True, kw_only=True):
     keep_every: Positive = 1000  # snapshots at these steps are never thinned
     aggregates_mb: Count = 1024  # each keeper's budget for old aggregates and snapshots
     ended_mb: Count | None = None  # the same once the run has ended. None in a manifest: `aggregates_mb`
-    kept_mb: Count = 8000  # for the marks and the snapshots that are never thinned, at their default spacings
+    kept_mb: Count = 8000  # for the checkpoints that are never thinned, at their default spacings
 
 
 class AttackSpec(Table, frozen=True, kw_only=True):
@@ -256,7 +256,7 @@ class Spec(Table, frozen=True, kw_only=True):
         return self.has_own_gradient or self.compute.instructions == "native"
 
     @property
-    def has_parents(self) -> bool:
+    def has_momentum(self) -> bool:
         """Whether an input builds on its worker's last one."""
         return bool(self.optimizer.worker_momentum or self.worker.slots)
 

@@ -58,7 +58,7 @@ class Ask(Struct, array_like=True, gc=False):
     y: Array | None = None
     seed: bytes = b""  # of the global generators
     rounding: bytes = b""
-    parent: Array | None = None
+    momentum: Array | None = None
     out: Array | None = None  # None: the input comes with the answer
 
 

@@ -17,7 +17,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor
 
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.data.shards import Shards
 from turncoat.training.forked import in_fork
 from turncoat.training.metrics import MAX_JOINED_LOGITS, Figures, Metric, are_right

@@ -18,7 +18,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from turncoat.spec.layout import ALIGN, Floats
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.losses import Loss
 from turncoat.training.statistics import Statistics
 from turncoat.training.stored import IGNORED

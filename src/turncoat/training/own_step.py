@@ -1,7 +1,7 @@
 """What an honest worker does to its gradient before momentum: it clips, adds noise, and calls a plug-in.
 
 A plug-in remembers nothing but its slots. Those lie in the input's extras, so the next step has them from
-the parent, and they are committed, audited and got back after a crash exactly as momentum is.
+the momentum, and they are committed, audited and got back after a crash exactly as momentum is.
 """
 
 import inspect

@@ -21,7 +21,7 @@ from turncoat.spec.layout import Floats
 from turncoat.spec.plugins import load_plugin, plugin_errors, running
 from turncoat.spec.schema import WorkerSpec
 from turncoat.spec.seeds import derive
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.local_steps import Held
 from turncoat.training.network import Network, counted
 from turncoat.training.plugins import keywords_for

@@ -72,7 +72,7 @@ from turncoat.training.stored import (
     FIXED_TENSORS_FILE,
     IGNORED,
     INITIAL_MODEL,
-    INITIAL_PARENTS,
+    INITIAL_MOMENTA,
     INITIAL_STATE,
     BranchStart,
     Description,
@@ -221,7 +221,7 @@ def prepare_task(
         has_one_thread=spec.has_own_gradient,
         steps_before=spec.origin.steps_before if spec.origin else 0,
         sends_from=spec.origin.sends_from if spec.origin else 0,
-        has_parents=bool(start and start.parents),
+        has_momentum=bool(start and start.momenta),
     )
     trial = _kept_trial(spec, examples, trials)
     forks = Forks(bool(trial and 4 * trial.size + trial.fixed_bytes + trial.activation_bytes < _room()))
@@ -345,8 +345,8 @@ def _take_over(start: BranchStart, folder: Path, form: Form, size: int) -> None:
     shutil.copyfile(start.bundle / FIXED_TENSORS_FILE, folder / FIXED_TENSORS_FILE)
     write_array(folder, INITIAL_MODEL, start.state[MODEL_ROW])
     write_array(folder, INITIAL_STATE, start.state)
-    if start.parents:
-        write_array(folder, INITIAL_PARENTS, np.stack(start.parents))
+    if start.momenta:
+        write_array(folder, INITIAL_MOMENTA, np.stack(start.momenta))
 
 
 def _branch_examples(

@@ -9,7 +9,7 @@ import numpy as np
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.seeds import generator
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.data.examples import Examples, Scaling
 from turncoat.training.data.names import Array
 from turncoat.training.data.overlap import fingerprints, is_beyond_chance

@@ -26,7 +26,7 @@ TASK_FILE = "task.json"
 ARRAYS_FOLDER = "arrays"
 TRAINING_SET = f"{ARRAYS_FOLDER}/train_x.npy"
 INITIAL_MODEL = "initial_model"
-INITIAL_STATE, INITIAL_PARENTS = "initial_state", "initial_parents"  # of a branch
+INITIAL_STATE, INITIAL_MOMENTA = "initial_state", "initial_parents"  # of a branch
 TEST_CLIENTS = "test_clients"  # if known, that of each test label that counts
 FIXED_TENSORS_FILE = "fixed_tensors.safetensors"  # frozen parameters and buffers
 IGNORED = -100  # in place of a label that counts in no loss and no score
@@ -105,7 +105,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     shortcuts: Shortcuts = "loose"
     steps_before: int = 0  # of a branch, which goes on with the batches of its origin
     sends_from: int = 0  # how many of those came before its workers' plug-in
-    has_parents: bool = False  # whether its workers begin with momentum
+    has_momentum: bool = msgspec.field(default=False, name="has_parents")  # its workers begin with some
 
     @property
     def gpu(self) -> str:
@@ -127,7 +127,7 @@ class BranchStart(NamedTuple):
     keeps_loss: bool
     unset_keys: Collection[str]  # which keep the defaults of an earlier release
     state: Floats
-    parents: Sequence[Bytes]  # one for each worker, or none
+    momenta: Sequence[Bytes]  # one for each worker, or none
 
 
 def loading_seed(spec: Spec, bundle: Path | None = None) -> bytes:

@@ -1,4 +1,4 @@
-"""What can be checked of a record without computing a gradient, given the standing before it."""
+"""What can be checked of a record without computing a gradient, given the chain's state before it."""
 
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import cache, partial
@@ -9,7 +9,7 @@ from turncoat.protocol.draw import make_draw
 from turncoat.protocol.entries import Entry, contents_of
 from turncoat.protocol.manifest import Manifest
 from turncoat.protocol.participation import First, nobody, undrawn
-from turncoat.protocol.record import OWNED, Conviction, Record, Standing, quorum, stores_snapshot
+from turncoat.protocol.record import OWNED, ChainState, Conviction, Record, quorum, stores_snapshot
 from turncoat.protocol.statements import NOTHING, is_authentic
 from turncoat.spec.layout import slices_for
 from turncoat.spec.schema import Spec
@@ -24,7 +24,7 @@ class _Seal(NamedTuple):
 
 def record_problems(
     manifest: Manifest,
-    before: Standing,
+    before: ChainState,
     record: Record,
     assumed: int,
     was_end: bool = False,
@@ -86,15 +86,17 @@ def _counts_its_owners(record: Record, admitted: set[int], slices: int) -> bool:
     )
 
 
-def stores_only_parents(spec: Spec, before: Standing, record: Record, marked: Collection[bytes]) -> bool:
-    """`marked` are the parents after earlier marks, which later steps may store."""
+def stores_only_momenta(
+    spec: Spec, before: ChainState, record: Record, checkpointed: Collection[bytes]
+) -> bool:
+    """`checkpointed` are the momenta after earlier momentum checkpoints, which later steps may store."""
     if not record.stored_inputs:
         return True
-    others = set(record.stored_inputs).difference(before.parents, (entry.digest for entry in record.entries))
-    return record.step >= spec.storage.inputs_every and all(digest in marked for digest in others)
+    others = set(record.stored_inputs).difference(before.momenta, (entry.digest for entry in record.entries))
+    return record.step >= spec.storage.inputs_every and all(digest in checkpointed for digest in others)
 
 
-def _seal_problems(manifest: Manifest, before: Standing, entries: Sequence[Entry]) -> Iterator[str]:
+def _seal_problems(manifest: Manifest, before: ChainState, entries: Sequence[Entry]) -> Iterator[str]:
     spec = manifest.spec
     workers = [entry.worker for entry in entries]
     if not all(low < high for low, high in pairwise([-1, *workers, spec.workers])):
@@ -106,14 +108,14 @@ def _seal_problems(manifest: Manifest, before: Standing, entries: Sequence[Entry
         yield f"it admits worker {worker}, who had been expelled"
     for entry in entries:
         if entry.reset and spec.exchange.late == "wait":
-            yield f'it resets the parent of worker {entry.worker}, which late = "wait" forbids'
+            yield f'it resets the momentum of worker {entry.worker}, which late = "wait" forbids'
         if not is_authentic(before.commitment(spec, entry), manifest.public_keys):
             yield f"the commitment of worker {entry.worker} does not bear its signature"
 
 
 def _conviction_problems(
     manifest: Manifest,
-    before: Standing,
+    before: ChainState,
     step: int,
     conviction: Conviction,
     seal: _Seal,
@@ -134,8 +136,8 @@ def _conviction_problems(
             yield "rests on a statement about another seal"
         if conviction.seal:
             yield from (f"has a faulty seal: {p}" for p in seal.problems())
-    elif statement.given not in (NOTHING, before.parent(spec, statement.subject)):
-        yield "rests on a statement about another parent"
+    elif statement.given not in (NOTHING, before.momentum(spec, statement.subject)):
+        yield "rests on a statement about another momentum"
     elif (
         statement.kind == "input" and spec.audit.expel and admitted.get(conviction.worker) == statement.result
     ):

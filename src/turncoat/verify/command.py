@@ -8,7 +8,7 @@ import errno
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from turncoat.bundle.disk import mark_bytes
+from turncoat.bundle.disk import momentum_checkpoint_bytes
 from turncoat.bundle.needs import GIB, PYTORCH_BYTES, SIMULATED_INPUTS_PER_WORKER, engine_bytes
 from turncoat.process.clean_process import CannotReproduce, Crashed, Killed, run_apart, tell
 from turncoat.protocol.manifest import FormatError, Manifest, flaws_in
@@ -83,7 +83,7 @@ def room_to_replay(manifest: Manifest, bundle: Path, cores: int) -> int:
 
     spec, size, free = manifest.spec, manifest.size, free_memory_bytes()
     needed = engine_bytes(spec, size, min(cores, spec.workers))
-    room = free - needed + SIMULATED_INPUTS_PER_WORKER * mark_bytes(spec, size) - PYTORCH_BYTES
+    room = free - needed + SIMULATED_INPUTS_PER_WORKER * momentum_checkpoint_bytes(spec, size) - PYTORCH_BYTES
     if needed > ROOMY_SHARE * free and (batch := batch_for(manifest, bundle, max(0, room))):
         return batch
     if needed > free:

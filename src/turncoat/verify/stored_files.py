@@ -22,11 +22,11 @@ from turncoat.process.fork_pool import ForkPool
 from turncoat.protocol.lead import Status
 from turncoat.protocol.manifest import FormatError, planned_ends, read_manifest
 from turncoat.protocol.record import (
+    ChainState,
     Record,
-    Standing,
     decode_record,
     decode_snapshot,
-    last_mark,
+    last_momentum_checkpoint,
     outcome_of,
     stores_inputs,
 )
@@ -50,7 +50,7 @@ from turncoat.results.files import (
     read_written_status,
 )
 from turncoat.results.summary import step_line, step_metrics, summarize
-from turncoat.verify.chain import record_problems, stores_only_parents
+from turncoat.verify.chain import record_problems, stores_only_momenta
 from turncoat.verify.listed_history import ListedHistory
 
 # Up to 0.6.0, their last bits depend on the version of Python. Each has the margin for a sum that cancels.
@@ -64,7 +64,7 @@ STRETCHES_PER_CORE = 2  # in one batch of the pool
 
 
 class Stretch(Struct, array_like=True):
-    before: Standing
+    before: ChainState
     last: int
 
 
@@ -78,7 +78,9 @@ class StoredFiles:
             raise Damaged(0, str(error)) from error
         self.history = ListedHistory(run)
         self.bases: dict[int, bytes] = {}  # what the statements of each step refer to
-        self._marked: set[bytes] = set()  # the parents after each mark, which later steps may store
+        self._checkpointed: set[bytes] = (
+            set()
+        )  # the momenta after each momentum checkpoint, which later steps may store
         self.convicting: list[int] = []  # the steps that have convictions
         # These are read in the reverse of the order in which they are written, with the head last, so
         # that in a live run none is ahead of the next.
@@ -119,15 +121,15 @@ class StoredFiles:
     def chain_problems(self, cores: int) -> list[str]:
         self._defense = make_defense(self.manifest.spec, self.bundle)
         length = min(STRETCH_SIGNATURES // self.manifest.spec.workers, self.head // cores + 1)
-        standing = Standing.initial(self.manifest, self._genesis)
+        chain_state = ChainState.initial(self.manifest, self._genesis)
         problems: list[str] = []
         with ForkPool([self._check_stretch], min(cores, self.head)) as pool:
             finish = pool.start(self._check_stretch, [])
-            while standing.step < self.head and not problems:
+            while chain_state.step < self.head and not problems:
                 stretches: list[Stretch] = []
-                while standing.step < self.head and len(stretches) < STRETCHES_PER_CORE * cores:
-                    stretches.append(Stretch(standing, min(self.head, standing.step + length)))
-                    standing = self._walk(stretches[-1])
+                while chain_state.step < self.head and len(stretches) < STRETCHES_PER_CORE * cores:
+                    stretches.append(Stretch(chain_state, min(self.head, chain_state.step + length)))
+                    chain_state = self._walk(stretches[-1])
                 problems += [problem for done in finish() for problem in done.result]
                 finish = pool.start(self._check_stretch, stretches)
             return problems + [problem for done in finish() for problem in done.result]
@@ -204,31 +206,31 @@ class StoredFiles:
         except FormatError as error:
             raise error if isinstance(error, Damaged) else Damaged(step, str(error)) from None
 
-    def _walk(self, stretch: Stretch) -> Standing:
-        spec, standing = self.manifest.spec, stretch.before
-        for step in range(standing.step + 1, stretch.last + 1):
+    def _walk(self, stretch: Stretch) -> ChainState:
+        spec, chain_state = self.manifest.spec, stretch.before
+        for step in range(chain_state.step + 1, stretch.last + 1):
             record = self._record(step)
             if not all(0 <= entry.worker < spec.workers for entry in record.entries):
                 raise Damaged(step, "it has an input from a worker that the run does not have")
-            if not stores_only_parents(spec, standing, record, self._marked):
-                self._marked.update(self._sent_across_a_mark(record))
-            if not stores_only_parents(spec, standing, record, self._marked):
-                raise Damaged(step, "it stores inputs that are not parents, or before the spec asks for any")
+            if not stores_only_momenta(spec, chain_state, record, self._checkpointed):
+                self._checkpointed.update(self._sent_across_a_momentum_checkpoint(record))
+            if not stores_only_momenta(spec, chain_state, record, self._checkpointed):
+                raise Damaged(step, "it stores inputs that are not momenta, or before the spec asks for any")
             if record.convictions:
                 self.convicting.append(step)
-            self.bases[step], standing = standing.basis, standing.after_record(record)
+            self.bases[step], chain_state = chain_state.basis, chain_state.after_record(record)
             if stores_inputs(spec, step) and is_spread(spec):
-                self._marked.update(standing.parents)
-        return standing
+                self._checkpointed.update(chain_state.momenta)
+        return chain_state
 
-    def _sent_across_a_mark(self, record: Record) -> set[bytes]:
-        """Of its stored inputs. A host that missed the steps between takes these for the mark's."""
+    def _sent_across_a_momentum_checkpoint(self, record: Record) -> set[bytes]:
+        """Of its stored inputs. A host that missed the steps between takes these for that checkpoint's."""
         periods: dict[bytes, set[int]] = {digest: set() for digest in record.stored_inputs}
         for step in range(1, record.step):
             for entry in self._record(step).entries:
                 if entry.digest in periods:
-                    periods[entry.digest].add(last_mark(self.manifest.spec, step))
-        return {digest for digest, marks in periods.items() if len(marks) > 1}
+                    periods[entry.digest].add(last_momentum_checkpoint(self.manifest.spec, step))
+        return {digest for digest, checkpoints in periods.items() if len(checkpoints) > 1}
 
     def _check_stretch(self, stretch: Stretch) -> list[str]:
         """Runs in the pool."""
@@ -247,10 +249,10 @@ class StoredFiles:
             before = after
         return problems
 
-    def _snapshot_problems(self, record: Record, after: Standing) -> Iterator[str]:
+    def _snapshot_problems(self, record: Record, after: ChainState) -> Iterator[str]:
         if record.snapshot != NOTHING and (snapshot := self.history.snapshot(record.step)) is not None:
-            standing, state = decode_snapshot(snapshot)
-            if standing != after or outcome_of(state) != record.outcome:
+            chain_state, state = decode_snapshot(snapshot)
+            if chain_state != after or outcome_of(state) != record.outcome:
                 yield "its snapshot is not the state that the chain gives"
 
     def _line_problems(self, record: Record) -> Iterator[str]:

@@ -24,7 +24,7 @@ from turncoat.worker.slate import SLATE_BYTES
 
 ADDRESS_FACTOR = 64  # address space, in whole steps of inputs; only blocks in use take memory
 MOST_ADDRESSES = 1 << 43  # a sixteenth of a process's. A machine has only a few of very many workers
-INPUTS_PER_WORKER = 3  # a committed parent, the input being committed, and the next
+INPUTS_PER_WORKER = 3  # a committed momentum, the input being committed, and the next
 SPARE = "spare"  # the user of prepared blocks, which anybody may take
 
 

@@ -79,7 +79,7 @@ class Numbered(Struct, tag=True, array_like=True, gc=False):
 
 class InputRequest(Numbered):
     state: Ref
-    parent: int | None  # its slot in the arena
+    momentum: int | None  # its slot in the arena
     patience_s: float
     crafted: tuple[tuple[int, Hash], ...] = ()  # the slot and the digest of each
     draft: bool = False
@@ -89,7 +89,7 @@ class AuditRequest(Numbered):
     """The claim's result is what its subject committed to."""
 
     model: Ref
-    parent: int | None
+    momentum: int | None
 
 
 class SliceRequest(Numbered):

@@ -35,7 +35,7 @@ class InputJob:
     step: int
     worker: int
     model: Floats
-    parent: Bytes | None
+    parent: Bytes | None  # the worker's momentum. Attack plug-ins of stored runs know it by this name
     out: Bytes
     crafted: Sequence[Bytes] = ()  # for a held worker: what `Lab.craft` returned, as encoded inputs
     draft: bool = False  # the result goes to the lab, not to the protocol
@@ -44,7 +44,7 @@ class InputJob:
 
     def __post_init__(self) -> None:
         if self.parent is None:
-            self.parent = self.task.initial_parent(self.worker)
+            self.parent = self.task.initial_momentum(self.worker)
 
 
 @dataclass
@@ -105,7 +105,7 @@ class Seen:
     """The inputs that the lab was shown before its held workers sent theirs."""
 
     workers: tuple[int, ...]  # ascending; drafts included
-    resets: tuple[int, ...]  # those among them whose parent was reset
+    resets: tuple[int, ...]  # those among them whose momentum was reset
 
     def __hash__(self) -> int:
         """Thousands of workers share one, which names thousands."""

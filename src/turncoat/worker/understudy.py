@@ -1,4 +1,4 @@
-"""A process that computes past inputs of honest workers again, for a host that replays their parents."""
+"""A process that computes past inputs of honest workers again, for a host that replays their momenta."""
 
 import os
 import socket
@@ -21,13 +21,13 @@ BIRTH = b"u"  # what the fork server is told
 
 
 class Redo(Struct, array_like=True):
-    """Its host shares room for two inputs with it. One is the parent, and the other is written."""
+    """Its host shares room for two inputs with it. One is the momentum, and the other is written."""
 
     model: Ref
     step: int
     worker: int
     out: int
-    has_parent: bool
+    has_momentum: bool
 
 
 def serve(task: "Task", arena: ArenaView, sock: socket.socket) -> None:
@@ -39,8 +39,8 @@ def serve(task: "Task", arena: ArenaView, sock: socket.socket) -> None:
     sock.send(str(os.getpid()).encode())
     while frame := sock.recv(MAX_ORDER_BYTES):
         redo = msgspec.msgpack.decode(frame, type=Redo)
-        model, parent = arena.array(redo.model), inputs[1 - redo.out] if redo.has_parent else None
+        model, momentum = arena.array(redo.model), inputs[1 - redo.out] if redo.has_momentum else None
         try:
-            sock.send(task.hash_input(model, redo.step, redo.worker, parent, inputs[redo.out])[0])
+            sock.send(task.hash_input(model, redo.step, redo.worker, momentum, inputs[redo.out])[0])
         except PluginError:
             return

@@ -83,7 +83,7 @@ class Runner:
 
     def on_asked(self, begin: Begin, version: Version) -> None:
         """On top of a candidate, the work begins as soon as this host has its own inputs."""
-        step = version.standing.step + 1
+        step = version.chain_state.step + 1
         if self._guess and self._guess.step != step:  # the others have committed its step without this host
             self._drop(self._guess)
         if self._guess or not (seal := self._seal) or seal.step != step - 1:
@@ -114,7 +114,7 @@ class Runner:
         """`then` gets the held workers whose drafts came too late to be shown."""
         intake, guess = self._intake, self._guess
         self._phases.end(preview.step, "send")
-        if not (guess and guess.job and guess.is_shown(version.standing, preview)):
+        if not (guess and guess.job and guess.is_shown(version.chain_state, preview)):
             held = self._present(begin, version).intersection(self._services.lab.held(preview.step))
             guess = self._new_guess(
                 begin, version, self._forecast_of(begin, preview.step, preview.workers, held)
@@ -136,12 +136,12 @@ class Runner:
         self, begin: Begin, version: Version, seal: Seal, tell_host_seal: Callable[..., None]
     ) -> None:
         """`tell_host_seal` calls a method of the seal's `HostSeal` with arguments, if that still exists."""
-        step = version.standing.step + 1
+        step = version.chain_state.step + 1
         self._phases.end(step, "send")
         self._phases.end(step, "extension")
         self._at(step, "seal")
         guess, exchange = self._guess, None
-        is_right = guess is not None and guess.is_right(version.standing, seal)
+        is_right = guess is not None and guess.is_right(version.chain_state, seal)
         is_again = self._seal is None and self._sealed_in == begin.attempt
         self._guessed_wrong_in = begin.attempt if is_again or (guess and not is_right) else None
         if guess and is_right and guess.job and guess.sealed:
@@ -193,16 +193,18 @@ class Runner:
     def _present(self, begin: Begin, version: Version) -> set[int]:
         """The workers who are asked for an input on top of this version."""
         spec, members = self._services.manifest.spec, {member.machine for member in begin.members}
-        expelled = version.standing.expelled(spec)
+        expelled = version.chain_state.expelled(spec)
         placed = set[int]().union(*(begin.workers_on.get(machine, ()) for machine in members))
         return (
-            placed - expelled - undrawn(spec, self._services.lab.first, version.standing.step + 1, expelled)
+            placed
+            - expelled
+            - undrawn(spec, self._services.lab.first, version.chain_state.step + 1, expelled)
         )
 
     def _due_here(self, begin: Begin, version: Version) -> list[int]:
         """Those of them who are here, and not held back."""
-        spec, step = self._services.manifest.spec, version.standing.step + 1
-        here, expelled = set(begin.workers_on.get(self._machine, ())), version.standing.expelled(spec)
+        spec, step = self._services.manifest.spec, version.chain_state.step + 1
+        here, expelled = set(begin.workers_on.get(self._machine, ())), version.chain_state.expelled(spec)
         return sorted(
             here.difference(
                 expelled,
@@ -214,7 +216,7 @@ class Runner:
     def _likely_forecast(self, begin: Begin, version: Version, seal: Seal) -> Forecast | None:
         """None if the lab may not be shown a guess."""
         lab, spec, step = self._services.lab, self._services.manifest.spec, seal.step + 1
-        expelled = version.standing.convicted if spec.audit.expel else ()
+        expelled = version.chain_state.convicted if spec.audit.expel else ()
         key = (
             begin,
             seal.entries.packed_workers,
@@ -266,7 +268,10 @@ class Runner:
         shown = [services.inputs.at(w, step) for w in guess.forecast.shown_here if w not in held]
         inputs = {each.worker: each.data for each in shown}
         guess.start, guess.here = None, {each.worker: each.digest for each in shown}
-        guess.undrafted, expelled = intake.drafting(), guess.version.standing.expelled(services.manifest.spec)
+        guess.undrafted, expelled = (
+            intake.drafting(),
+            guess.version.chain_state.expelled(services.manifest.spec),
+        )
         drawn = intake.held.keys() - expelled
         drafts = {
             w: data for w, data in intake.drafts.items() if w in drawn and placement[w] == self._machine

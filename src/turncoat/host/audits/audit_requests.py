@@ -27,7 +27,7 @@ Hearer = Callable[[Statement, Signed | None], None]  # gets a claim, and what wa
 
 
 class Lent(Struct, frozen=True, tag=True, array_like=True):
-    """The header of a parent on its way to the peer who audits its worker. A short one is packed."""
+    """The header of a momentum on its way to the peer who audits its worker. A short one is packed."""
 
     ticket: Ticket
     worker: int
@@ -57,7 +57,7 @@ class AuditRequests:
         self._handed_out: dict[int, Handout] = {}  # those of the seal that is being checked
 
     def asked(self, kind: str) -> list[int]:
-        """The workers who owe this seal a statement of this kind, even if they still await a parent."""
+        """The workers who owe this seal a statement of this kind, even if they still await a momentum."""
         return sorted({claim.signer for claim in self._claims if claim.kind == kind})
 
     def is_at_work(self, workers: Collection[int]) -> bool:
@@ -75,12 +75,12 @@ class AuditRequests:
         self._live, self._refereed, self._claims, self._borrowers, self._borrowed = {}, [], [], {}, {}
         self._handed_out = {}
 
-    def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
+    def lend_momentum(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
         header, data = (
             msgspec.msgpack.encode(Lent(ticket, worker, digest)),
             self._services.inputs.find(worker, digest),
         )
-        assert data is not None, "a parent stays until the step that builds on it is committed"
+        assert data is not None, "a momentum stays until the step that builds on it is committed"
         send = partial(self._mesh.send_background, machine, header)
         if self._packs:
             self._packer.submit(lambda: send(_packed(data)))
@@ -105,15 +105,15 @@ class AuditRequests:
         lent: bool,
         then: Hearer,
     ) -> None:
-        def ask(parent: Bytes | None) -> None:
-            if lent and parent is not None:
-                self._borrowed[claim.subject] = parent
-            self._ask([self._audit(version, claim, parent, partial(self._on_answer, then))])
+        def ask(momentum: Bytes | None) -> None:
+            if lent and momentum is not None:
+                self._borrowed[claim.subject] = momentum
+            self._ask([self._audit(version, claim, momentum, partial(self._on_answer, then))])
 
         self._claims.append(claim)
         key = Lent(ticket, claim.subject, claim.given)
         if not lent:
-            ask(self._parent(claim))
+            ask(self._momentum(claim))
         elif key in self._lent:
             ask(self._lent.pop(key))
         else:
@@ -147,13 +147,13 @@ class AuditRequests:
         self._ask_referee(live, False, False)
 
     def recompute(self, version: Version, recheck: Recheck, then: Callable[[bytes, bool], None]) -> None:
-        standing, (worker, parent) = version.standing, recheck.subject
-        claim = Statement("audit", -1, standing.step + 1, standing.basis, worker, parent, NOTHING)
+        chain_state, (worker, momentum) = version.chain_state, recheck.subject
+        claim = Statement("audit", -1, chain_state.step + 1, chain_state.basis, worker, momentum, NOTHING)
         is_poisoned = self._services.lab.poisons(worker)
         live = self._audit(
             version,
             claim,
-            self._parent(claim),
+            self._momentum(claim),
             lambda _, answer: then(answer.result, answer.finite or is_poisoned),
         )
         self._ask_referee(live, recheck.again, recheck.again)
@@ -167,13 +167,13 @@ class AuditRequests:
         self._referees.ask(live, again, may_convict)
 
     def _check(self, machine: int, lent: Lent, data: Bytes) -> None:
-        """With another parent, the peer and the referee would both contradict an honest worker."""
+        """With another momentum, the peer and the referee would both contradict an honest worker."""
         try:
             if len(data) < self._input_bytes:
                 parcel, data = data, self.room_for_lent(self._input_bytes)
                 unpack_parcels([parcel], [range(1)], [(data.view(np.int8)[None], None)])
             if hash_of(data) != lent.digest:
-                raise Spoilt("the parent has another digest")
+                raise Spoilt("the momentum has another digest")
         except Spoilt:
             self._services.inbox.post(self._on_spoilt, lent.ticket.attempt, [machine])
         else:
@@ -185,28 +185,28 @@ class AuditRequests:
         else:
             self._lent[lent] = data
 
-    def _parent(self, claim: Statement) -> Bytes | None:
+    def _momentum(self, claim: Statement) -> Bytes | None:
         if claim.given == NOTHING:
             return None
-        parent = self._services.inputs.find(claim.subject, claim.given)
-        if parent is None:
-            parent = self._borrowed.get(claim.subject)
-        if parent is None:
-            parent = self._services.inputs.find_any(claim.given)
-        assert parent is not None, "a parent stays until the step that builds on it is committed"
-        return parent
+        momentum = self._services.inputs.find(claim.subject, claim.given)
+        if momentum is None:
+            momentum = self._borrowed.get(claim.subject)
+        if momentum is None:
+            momentum = self._services.inputs.find_any(claim.given)
+        assert momentum is not None, "a momentum stays until the step that builds on it is committed"
+        return momentum
 
     def _audit(
         self,
         version: Version,
         claim: Statement,
-        parent: Bytes | None,
+        momentum: Bytes | None,
         on_answer: Callable[[Live, Answer], None],
     ) -> Live:
         arena = self._services.arena
-        refs = arena.ref(version.state[1]), None if parent is None else arena.slot(parent)
+        refs = arena.ref(version.state[1]), None if momentum is None else arena.slot(momentum)
         request = AuditRequest(next(self._services.host_workers.numbers), claim, *refs)
-        return Live(request, (version.state, parent), on_answer)
+        return Live(request, (version.state, momentum), on_answer)
 
     def _slice(
         self, claim: Statement, on_answer: Callable[[Live, Answer], None], is_first: bool = True

@@ -18,7 +18,7 @@ from msgspec import Struct
 from turncoat.exchange.mesh import Mesh
 from turncoat.exchange.threads import Inbox
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.timing import Timing
 from turncoat.worker.arena import Arena
 
@@ -30,7 +30,7 @@ class Wanted(Struct, frozen=True, tag=True, array_like=True):
 class Handed(Struct, frozen=True, tag=True, array_like=True):
     """The header of that version's state."""
 
-    standing: Standing
+    chain_state: ChainState
     record_hash: bytes
     shape: tuple[int, int]
 
@@ -89,7 +89,7 @@ class Handover:
 
     def on_wanted(self, machine: int, version: Version | None) -> None:
         if version:
-            header = Handed(version.standing, version.record_hash, version.state.shape)
+            header = Handed(version.chain_state, version.record_hash, version.state.shape)
             self._mesh.send_bulk(machine, msgspec.msgpack.encode(header), [version.state])
 
     def allocate(self, machine: int, handed: Handed) -> Any:
@@ -99,4 +99,4 @@ class Handover:
 
     def on_handed(self, machine: int, handed: Handed, state: Any) -> None:
         if (awaited := self._awaited) and awaited[0] == machine:
-            awaited[2].put(Version(handed.standing, state, handed.record_hash))
+            awaited[2].put(Version(handed.chain_state, state, handed.record_hash))

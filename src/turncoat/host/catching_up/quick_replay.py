@@ -1,4 +1,4 @@
-"""Replays a lost parent where the models lie: it travels from host to host, and no model does.
+"""Replays a lost momentum where the models lie: it travels from host to host, and no model does.
 
 Each worker's takes another route, so all machines share the gradients and the bytes.
 """
@@ -14,7 +14,7 @@ from typing import Any
 
 from turncoat.exchange.threads import Latest
 from turncoat.host.catching_up.understudies import Understudies, Untrue
-from turncoat.host.copies.parent_copies import Advance, Copy, CopyReply, Get, Holders, Newest
+from turncoat.host.copies.momentum_copies import Advance, Copy, CopyReply, Get, Holders, Newest
 from turncoat.host.requests.inputs import Inputs
 from turncoat.protocol.ports import Version
 from turncoat.protocol.statements import NOTHING
@@ -44,19 +44,19 @@ class QuickReplay:
             self._tidier.submit(self.understudies.tidy)
 
     def newest(self, worker: int) -> tuple[Copy, Bytes] | None:
-        """A worker's parent, if it is here. On the loop's thread."""
-        if not (standing := self.recent.latest):
+        """A worker's momentum, if it is here. On the loop's thread."""
+        if not (chain_state := self.recent.latest):
             return None
-        digest = standing.parents[worker]
+        digest = chain_state.momenta[worker]
         data, sent_step = self._inputs.find(worker, digest), self._inputs.step_of(worker, digest)
-        return None if data is None else (Copy(standing.step, worker, sent_step or 0, digest), data)
+        return None if data is None else (Copy(chain_state.step, worker, sent_step or 0, digest), data)
 
     def serve(self, call: Advance) -> CopyReply:
         def fetch() -> Any:
             with contextlib.closing(self._make_holders()) as holders:
                 if (answer := holders.call(call.source, Get(call.copy))) and len(answer[1]):
                     return answer[1]
-            raise OSError(f"machine {call.source} does not give the parent")
+            raise OSError(f"machine {call.source} does not give the momentum")
 
         try:
             return CopyReply(copies=[self.understudies.advance(call.copy, call.last, fetch)])
@@ -66,7 +66,7 @@ class QuickReplay:
             return CopyReply(error=repr(error))
 
     def fetch_newest(self, holders: Holders, worker: int, source: int) -> tuple[Copy, Bytes] | None:
-        """The parent of a worker who is to move here, which is then held here."""
+        """The momentum of a worker who is to move here, which is then held here."""
         if not ((answer := holders.call(source, Newest(worker))) and answer[0].copies):
             return None
         self.understudies.hold(answer[0].copies[0], answer[1])
@@ -75,7 +75,7 @@ class QuickReplay:
     def take_over(
         self, step: int, wanted: Mapping[int, bytes], here: Mapping[bytes, tuple[Copy, Bytes]]
     ) -> list[tuple[int, Sent]]:
-        """The parents of those for whom this host has stood by, each with the step that admitted it.
+        """The momenta of those for whom this host has stood by, each with the step that admitted it.
 
         Other workers may have sent the same, which is then `here`.
         """
@@ -102,7 +102,7 @@ class QuickReplay:
         return {copy.digest: (copy, data) for copy, data in found if data is not None}
 
     def advance_here(self, worker: int, last: int) -> tuple[Copy, Bytes] | None:
-        """The worker's parent after step `last` or a later one, if this host alone can make it."""
+        """The worker's momentum after step `last` or a later one, if this host alone can make it."""
         with contextlib.suppress(OSError, Untrue):
             while (held := self.understudies.held(worker)) and held[0].step < last:
                 self.understudies.advance(held[0], last, lambda: held[1])
@@ -110,7 +110,7 @@ class QuickReplay:
         return None
 
     def replay(self, seen: Holders, step: int, lost: Mapping[int, bytes]) -> None:
-        """Have some host hold each of these parents after a step, if that can be. `seen` has just looked."""
+        """Have some host hold each of these momenta after a step, if that can be. `seen` has just looked."""
         places = sorted(chain(*seen.copies.values()), reverse=True)
 
         def steps_of(worker: int) -> int | None:

@@ -1,11 +1,11 @@
-"""Gets back the parents that a host lacks.
+"""Gets back the momenta that a host lacks.
 
-A parent that some host has is fetched, unless its link is slow. Any other is replayed from an older copy,
+A momentum that some host has is fetched, unless its link is slow. Any other is replayed from an older copy,
 where the hosts keep the models since if that can be. Otherwise the full replay falls to the worker's home
 machine, or to the next one that answers. So however many hosts share out the workers of a lost machine, only
 one fetches the models that their replay needs.
 
-A replay that fails goes to the next machine, and so does a parent that its holder lists and does not send.
+A replay that fails goes to the next machine, and so does a momentum that its holder lists and does not send.
 A replay that fails in the code wherever it runs ends the run. If replays or fetches keep failing otherwise
 while the run stands still, the host that waits for them steps out.
 """
@@ -22,15 +22,15 @@ from itertools import chain, compress
 from turncoat.exchange.threads import Inbox, start_thread
 from turncoat.host.catching_up.admissions import last_admissions
 from turncoat.host.catching_up.quick_replay import QuickReplay
-from turncoat.host.copies.left_parents import LeftParents
-from turncoat.host.copies.parent_copies import Holders, Rebuild, ReplayFailure
+from turncoat.host.copies.left_momenta import LeftMomenta
+from turncoat.host.copies.momentum_copies import Holders, Rebuild, ReplayFailure
 from turncoat.host.health.gauges import RecoveryWork
 from turncoat.host.health.troubles import RECOVER, Troubles
 from turncoat.host.requests.inputs import Inputs
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.history import History
 from turncoat.protocol.messages import Begin
-from turncoat.protocol.record import Standing, kept_from, last_mark
+from turncoat.protocol.record import ChainState, kept_from, last_momentum_checkpoint
 from turncoat.protocol.statements import NOTHING
 from turncoat.spec.schema import Spec
 from turncoat.system.milestones import reached
@@ -39,10 +39,10 @@ from turncoat.worker.hooks import Sent
 RETRY_S = 1.0
 FETCHES_AT_ONCE = 4
 FETCH_TRIES = 2  # after which a copy counts as missing, though it is still asked for
-FAILURES, FAILING_MACHINES = 4, 2  # in the code, of one parent's replay, before the run fails
+FAILURES, FAILING_MACHINES = 4, 2  # in the code, of one momentum's replay, before the run fails
 GIVE_UP_S = 60.0  # from the first of as many other failures, with no commit since
-SLOW_LINK_BYTES = 16 << 20  # of a machine's parents; more are replayed sooner than sent over a slow link
-AWAY_S = 2.5  # a machine that returns sooner was probably only paused, and has its parents
+SLOW_LINK_BYTES = 16 << 20  # of a machine's momenta; more are replayed sooner than sent over a slow link
+AWAY_S = 2.5  # a machine that returns sooner was probably only paused, and has its momenta
 AWAIT_S_PER_STEP = 0.05  # for a silent host that may have a copy, for each step that a replay without takes
 
 
@@ -63,7 +63,7 @@ class Recovery:
         fail: Callable[[str], None],
         scale: float = 1.0,
         troubles: Troubles | None = None,
-        left: LeftParents | None = None,
+        left: LeftMomenta | None = None,
         quick: QuickReplay | None = None,
         work: RecoveryWork | None = None,
         *,
@@ -77,24 +77,24 @@ class Recovery:
         self._fail, self._scale, self._troubles, self._left = fail, scale, troubles, left
         self.shuns_slow_links = input_bytes * len(homes) > SLOW_LINK_BYTES * len(set(homes))
         self._away_since: dict[int, float] = {}  # by machine. Only the last member keeps it
-        self._latest: Standing | None = None
-        self._lacked_at: dict[int, float] = {}  # since when no copy of a worker's parent has been found
+        self._latest: ChainState | None = None
+        self._lacked_at: dict[int, float] = {}  # since when no copy of a worker's momentum has been found
         self._failures: dict[bytes, list[tuple[int, ReplayFailure]]] = {}  # by digest, each with its machine
         self._failed_at: dict[bytes, list[float]] = {}  # likewise, for those since the last commit
         self._unsent: dict[bytes, Counter[int]] = {}  # likewise, how often each holder has failed to send it
 
-    def start(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
-        """`then` is called once some of their parents are here, or after a failure."""
-        start_thread("recover", self._recover, standing, workers, then)
+    def start(self, chain_state: ChainState, workers: Collection[int], then: Callable[[], None]) -> None:
+        """`then` is called once some of their momenta are here, or after a failure."""
+        start_thread("recover", self._recover, chain_state, workers, then)
 
-    def lacking(self, standing: Standing, workers: Collection[int]) -> list[int]:
-        """Those whose parent is not here."""
-        parents = standing.parents
-        return [w for w in workers if parents[w] != NOTHING and self._inputs.find(w, parents[w]) is None]
+    def lacking(self, chain_state: ChainState, workers: Collection[int]) -> list[int]:
+        """Those whose momentum is not here."""
+        momenta = chain_state.momenta
+        return [w for w in workers if momenta[w] != NOTHING and self._inputs.find(w, momenta[w]) is None]
 
-    def on_committed(self, standing: Standing, begin: Begin) -> None:
-        """Have the parents of a machine that stays away replayed, before it returns or its workers move."""
-        self._latest, self._failed_at = standing, {}
+    def on_committed(self, chain_state: ChainState, begin: Begin) -> None:
+        """Have the momenta of a machine that stays away replayed, before it returns or its workers move."""
+        self._latest, self._failed_at = chain_state, {}
         if self._left:
             start_thread("let-go", self._left.let_go)  # freeing gigabytes takes a while
             self._left = None
@@ -104,19 +104,19 @@ class Recovery:
         if due := {machine for machine, since in self._away_since.items() if now - since > AWAY_S}:
             self._away_since.update(dict.fromkeys(due, math.inf))
             workers = {worker for machine in due for worker in begin.workers_on[machine]}
-            wanted = {w: standing.parents[w] for w in workers - standing.expelled(self._spec)}
-            start_thread("anticipate", self._anticipate, standing.step, wanted)
+            wanted = {w: chain_state.momenta[w] for w in workers - chain_state.expelled(self._spec)}
+            start_thread("anticipate", self._anticipate, chain_state.step, wanted)
 
     def _anticipate(self, step: int, wanted: Mapping[int, bytes]) -> None:
         with contextlib.closing(self._make_holders()) as holders:
             self._make_available(holders, step, {w: d for w, d in wanted.items() if d != NOTHING}, False)
 
-    def _recover(self, standing: Standing, workers: Collection[int], then: Callable[[], None]) -> None:
-        wanted = {w: standing.parents[w] for w in workers}
-        found = left.take(standing.step, wanted) if (left := self._left) else []
-        if found := found or self._dated(standing.step, self._obtain_current(standing.step, wanted)):
-            reached("the host has lost parents back")
-        self._tell_trouble(self._current(standing.step, wanted).values())
+    def _recover(self, chain_state: ChainState, workers: Collection[int], then: Callable[[], None]) -> None:
+        wanted = {w: chain_state.momenta[w] for w in workers}
+        found = left.take(chain_state.step, wanted) if (left := self._left) else []
+        if found := found or self._dated(chain_state.step, self._obtain_current(chain_state.step, wanted)):
+            reached("the host has lost momenta back")
+        self._tell_trouble(self._current(chain_state.step, wanted).values())
         for sent_step, sent in found:
             self._inbox.post(self._inputs.add, sent_step, sent)
         self._inbox.post(then)
@@ -129,11 +129,11 @@ class Recovery:
         return found + self.obtain(step, {w: wanted[w] for w in rest}, is_past=False) if rest else found
 
     def _dated(self, step: int, found: list[tuple[int, Sent]]) -> list[tuple[int, Sent]]:
-        """A copy from before the last mark may have a later input's bytes, which that mark is not owed."""
-        mark = last_mark(self._spec, step + 1)
-        if self._history and (old := [sent.worker for sent_step, sent in found if sent_step <= mark]):
+        """A copy from before the last momentum checkpoint may have the bytes of a later input."""
+        checkpoint = last_momentum_checkpoint(self._spec, step + 1)
+        if self._history and (old := [sent.worker for sent_step, sent in found if sent_step <= checkpoint]):
             with contextlib.suppress(Unavailable):
-                later = last_admissions(self._history, old, kept_from(step, mark), step)
+                later = last_admissions(self._history, old, kept_from(step, checkpoint), step)
                 return [(later[sent.worker].step if sent.worker in later else at, sent) for at, sent in found]
         return found
 
@@ -148,12 +148,12 @@ class Recovery:
             self._troubles.on_over(RECOVER)
 
     def obtain(self, step: int, wanted: Mapping[int, bytes], is_past: bool = True) -> list[tuple[int, Sent]]:
-        """Some of these parents after a step, each with the step that admitted it. Blocks.
+        """Some of these momenta after a step, each with the step that admitted it. Blocks.
 
         Unless they are wanted from the past, one is given up when its worker has a newer.
         """
         with contextlib.closing(self._make_holders()) as holders:
-            # All wait for a replay: attackers' parents are often at hand, and must not come back alone.
+            # All wait for a replay: attackers' momenta are often at hand, and must not come back alone.
             self._make_available(holders, step, wanted, is_past)
             senders = defaultdict(list)
             for worker, digest in (wanted if is_past else self._current(step, wanted)).items():
@@ -174,7 +174,7 @@ class Recovery:
             if machines := {machine for _, machine in holders.copies.get(digest, ())}:
                 self._unsent[digest] = self._unsent.get(digest, Counter()) + Counter(machines)
                 if not is_past and machines.issuperset(holders.answered):  # so no replay can help
-                    self._on_setback(digest, f"a lost parent cannot be fetched: {_not_sent_by(machines)}")
+                    self._on_setback(digest, f"a lost momentum cannot be fetched: {_not_sent_by(machines)}")
             return []
         self._unsent.pop(digest, None)
         self._failures.pop(digest, None)
@@ -186,7 +186,7 @@ class Recovery:
     def _current(self, step: int, wanted: Mapping[int, bytes]) -> Mapping[int, bytes]:
         if (latest := self._latest) is None or latest.step <= step:
             return wanted
-        return {worker: digest for worker, digest in wanted.items() if latest.parents[worker] == digest}
+        return {worker: digest for worker, digest in wanted.items() if latest.momenta[worker] == digest}
 
     def _make_available(
         self, holders: Holders, step: int, wanted: Mapping[int, bytes], is_past: bool
@@ -224,7 +224,7 @@ class Recovery:
         return any(unsent[machine] < FETCH_TRIES for _, machine in holders.copies.get(digest, ()))
 
     def _on_failure(self, step: int, digest: bytes, failure: ReplayFailure) -> None:
-        reason = f"a lost parent cannot be replayed up to step {step}: {failure.reason}"
+        reason = f"a lost momentum cannot be replayed up to step {step}: {failure.reason}"
         if failure.awaits_keepers:
             self._failed_at.pop(digest, None)
         elif self._is_hopeless(digest):
@@ -245,7 +245,7 @@ class Recovery:
         return len(machines) == FAILURES and len(set(machines)) >= least_machines
 
     def _orders(self, holders: Holders, step: int, lost: Mapping[int, bytes]) -> dict[int, dict[int, bytes]]:
-        """Which machine is to replay which parents."""
+        """Which machine is to replay which momenta."""
         copies = (copy for found in holders.copies.values() for copy, _ in found if copy.worker >= 0)
         copied = {self.homes[copy.worker] for copy in copies}  # machines whose holder answers
         orders: dict[int, dict[int, bytes]] = defaultdict(dict)
@@ -264,5 +264,7 @@ class Recovery:
         if not holders.answered:
             return True
         waited_s = time.monotonic() - self._lacked_at.setdefault(worker, time.monotonic())
-        is_worthwhile = waited_s < AWAIT_S_PER_STEP * self._scale * (step - last_mark(self._spec, step))
+        is_worthwhile = waited_s < AWAIT_S_PER_STEP * self._scale * (
+            step - last_momentum_checkpoint(self._spec, step)
+        )
         return is_worthwhile and not set(self.homes).issubset(holders.answered)

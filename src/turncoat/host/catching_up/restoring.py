@@ -47,7 +47,7 @@ class Restoring:
     def versions_after(self, version: Version | None) -> Iterator[Version]:
         """Yield later versions, up to the ledger's head at least."""
         head, _ = self._history.head()
-        step = version.standing.step if version else 0
+        step = version.chain_state.step if version else 0
         if version is None and head > GAIN:
             self._handover.await_donor(GAIN + 1)
         trailing = self._trail(head) if head > step else None
@@ -59,7 +59,7 @@ class Restoring:
                 start_thread("untrail", trailing.close)
 
     def _versions(self, version: Version | None, head: int, trailing: Trailing | None) -> Iterator[Version]:
-        step = version.standing.step if version else 0
+        step = version.chain_state.step if version else 0
         if start := self._handed_over(step) or self._snapshot(step + GAIN, head):
             version = start
             yield version
@@ -67,14 +67,14 @@ class Restoring:
             version = self._shared(initial_version(self._bundle))
             yield version
         del start  # it would keep its memory
-        while version.standing.step < head:
-            step = version.standing.step
+        while version.chain_state.step < head:
+            step = version.chain_state.step
             version = self._handed_over(step) or self._next(version, self._log_after(step, trailing))
             version = version or self._snapshot(step, head)
             if version is None:
                 raise Unavailable(f"the aggregate of step {step + 1} has just been thinned")
             yield version
-        while self._is_joining() and (log := self._log_after(version.standing.step, trailing)):
+        while self._is_joining() and (log := self._log_after(version.chain_state.step, trailing)):
             version = self._next(version, log)
             assert version
             yield version
@@ -88,14 +88,14 @@ class Restoring:
         if (version := self._handover.fetch(step + GAIN + 1)) is None:
             return None
         reached("the host has another host's state")
-        data = self._history.record(version.standing.step)
+        data = self._history.record(version.chain_state.step)
         outcome = decode_record(data).outcome
         if (version.record_hash, outcome_of(version.state)) != (hash_of(data), outcome):
             self._handover.give_up()
             return None
-        if version.standing.step <= step + GAIN:
+        if version.chain_state.step <= step + GAIN:
             return None
-        self._on_whole(version.standing.step)
+        self._on_whole(version.chain_state.step)
         return version._replace(model_hash=outcome.model)
 
     def _snapshot(self, step: int, head: int) -> Version | None:
@@ -115,7 +115,7 @@ class Restoring:
     def _next(self, version: Version, log: memoryview | None) -> Version | None:
         with replaying():
             after = next_version(self._spec, self._bundle, self._history, version, self._arena.take, log=log)
-        if after and outcome_of(after.state) != self._history.outline(step := after.standing.step).outcome:
+        if after and outcome_of(after.state) != self._history.outline(step := after.chain_state.step).outcome:
             raise ArithmeticDiffers(
                 f"this machine's arithmetic differs: it gets another model at step {step}"
             )

@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from turncoat.exchange.threads import ThreadPool
-from turncoat.host.copies.parent_copies import PATIENCE_S, CopyReply, Holders, Share
+from turncoat.host.copies.momentum_copies import PATIENCE_S, CopyReply, Holders, Share
 from turncoat.ledger.network.packed_aggregate import pack_aggregate, unpack_aggregate
 from turncoat.ledger.network.parcels import Spoilt
 from turncoat.protocol.placement import borders
@@ -44,7 +44,7 @@ class Shares:
 
     def on_adopted(self, version: Version) -> None:
         with self._changed:
-            self._version, now, oldest = version, time.monotonic(), version.standing.step - KEPT_STEPS
+            self._version, now, oldest = version, time.monotonic(), version.chain_state.step - KEPT_STEPS
             self._wanted_until = cuts = {
                 cut: until for cut, until in self._wanted_until.items() if now < until
             }
@@ -63,7 +63,7 @@ class Shares:
             if cut not in self._wanted_until:
                 self._packer.submit(self._pack, self._version, cut)
             self._wanted_until[cut] = time.monotonic() + self._patience_s
-            is_past = call.step < self._version.standing.step
+            is_past = call.step < self._version.chain_state.step
             if not (is_past or self._changed.wait_for(lambda: key in self._packed, self._patience_s / 3)):
                 return CopyReply(error="the step has not come"), None
             return self._packed.get(key, (CopyReply(), None))
@@ -75,7 +75,7 @@ class Shares:
         packing, parts = pack_aggregate(data, (end - first, layout.width))
         packed = np.concatenate([np.frombuffer(part, np.uint8) for part in parts])
         with self._changed:
-            self._packed[version.standing.step, cut] = CopyReply(packing=packing), packed
+            self._packed[version.chain_state.step, cut] = CopyReply(packing=packing), packed
             self._changed.notify_all()
 
 

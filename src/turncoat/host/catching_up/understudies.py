@@ -1,4 +1,4 @@
-"""Takes a worker's parent on through the steps whose models this host keeps.
+"""Takes a worker's momentum on through the steps whose models this host keeps.
 
 An understudy is forked for that in milliseconds, and computes what an honest worker would have. Every input
 must come out with the digest that committed. One that does not was a lie, and is left to the full replay.
@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from turncoat.host.copies.parent_copies import PATIENCE_S, Copy
+from turncoat.host.copies.momentum_copies import PATIENCE_S, Copy
 from turncoat.host.copies.recent_models import RecentModels
 from turncoat.host.requests.children import open_process
 from turncoat.protocol.statements import NOTHING, hash_of
@@ -33,7 +33,7 @@ from turncoat.worker.understudy import Redo
 
 KEPT_S = 5.0  # for which a result or an idle process is. It grows with the model
 AWAITED_FACTOR = (
-    120  # for a worker's present parent, which is fetched only once all that went with it are back
+    120  # for a worker's present momentum, which is fetched only once all that went with it are back
 )
 LOOK_S = 0.25
 
@@ -120,7 +120,7 @@ class Understudies:
             held = self._held.get(copy.worker)
             if not (held and copy.step <= held.copy.step <= last):
                 if not self.recent.stride(copy.worker, copy.step, copy.digest):
-                    raise OSError(f"step {copy.step} is not kept here with that parent")
+                    raise OSError(f"step {copy.step} is not kept here with that momentum")
                 self.hold(copy, b"" if copy.digest == NOTHING else fetch())
             copy, data, _ = self._held[copy.worker]
             if copy.step < last:
@@ -133,7 +133,7 @@ class Understudies:
         for worker in self._held.copy():
             with self._locks[worker]:
                 copy, _, since = self._held[worker]
-                is_awaited = latest is not None and latest.parents[worker] == copy.digest
+                is_awaited = latest is not None and latest.momenta[worker] == copy.digest
                 if now - since > kept_s * (AWAITED_FACTOR if is_awaited else 1):
                     del self._held[worker]
                     self._drop(worker)

@@ -25,10 +25,10 @@ class UntoldSteps:
         """For `Ports.tell_workers`."""
         versions = list(self._versions)
         self._versions.clear()
-        passed = max(sum(each.standing.step <= moved_at for each in versions), len(versions) == MOST_STEPS)
+        passed = max(sum(each.chain_state.step <= moved_at for each in versions), len(versions) == MOST_STEPS)
         if passed and self._bulletin.step is not None:
             del versions[: passed - 1]
-            self._writer.submit(log_rejoin, self._folder, Rejoin(versions[0].standing.step))
+            self._writer.submit(log_rejoin, self._folder, Rejoin(versions[0].chain_state.step))
             self._bulletin.step = None
         for version in versions:
             self._post(version)
@@ -36,5 +36,5 @@ class UntoldSteps:
     def tell_the_rest(self) -> None:
         """For a host that ends, and so will not learn where its workers were."""
         if self._versions:
-            self.tell(self._versions[-1].standing.step)
+            self.tell(self._versions[-1].chain_state.step)
         self._writer.shutdown()

@@ -1,4 +1,4 @@
-"""Serves this host's copies of parents to the other hosts, and replays lost ones for them."""
+"""Serves this host's copies of momenta to the other hosts, and replays lost ones for them."""
 
 import logging
 import math
@@ -14,7 +14,7 @@ from turncoat.exchange.mesh import Directory
 from turncoat.exchange.threads import Inbox, start_thread
 from turncoat.host.catching_up.quick_replay import QuickReplay
 from turncoat.host.catching_up.trailing import Shares
-from turncoat.host.copies.parent_copies import (
+from turncoat.host.copies.momentum_copies import (
     PATIENCE_S,
     Advance,
     Copy,
@@ -54,11 +54,11 @@ class Replay(Protocol):
         step: int,
         workers: Collection[int],
         directory: Directory,
-        on_parent: Callable[[Copy, bytes], None],
+        on_momentum: Callable[[Copy, bytes], None],
         on_stage: Callable[[list[int]], None],
         is_useful: Callable[[], bool],
     ) -> None:
-        """Blocks while it `is_useful`. `on_stage` names workers once all have been given to `on_parent`."""
+        """Blocks while it `is_useful`. `on_stage` names workers once all have been given to `on_momentum`."""
 
 
 class CopyServer:
@@ -114,7 +114,7 @@ class CopyServer:
                 if data is None:
                     data = self._inbox.ask(self._inputs.find, copy.worker, copy.digest)
             case Look():
-                with self._changed:  # first, so that a parent that is just done is in one list or both
+                with self._changed:  # first, so that a momentum that is just done is in one list or both
                     rebuilding = list(self._rebuilding)
                 copies = [*self._inbox.ask(self._inputs.copies), *self._folder.copies()]
                 reply = CopyReply(copies=copies, rebuilding=rebuilding)
@@ -127,61 +127,61 @@ class CopyServer:
                 reply = quick.serve(call)
             case Newest(worker) if quick and (held := self._inbox.ask(quick.newest, worker)):
                 reply, data = CopyReply(copies=[held[0]]), held[1]
-            case Rebuild(step, parents):
+            case Rebuild(step, momenta):
                 with self._changed:
-                    rebuilding = self._rebuild(step, parents)
-                    failed = self._failures.keys() & parents.values()
+                    rebuilding = self._rebuild(step, momenta)
+                    failed = self._failures.keys() & momenta.values()
                     reply = CopyReply(rebuilding=rebuilding, failures={d: self._failures[d] for d in failed})
         channel.send(msgspec.msgpack.encode(reply), b"" if data is None else data)
 
-    def _rebuild(self, step: int, parents: Mapping[int, bytes]) -> list[bytes]:
+    def _rebuild(self, step: int, momenta: Mapping[int, bytes]) -> list[bytes]:
         """Wait a moment for any of them, and return those that are still under way."""
         with self._changed:
             done = {copy.digest for copy in self._folder.copies()}
-            fresh = {w: d for w, d in parents.items() if d not in self._rebuilding and d not in done}
+            fresh = {w: d for w, d in momenta.items() if d not in self._rebuilding and d not in done}
             for digest in fresh.values():
                 self._failures.pop(digest, None)
             if fresh:
                 if step not in self._gathered:
                     start_thread("rebuild", self._run_replay, step)
                 self._gathered.setdefault(step, {}).update(fresh)
-            asked = {*fresh.values(), *(self._rebuilding.keys() & parents.values())}
+            asked = {*fresh.values(), *(self._rebuilding.keys() & momenta.values())}
             self._rebuilding.update(dict.fromkeys(asked, time.monotonic()))
-            self._changed.wait_for(lambda: set(parents.values()) - self._rebuilding.keys(), PATIENCE_S / 3)
-            return [digest for digest in parents.values() if digest in self._rebuilding]
+            self._changed.wait_for(lambda: set(momenta.values()) - self._rebuilding.keys(), PATIENCE_S / 3)
+            return [digest for digest in momenta.values() if digest in self._rebuilding]
 
     def _run_replay(self, step: int) -> None:
         time.sleep(GATHER_S)
         with self._changed:
-            parents = self._gathered.pop(step)
+            momenta = self._gathered.pop(step)
 
         def on_stage(workers: list[int]) -> None:
             with self._changed:
                 for worker in workers:
-                    self._rebuilding.pop(parents.pop(worker), None)
+                    self._rebuilding.pop(momenta.pop(worker), None)
                 self._changed.notify_all()
 
         def is_useful() -> bool:
             self._work.note(reads_history=True)
             with self._changed:
-                asked_at = max((self._rebuilding.get(d, 0.0) for d in parents.values()), default=math.inf)
+                asked_at = max((self._rebuilding.get(d, 0.0) for d in momenta.values()), default=math.inf)
             now, has_news = time.monotonic(), self._directory().ports.keys() - directory.ports.keys()
             is_asked_for = now - asked_at < UNASKED_S * self._scale
             return is_asked_for and not (has_news and now - began_at > LONG_S * self._scale)
 
         began_at, directory = time.monotonic(), self._directory()
         try:
-            self._replay(step, list(parents), directory, self._folder.hold, on_stage, is_useful)
+            self._replay(step, list(momenta), directory, self._folder.hold, on_stage, is_useful)
         except NotRepeatable as error:
             self._inbox.post(self._fail, str(error))
             time.sleep(RETRY_S)
         except Exception as error:  # whatever it was, the others go on and the replay is tried again
-            log.warning("the replay of %d parents failed: %s", len(parents), error)
+            log.warning("the replay of %d momenta failed: %s", len(momenta), error)
             time.sleep(RETRY_S)
             is_in_code = isinstance(error, PluginError | Crashed) and Failure.of(error).blame != "machine"
             with self._changed:
                 self._failures |= dict.fromkeys(
-                    parents.values(),
+                    momenta.values(),
                     ReplayFailure(as_reason(str(error)), is_in_code, isinstance(error, Unavailable)),
                 )
-        on_stage(list(parents))
+        on_stage(list(momenta))

@@ -10,12 +10,12 @@ from collections import defaultdict, deque
 from collections.abc import Collection, Sequence
 from typing import Any
 
-from turncoat.host.copies.parent_copies import Copy, CopyFolder
+from turncoat.host.copies.momentum_copies import Copy, CopyFolder
 from turncoat.host.copies.rolling_copy import RollingCopy
-from turncoat.protocol.record import COPY_PERIOD, Standing
+from turncoat.protocol.record import COPY_PERIOD, ChainState
 from turncoat.spec.layout import Bytes
 
-ROUND_S = 10.0  # for a copy of every parent, if that is between one period and two
+ROUND_S = 10.0  # for a copy of every momentum, if that is between one period and two
 
 
 class LoneCopy(RollingCopy):
@@ -34,11 +34,11 @@ class LoneCopy(RollingCopy):
     def place(self, workers: Collection[int]) -> None:
         self._copied = {worker: self._steps[worker][-1] for worker in workers}
 
-    def oldest(self, standing: Standing) -> int:
+    def oldest(self, chain_state: ChainState) -> int:
         """A record keeps one period before this, which must reach each worker's last copy but one."""
-        expelled = standing.expelled(self._spec)
-        before = min((self._steps[w][0] for w in self._copied if w not in expelled), default=standing.step)
-        return min(standing.step, before + COPY_PERIOD)
+        expelled = chain_state.expelled(self._spec)
+        before = min((self._steps[w][0] for w in self._copied if w not in expelled), default=chain_state.step)
+        return min(chain_state.step, before + COPY_PERIOD)
 
     def _share(self) -> float:
         before, self._shared_at = self._shared_at, time.monotonic()

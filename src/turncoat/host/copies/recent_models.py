@@ -1,22 +1,22 @@
-"""The models of recent steps that this host keeps, and every worker's parent's digest after each step."""
+"""The models of recent steps that this host keeps, and every worker's momentum's digest after each step."""
 
 import math
 from typing import NamedTuple
 
 from turncoat.exchange.threads import ThreadPool
 from turncoat.protocol.model_turns import FOLLOWED_STEPS, KEPT_STEPS, is_turn_of
-from turncoat.protocol.parents import Parents
+from turncoat.protocol.momenta import Momenta
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.spec.layout import Floats
 from turncoat.worker.arena import Arena
 
 
 class Stride(NamedTuple):
-    """From a worker's parent before a step to that after it."""
+    """From a worker's momentum before a step to that after it."""
 
     digest: bytes
-    model: Floats | None  # None if the step left its parent as it was
+    model: Floats | None  # None if the step left its momentum as it was
 
 
 class RecentModels:
@@ -24,21 +24,21 @@ class RecentModels:
 
     def __init__(self, arena: Arena, rank: int, shifts: int) -> None:
         self._arena, self.rank, self.shifts = arena, rank, shifts
-        self.latest: Standing | None = None
+        self.latest: ChainState | None = None
         self._follows_until = -math.inf  # a step. So long it keeps the last few models, whoever's turn it is
-        self._parents: dict[int, Parents] = {}  # this and the next are by step
+        self._momenta: dict[int, Momenta] = {}  # this and the next are by step
         self._models: dict[int, list[Floats]] = {}  # a row of the state, until its copy takes its place
         self._copier = ThreadPool("models", 1)
 
     def on_adopted(self, version: Version) -> None:
-        step = version.standing.step
-        self._parents[step] = version.standing.parents
-        self._parents = {at: each for at, each in self._parents.items() if at > step - KEPT_STEPS}
+        step = version.chain_state.step
+        self._momenta[step] = version.chain_state.momenta
+        self._momenta = {at: each for at, each in self._momenta.items() if at > step - KEPT_STEPS}
         models = self._models | {step: [version.state[1]]}
         self._models = {at: each for at, each in models.items() if self._keeps(at, step)}
         if step in self._models:
             self._copier.submit(self._copy, models[step])
-        self.latest = version.standing
+        self.latest = version.chain_state
 
     def follow(self, goes_on: bool) -> None:
         """It ends only some steps later, since workers may come while this host is a little behind."""
@@ -49,8 +49,8 @@ class RecentModels:
         return list(self._models)
 
     def stride(self, worker: int, step: int, digest: bytes) -> Stride | None:
-        """The one that follows `step`, if it is known here and begins with this parent."""
-        before, after, model = self._parents.get(step), self._parents.get(step + 1), self._models.get(step)
+        """The one that follows `step`, if it is known here and begins with this momentum."""
+        before, after, model = self._momenta.get(step), self._momenta.get(step + 1), self._models.get(step)
         if not (before and after and before[worker] == digest):
             return None
         if after[worker] == digest:

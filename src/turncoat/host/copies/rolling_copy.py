@@ -1,4 +1,4 @@
-"""Copies this machine's parents to another's disk once a period, so that none is ever far behind.
+"""Copies this machine's momenta to another's disk once a period, so that none is ever far behind.
 
 They go in the period's first steps, since a replay starts from the snapshot before them, and to another
 machine each time, so that the loss of one leaves the copies before. Hosts also take turns to keep the
@@ -13,11 +13,11 @@ from collections.abc import Collection, Sequence
 from functools import partial
 
 from turncoat.exchange.threads import Inbox, Latest, ThreadPool
-from turncoat.host.copies.parent_copies import AGGREGATE, Copy, CopyFolder, Holders, Put
+from turncoat.host.copies.momentum_copies import AGGREGATE, Copy, CopyFolder, Holders, Put
 from turncoat.host.requests.inputs import Inputs
 from turncoat.kernels.examine import Examined
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import COPY_PERIOD, Standing, kept_from
+from turncoat.protocol.record import COPY_PERIOD, ChainState, kept_from
 from turncoat.protocol.statements import NOTHING, hash_of
 from turncoat.spec.layout import LARGEST_GROUP, Bytes, Floats
 from turncoat.spec.memory import logged
@@ -67,15 +67,15 @@ class RollingCopy:
     def place(self, workers: Collection[int]) -> None:
         self._copied = {worker: self._copied.get(worker, 0) for worker in workers}
 
-    def oldest(self, standing: Standing) -> int:
+    def oldest(self, chain_state: ChainState) -> int:
         """The step of the oldest copy that a worker here rests on, or 0 if one has none yet."""
-        expelled = standing.expelled(self._spec)
-        return min((step for w, step in self._copied.items() if w not in expelled), default=standing.step)
+        expelled = chain_state.expelled(self._spec)
+        return min((step for w, step in self._copied.items() if w not in expelled), default=chain_state.step)
 
     def on_crafted(self, step: int, vectors: Sequence[Examined], members: Sequence[int]) -> None:
-        """A crafted vector rests on every honest parent, so it is far cheaper kept than replayed."""
+        """A crafted vector rests on every honest momentum, so it is far cheaper kept than replayed."""
         digests = {vector.digest for vector in vectors}
-        if not self._spec.has_parents or len(digests) > MAX_CRAFTED:
+        if not self._spec.has_momentum or len(digests) > MAX_CRAFTED:
             return
 
         def write() -> None:
@@ -90,7 +90,7 @@ class RollingCopy:
             self._crafted_writer.submit(write)
 
     def on_version(self, version: Version, members: Sequence[int]) -> None:
-        self.on_state(version.standing.step, version.state, members)
+        self.on_state(version.chain_state.step, version.state, members)
 
     def on_state(self, step: int, state: Floats, members: Sequence[int]) -> None:
         def write() -> None:
@@ -101,25 +101,25 @@ class RollingCopy:
         if is_worthwhile and members[step % len(members)] == self._machine:
             self._aggregate_writer.submit(write)
 
-    def on_committed(self, standing: Standing, replay_from: int, members: Sequence[int]) -> None:
+    def on_committed(self, chain_state: ChainState, replay_from: int, members: Sequence[int]) -> None:
         share = len(self._copied) * self._share()
         self._credit = min(self._credit + share, 1 + MAX_CREDIT_STEPS * share)
         if self._credit >= 1 and not self._is_sending:
-            self._send_due(standing, members)
-        if standing.step % THIN_EVERY == 0:
-            self._thinner.submit(partial(self._thin, standing, replay_from))
+            self._send_due(chain_state, members)
+        if chain_state.step % THIN_EVERY == 0:
+            self._thinner.submit(partial(self._thin, chain_state, replay_from))
 
     def _holding(self, members: Sequence[int]) -> Sequence[int]:
         """Those whose disks take copies."""
         return members
 
-    def _thin(self, standing: Standing, replay_from: int) -> None:
-        at_most = kept_from(standing.step, replay_from)
-        aggregates_from = max(replay_from + COPY_PERIOD, standing.step - KEPT_AGGREGATES)
-        self._folder.thin(replay_from, at_most, standing.parents, aggregates_from)
+    def _thin(self, chain_state: ChainState, replay_from: int) -> None:
+        at_most = kept_from(chain_state.step, replay_from)
+        aggregates_from = max(replay_from + COPY_PERIOD, chain_state.step - KEPT_AGGREGATES)
+        self._folder.thin(replay_from, at_most, chain_state.momenta, aggregates_from)
 
     def _share(self) -> float:
-        """Of the workers, whose parents this step copies."""
+        """Of the workers, whose momenta this step copies."""
         return 1 / self._copy_steps
 
     def _fresh_from(self, step: int) -> int:
@@ -133,18 +133,18 @@ class RollingCopy:
         if worker in self._copied:
             self._copied[worker] = step
 
-    def _send_due(self, standing: Standing, members: Sequence[int]) -> None:
-        due, needless = [], {NOTHING, *self._crafted.get(standing.step, ())}
-        expelled, period = standing.expelled(self._spec), standing.step // COPY_PERIOD
+    def _send_due(self, chain_state: ChainState, members: Sequence[int]) -> None:
+        due, needless = [], {NOTHING, *self._crafted.get(chain_state.step, ())}
+        expelled, period = chain_state.expelled(self._spec), chain_state.step // COPY_PERIOD
         for worker in sorted(self._copied, key=self._copied.__getitem__):
-            digest = standing.parents[worker]
-            if self._credit < 1 or self._copied[worker] >= self._fresh_from(standing.step):
+            digest = chain_state.momenta[worker]
+            if self._credit < 1 or self._copied[worker] >= self._fresh_from(chain_state.step):
                 break
             if digest in needless or worker in expelled:
-                self._on_copied(worker, standing.step)
+                self._on_copied(worker, chain_state.step)
             elif (data := self._inputs.find(worker, digest)) is not None:  # or it is being recovered
-                sent_step = self._inputs.step_of(worker, digest) or standing.step
-                due.append((Copy(standing.step, worker, sent_step, digest), data))
+                sent_step = self._inputs.step_of(worker, digest) or chain_state.step
+                due.append((Copy(chain_state.step, worker, sent_step, digest), data))
                 self._credit -= 1
         if due:
             after = members.index(self._machine) + 1

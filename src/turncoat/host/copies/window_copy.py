@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from turncoat.exchange.threads import start_thread
-from turncoat.host.copies.parent_copies import AGGREGATE, SNAPSHOT, Copy, Holders, Put
+from turncoat.host.copies.momentum_copies import AGGREGATE, SNAPSHOT, Copy, Holders, Put
 from turncoat.host.copies.rolling_copy import RollingCopy
 from turncoat.ledger.client import Ledger
 from turncoat.ledger.errors import NoSuchRun, Unavailable
@@ -22,7 +22,7 @@ from turncoat.ledger.files.items import Item
 from turncoat.ledger.files.window import COPIES, WINDOW_STEPS
 from turncoat.protocol.manifest import FormatError
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Standing, kept_from, snapshot_parts, stores_snapshot
+from turncoat.protocol.record import ChainState, kept_from, snapshot_parts, stores_snapshot
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.layout import Bytes
 from turncoat.spec.memory import logged
@@ -102,20 +102,20 @@ class WindowCopy(RollingCopy):
         def write() -> None:
             files = {AGGREGATE: logged(version.state)}
             if stores_snapshot(self._spec, step):
-                parts = snapshot_parts(version.standing, version.state)
+                parts = snapshot_parts(version.chain_state, version.state)
                 files[SNAPSHOT] = np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data
             for kind, data in files.items():
                 with contextlib.suppress(OSError):
                     self._folder.write(Copy(step, kind, step, hash_of(data)), data)
 
-        step, self._aggregate_bytes = version.standing.step, version.state[0].nbytes
+        step, self._aggregate_bytes = version.chain_state.step, version.state[0].nbytes
         has_turn = self._machine in in_turn(step, self._holding(members))[:COPIES]
         if has_turn and self._machine not in self._keepers:
             self._aggregate_writer.submit(write)
 
-    def on_committed(self, standing: Standing, replay_from: int, members: Sequence[int]) -> None:
-        super().on_committed(standing, replay_from, members)
-        step, plain = standing.step, [machine for machine in members if machine not in self._keepers]
+    def on_committed(self, chain_state: ChainState, replay_from: int, members: Sequence[int]) -> None:
+        super().on_committed(chain_state, replay_from, members)
+        step, plain = chain_state.step, [machine for machine in members if machine not in self._keepers]
         if plain[:1] == [self._machine] and step % CONFIRM_EVERY == WRITING_STEPS:
             first = self._snapshot_before(kept_from(step, replay_from))
             self._confirmer.ask(range(max(1, first), step + 1 - WRITING_STEPS), plain)
@@ -127,15 +127,15 @@ class WindowCopy(RollingCopy):
     def _snapshot_before(self, step: int) -> int:
         return step - step % self._spec.storage.snapshot_every
 
-    def _thin(self, standing: Standing, replay_from: int) -> None:
+    def _thin(self, chain_state: ChainState, replay_from: int) -> None:
         if self._folder.free_bytes() < FEWEST_FREE * self._aggregate_bytes:
-            replay_from = max(replay_from, standing.step - WINDOW_STEPS)
-        at_most = kept_from(standing.step, replay_from)
-        self._folder.thin(replay_from, at_most, standing.parents, self._snapshot_before(at_most))
+            replay_from = max(replay_from, chain_state.step - WINDOW_STEPS)
+        at_most = kept_from(chain_state.step, replay_from)
+        self._folder.thin(replay_from, at_most, chain_state.momenta, self._snapshot_before(at_most))
 
-    def _send_due(self, standing: Standing, members: Sequence[int]) -> None:
+    def _send_due(self, chain_state: ChainState, members: Sequence[int]) -> None:
         self._receivers = self._holding(members)
-        super()._send_due(standing, sorted({self._machine, *self._receivers}))
+        super()._send_due(chain_state, sorted({self._machine, *self._receivers}))
 
     def _send(self, holder: int, due: Sequence[tuple[Copy, Bytes]]) -> None:
         """A keeper's copies go to all holders alike, or some would get twice their share."""

@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 TROUBLE_FILE = "trouble.txt"
 LASTING_S = 5.0  # from the first failure; a change of leader among the keepers is over sooner
 MAX_CAUSE_LENGTH = 300
-CATCH_UP, RECOVER = "catch up", "get a lost parent back"
+CATCH_UP, RECOVER = "catch up", "get a lost momentum back"
 
 
 class Troubles:

@@ -5,15 +5,15 @@ from dataclasses import replace
 from functools import partial
 
 from turncoat.exchange.mesh import Directory
-from turncoat.host.catching_up.lost_marks import LostMarks
+from turncoat.host.catching_up.lost_momentum_checkpoints import LostMomentumCheckpoints
 from turncoat.host.catching_up.quick_replay import QuickReplay
 from turncoat.host.catching_up.recovery import Recovery
 from turncoat.host.catching_up.trailing import Shares
 from turncoat.host.catching_up.understudies import Understudies
 from turncoat.host.copies.copy_server import CopyServer
-from turncoat.host.copies.left_parents import LeftParents
+from turncoat.host.copies.left_momenta import LeftMomenta
 from turncoat.host.copies.lone_copy import LoneCopy
-from turncoat.host.copies.parent_copies import CopyFolder, Holders
+from turncoat.host.copies.momentum_copies import CopyFolder, Holders
 from turncoat.host.copies.recent_models import RecentModels
 from turncoat.host.copies.rolling_copy import RollingCopy
 from turncoat.host.copies.window_copy import Confirmer, WindowCopy
@@ -31,7 +31,7 @@ from turncoat.protocol.placement import (
     working_machines,
 )
 from turncoat.protocol.ports import Setting, Version
-from turncoat.protocol.record import Standing
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.stalls import MENDING, REPEATING
 from turncoat.worker.hooks import Sent
 from turncoat.worker.understudy import BIRTH
@@ -65,7 +65,7 @@ class MomentumPorts(StepPorts):
             not self._has_distant_keepers,
         )
         self._quick: QuickReplay | None = None
-        if spec.has_parents and self._peers(setting):
+        if spec.has_momentum and self._peers(setting):
             recent = RecentModels(self._arena, 0, 0)
             fork = partial(self._inbox.ask, self.fork_server.fork, BIRTH)
             understudies = Understudies(recent, self._arena, fork, config.cores, scale)
@@ -94,12 +94,12 @@ class MomentumPorts(StepPorts):
             self._fail,
             scale,
             self._troubles,
-            LeftParents(spec, config.shelf, self._arena, self.inputs, self._ledger.history()),
+            LeftMomenta(spec, config.shelf, self._arena, self.inputs, self._ledger.history()),
             *helpers,
             leave=leave,
             history=self._ledger.history(),
         )
-        self._marks = LostMarks(
+        self._momentum_checkpoints = LostMomentumCheckpoints(
             spec, self._ledger.history(), self._recovery, self._inbox, self._on_owed, scale
         )
         self._take_turns()
@@ -124,33 +124,37 @@ class MomentumPorts(StepPorts):
     def on_visit(self, channel: Channel) -> None:
         self._copy_server.serve(channel)
 
-    def recover_parents(self, standing: Standing, workers: Collection[int]) -> None:
-        self._recovery.start(standing, workers, partial(self.agent.host.on_parents_recovered, workers))
+    def recover_momenta(self, chain_state: ChainState, workers: Collection[int]) -> None:
+        self._recovery.start(chain_state, workers, partial(self.agent.host.on_momenta_recovered, workers))
 
-    def copy_parents(self, begin: Begin, version: Version, replay_from: int) -> None:
+    def copy_momenta(self, begin: Begin, version: Version, replay_from: int) -> None:
         members = self._holders_in(begin)
         self._rolling.on_version(version, members)
-        self._rolling.on_committed(version.standing, replay_from, members)
-        self._marks.on_committed(version.standing)
-        self._recovery.on_committed(version.standing, begin)
+        self._rolling.on_committed(version.chain_state, replay_from, members)
+        self._momentum_checkpoints.on_committed(version.chain_state)
+        self._recovery.on_committed(version.chain_state, begin)
 
     def _holders_in(self, begin: Begin) -> list[int]:
         """A machine that is leaving gets no new copies."""
         leaving = set(self._setting.leaving) - {self._machine}
         return [member.machine for member in begin.members if member.machine not in leaving]
 
-    def oldest_copy(self, standing: Standing) -> int:
+    def oldest_copy(self, chain_state: ChainState) -> int:
         owes = bool(self.agent.host.storing.owed)
-        return min(self._rolling.oldest(standing), self._marks.needed_from(standing, owes))
+        return min(
+            self._rolling.oldest(chain_state), self._momentum_checkpoints.needed_from(chain_state, owes)
+        )
 
     def _on_owed(self, step: int, sent: Sent) -> None:
         self.inputs.add(step, sent)
         self.agent.host.storing.owed.setdefault(sent.digest, sent.worker)
 
-    def wind_up(self, begin: Begin, standing: Standing) -> str:
+    def wind_up(self, begin: Begin, chain_state: ChainState) -> str:
         machines = [member.machine for member in begin.members]
         absent = [worker for worker, machine in enumerate(begin.placement) if machine not in begin.boots]
-        mends = self._marks.wind_up(standing, absent if machines[-1] == self._machine else [])
+        mends = self._momentum_checkpoints.wind_up(
+            chain_state, absent if machines[-1] == self._machine else []
+        )
         return REPEATING if self.referees.wind_up() else MENDING * mends
 
     def preview(self, begin: Begin, version: Version, preview: Preview) -> None:

@@ -86,12 +86,12 @@ class StepPorts(LedgerPorts):
 
         self._config.on_phase(step, phase, roles)
 
-    def ask_inputs(self, version: Version, parents: Mapping[int, bytes], patience_s: float) -> float:
-        step = version.standing.step + 1
+    def ask_inputs(self, version: Version, momenta: Mapping[int, bytes], patience_s: float) -> float:
+        step = version.chain_state.step + 1
         self.phases.open(step)
         if not version.record_hash:  # or those on a candidate that has lost would keep their memory meanwhile
-            self.inputs.forget(parents, step)
-        head_start_s = self._intake.ask(version, parents, patience_s, self._exchanges.notebook_for(version))
+            self.inputs.forget(momenta, step)
+        head_start_s = self._intake.ask(version, momenta, patience_s, self._exchanges.notebook_for(version))
         self._ledger_calls.offer(version)
         if self.agent.host.begin:
             self._runner.on_asked(self.agent.host.begin, version)
@@ -137,8 +137,8 @@ class StepPorts(LedgerPorts):
         self._crash_loop.on_work()
         return not self._would_crash
 
-    def lend_parent(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
-        self._audit_requests.lend_parent(ticket, machine, worker, digest)
+    def lend_momentum(self, ticket: Ticket, machine: int, worker: int, digest: bytes) -> None:
+        self._audit_requests.lend_momentum(ticket, machine, worker, digest)
 
     def ask_peer(self, ticket: Ticket, version: Version, claim: Statement, lender: int | None) -> None:
         def then(claim: Statement, signed: Signed | None) -> None:
@@ -165,5 +165,5 @@ class StepPorts(LedgerPorts):
 
     def recompute(self, version: Version, recheck: Recheck) -> None:
         self._audit_requests.recompute(
-            version, recheck, partial(self.agent.host.on_recomputed, version.standing.step + 1, recheck)
+            version, recheck, partial(self.agent.host.on_recomputed, version.chain_state.step + 1, recheck)
         )

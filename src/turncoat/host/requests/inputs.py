@@ -1,4 +1,4 @@
-"""The checked copies of this machine's inputs: each worker's parent, and those of steps in flight."""
+"""The checked copies of this machine's inputs: each worker's momentum, and those of steps in flight."""
 
 import contextlib
 import shutil
@@ -8,8 +8,8 @@ from typing import Any
 
 import numpy as np
 
-from turncoat.host.copies.parent_copies import Copy
-from turncoat.protocol.record import Standing
+from turncoat.host.copies.momentum_copies import Copy
+from turncoat.protocol.record import ChainState
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.layout import Bytes
 from turncoat.worker.arena import Arena
@@ -55,16 +55,16 @@ class Inputs:
         by_step = self._steps.get(worker, {})
         return min((step for step, sent in by_step.items() if sent.digest == digest), default=None)
 
-    def prune(self, standing: Standing, owed: Collection[bytes] = ()) -> None:
-        """Keep only what is a parent at this committed step, or may become one, or is owed to the keepers."""
-        parents, head = standing.parents, standing.step
+    def prune(self, chain_state: ChainState, owed: Collection[bytes] = ()) -> None:
+        """Keep only this committed step's momenta, later inputs, and those owed to the keepers."""
+        momenta, head = chain_state.momenta, chain_state.step
         for worker, by_step in self._steps.items():
             kept = []  # a worker who repeats one input must not pile up copies of it
             for step in sorted(by_step)[::-1]:
                 if step > head:
                     continue
                 if (
-                    (digest := by_step[step].digest) == parents[worker] or digest in owed
+                    (digest := by_step[step].digest) == momenta[worker] or digest in owed
                 ) and digest not in kept:
                     kept.append(digest)
                 else:

@@ -134,10 +134,10 @@ class Workers:
 
     def adopt(self, version: Version) -> None:
         """Workers read of it after their next request, which saves waking them."""
-        self._bulletin.post(version.standing.step, version.record_hash, version.model_hash)
+        self._bulletin.post(version.chain_state.step, version.record_hash, version.model_hash)
         if len(self._bulletin) % TELL_STEPS == 0:
             self.tell_everyone()
-        self.on_recorded(version.standing.step)
+        self.on_recorded(version.chain_state.step)
 
     def on_recorded(self, step: int) -> None:
         """This step is proposed or committed."""

@@ -21,25 +21,25 @@ LEAST_FACTOR = float(np.finfo(np.float32).tiny)
 def write_scaled(job: InputJob, factor: float, tamper: Tamper | None = None) -> float:
     """Write the input that the worker's gradient times `factor` would give.
 
-    An input is linear in the parent and the gradient. So the parent is divided by the factor and the
+    An input is linear in the momentum and the gradient. So the momentum is divided by the factor and the
     result multiplied by it, and the gradient takes the same fast path as an honest one.
     """
     if in_the_worker := getattr(job, "write_scaled", None):  # for a plug-in, which has its own process
         return float(in_the_worker(factor, tamper))
-    layout, parent = job.task.layout, job.parent
-    if parent is not None and abs(factor) < LEAST_FACTOR:
+    layout, momentum = job.task.layout, job.parent
+    if momentum is not None and abs(factor) < LEAST_FACTOR:
         return _write_faint(job, factor, tamper)
-    if parent is not None and factor != 1:
-        parent = parent.copy()
-        rescale(layout, parent, 1 / factor)
-    loss = job.task.compute_input(job.model, job.step, job.worker, parent, job.out, tamper)
+    if momentum is not None and factor != 1:
+        momentum = momentum.copy()
+        rescale(layout, momentum, 1 / factor)
+    loss = job.task.compute_input(job.model, job.step, job.worker, momentum, job.out, tamper)
     if factor != 1:
         rescale(layout, job.out, factor)
     return loss
 
 
 def _write_faint(job: InputJob, factor: float, tamper: Tamper | None) -> float:
-    """For a factor that the parent cannot be divided by."""
+    """For a factor that the momentum cannot be divided by."""
     gradient, loss = job.task.gradient(job.model, job.step, job.worker, tamper)
     job.task.encode(np.float32(factor) * gradient, job.step, job.worker, job.parent, job.out)
     return loss

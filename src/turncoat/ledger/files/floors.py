@@ -1,6 +1,6 @@
 """How far a run's records let a copy be thinned.
 
-A head allows a floor by the budget, and by what its record keeps for the replay of lost parents. The second
+A head allows a floor by the budget, and by what its record keeps for the replay of lost momenta. The second
 falls back while a machine is away, so an earlier head may have allowed more than the present one.
 """
 
@@ -39,7 +39,7 @@ def checkpoint_of(copy: StoreReader, storage: StorageSpec, head: int) -> Checkpo
 
 
 def window_start(storage: StorageSpec, head: Outline) -> int:
-    """The snapshot from which a replay of lost parents may have to begin."""
+    """The snapshot from which a replay of lost momenta may have to begin."""
     if head.replay_from is None:
         return head.step
     needed = kept_from(head.step, head.replay_from)

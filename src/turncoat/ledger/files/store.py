@@ -170,7 +170,7 @@ class Store(StoreReader):
         """Thin to the budget, but never past the checkpoint of `head`, which this copy must hold.
 
         Nor past what the steps after `scored` need, nor, until the run has `ended`, past what its record
-        keeps for the replay of lost parents. When short of room, it leaves that to the hosts up to `held`.
+        keeps for the replay of lost momenta. When short of room, it leaves that to the hosts up to `held`.
         """
         storage = self.label.storage
         if not (checkpoint := checkpoint_of(self, storage, head)):

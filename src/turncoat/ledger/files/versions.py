@@ -12,7 +12,7 @@ from turncoat.ledger.errors import Damaged
 from turncoat.ledger.files.history import History
 from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version
-from turncoat.protocol.record import Outcome, Standing, decode_record, decode_snapshot, outcome_of
+from turncoat.protocol.record import ChainState, Outcome, decode_record, decode_snapshot, outcome_of
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.layout import Floats
 from turncoat.spec.memory import Take, state_from_log
@@ -25,7 +25,7 @@ Advance = Callable[[Spec, int, Floats, Floats, Path], None]
 def initial_version(bundle: Path) -> Version:
     manifest, genesis = read_manifest(bundle)
     state = initial_state(manifest.spec, bundle, manifest.files)
-    return Version(Standing.initial(manifest, genesis), state, genesis, manifest.model)
+    return Version(ChainState.initial(manifest, genesis), state, genesis, manifest.model)
 
 
 def newest_snapshot(history: History, step: int) -> int:
@@ -50,13 +50,13 @@ def next_version(
     log: memoryview | None = None,
 ) -> Version | None:
     """Its state is not held against the record: see `check_state`."""
-    step = version.standing.step + 1
+    step = version.chain_state.step + 1
     data, aggregate = history.record(step), log or history.aggregate(step)
     if aggregate is None:
         return None
     record, state = decode_record(data), state_from_log(version.state, aggregate, take)
     advance(spec, step, version.state, state, bundle)
-    return Version(version.standing.after_record(record), state, hash_of(data), record.outcome.model)
+    return Version(version.chain_state.after_record(record), state, hash_of(data), record.outcome.model)
 
 
 def check_state(history: History, step: int, state: Floats) -> None:
@@ -76,9 +76,9 @@ def stored_version(
 ) -> Version | None:
     """The checked version after `step`. It starts from `known` when no snapshot is nearer."""
     version, nearest = known, newest_snapshot(history, step)
-    if version is None or not nearest <= version.standing.step <= step:
+    if version is None or not nearest <= version.chain_state.step <= step:
         version = snapshot_version(history, nearest) if nearest else initial_version(bundle)
-    while version and version.standing.step < step:
+    while version and version.chain_state.step < step:
         version = next_version(spec, bundle, history, version, advance=advance)
     if version and step:
         check_state(history, step, version.state)

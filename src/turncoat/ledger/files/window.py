@@ -1,4 +1,4 @@
-"""The *window*: the aggregates and snapshots before the checkpoint that a replay of lost parents may need.
+"""The *window*: the aggregates and snapshots before the checkpoint that a replay of lost momenta may need.
 
 For a large model it is most of a keeper's disk. So if a run has enough machines that are no keepers, three
 of those sync each of its files. A keeper that is short of room lets go of what they are known to hold.
@@ -20,7 +20,7 @@ LARGE = 8  # times `aggregates_mb`. A smaller window is not worth the hosts' wri
 def hosts_hold_window(spec: Spec, aggregate_bytes: int, holders: int) -> bool:
     """`holders` is how many of the run's machines are no keepers."""
     is_large = WINDOW_STEPS * aggregate_bytes > LARGE * spec.storage.aggregates_mb * 10**6
-    return spec.has_parents and is_large and holders >= FEWEST_HOLDERS
+    return spec.has_momentum and is_large and holders >= FEWEST_HOLDERS
 
 
 def is_short_of_room(store: Path, aggregate_bytes: int) -> bool:

@@ -1,7 +1,7 @@
 """Keeps this machine's hosts in step with the queue: one for each running job that is placed here.
 
 Without a quorum nothing changes, so a machine that is cut off leaves its hosts as they are. A paused
-job's host gets SIGTERM, which makes it save its workers' parents. One whose job has got other
+job's host gets SIGTERM, which makes it save its workers' momenta. One whose job has got other
 machines is told of them, and goes on. An ended job's host leaves by itself; its logs are
 then kept for a day in `logs/RUN`, and the rest of its folder goes. So does that of a job that moved.
 If it comes back, the logs of each earlier stay end up in `logs/RUN/stay-N`.

@@ -60,7 +60,7 @@ class ScheduledJob:
     width: int  # how many machines it wants
     remaining_s: float  # of running time, estimated
     restart_s: float  # what a pause costs it
-    machines: tuple[int, ...] = ()  # where it runs, or where it left its workers' parents
+    machines: tuple[int, ...] = ()  # where it runs, or where it left its workers' momenta
     exact: bool = False  # whether its owner chose its width
     unfit: tuple[int, ...] = ()  # machines that it has turned away
     worked_s: float = 0.0  # since its first commit after it was last started

@@ -16,9 +16,9 @@ from turncoat.queue.policy.demand import START_S
 from turncoat.queue.policy.pool import PAYBACK, ScheduledJob
 
 STEADY_S = 8.0  # since a machine came back, by when any that were away with it have reported too
-AWAY_S = Timing.away_s  # for a job that has lost one of two, and must now replay half of its parents anyway
+AWAY_S = Timing.away_s  # for a job that has lost one of two, and must now replay half of its momenta anyway
 ALONE_S = 8.0  # for one that has lost its only machine, which is back sooner if it merely restarts
-STALLED_S = 30.0  # for any other that stalls, which may still be replaying parents
+STALLED_S = 30.0  # for any other that stalls, which may still be replaying momenta
 UNMISSED_S = 60.0  # for a job that goes on
 GOES_ON_S = 4.0  # since its last commit
 QUICK_RESTART_S = 4.0  # as estimated, which is sure to stay under the 10 s that a job may go without a commit

@@ -18,7 +18,7 @@ from platformdirs import user_cache_path
 
 from turncoat.system.files import FolderBusy, lock_folder
 from turncoat.system.room import require_disk
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.data.names import Array, blocks_of
 
 SLOWEST_BYTES_PER_S = 20e6  # of another run that is writing the same array. A slower one is not waited for

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.seeds import generator
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.data.names import Array, blocks_of
 from turncoat.training.data.reading import Fingerprints, Precedent
 

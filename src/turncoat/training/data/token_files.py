@@ -12,7 +12,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from turncoat.spec.errors import SpecError
 from turncoat.spec.schema import Table
-from turncoat.system.vigil import note_progress
+from turncoat.system.watchdog import note_progress
 from turncoat.training.data.examples import HELD_OUT_SHARE, Classes, Examples, Scaling, seen_labels
 from turncoat.training.data.labels import MAX_CLASSES, given_classes, ignored_class
 from turncoat.training.data.names import TEST_PARTS, Array, blocks_of

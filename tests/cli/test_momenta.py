@@ -10,7 +10,7 @@ import pytest
 
 from tests import command
 from tests.support import eventually
-from turncoat.host.copies.parent_copies import FOLDER
+from turncoat.host.copies.momentum_copies import FOLDER
 from turncoat.host.requests.inputs import SAVED
 from turncoat.ledger.files.history import FolderHistory
 from turncoat.process.clean_process import run_apart
@@ -73,17 +73,17 @@ WITHOUT_MEMORY = """
 import sys
 
 if "clean_process" in " ".join(sys.orig_argv):
-    from turncoat.replay import lost_parents
+    from turncoat.replay import lost_momenta
 
-    lost_parents.free_memory_bytes = int
+    lost_momenta.free_memory_bytes = int
 """
 CRASHING_SHORTCUT = """
 import os, sys
 
 if "clean_process" in " ".join(sys.orig_argv):
-    from turncoat.replay import lost_parents
+    from turncoat.replay import lost_momenta
 
-    lost_parents.recraft = lambda *_: os._exit(7)
+    lost_momenta.recraft = lambda *_: os._exit(7)
 """
 SHORT_KEEPERS = """
 import sys
@@ -94,11 +94,11 @@ if "keeper" in " ".join(sys.orig_argv):
     window.free_disk_bytes = lambda _: 0
 """
 LINEAR = "import torch\ndef build(shape, classes): return torch.nn.Linear(shape[0], classes)"
-LEAVES_PARENTS_TO_HOSTS = """
+LEAVES_MOMENTA_TO_HOSTS = """
 from turncoat.cli.main import main
 from turncoat.launch import local
 
-local.give_parents_back = lambda *_: None
+local.give_momenta_back = lambda *_: None
 main()
 """
 FLAGS = ("--set", "workers=12", "--set", "steps=1000000", "--set", "audit.expel=false")
@@ -164,7 +164,7 @@ def test_killing_one_host_and_then_all_changes_no_input(experiment, monkeypatch)
 
 
 def test_a_window_that_only_hosts_hold_outlives_a_crash_of_all_and_two_lost_disks(experiment):
-    """Each parent is copied after steps 45 and 90. Without the window, its replay would begin at step 1."""
+    """Each momentum is copied after steps 45 and 90. Without the window, its replay would begin at step 1."""
     history = FolderHistory(experiment.out)
     experiment.plant(SHORT_KEEPERS)
     experiment.add("[storage]\naggregates_mb = 0\nsnapshot_every = 5\n")
@@ -188,7 +188,7 @@ def test_a_window_that_only_hosts_hold_outlives_a_crash_of_all_and_two_lost_disk
     experiment.turncoat("verify", experiment.out)
 
 
-def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_full(experiment, monkeypatch):
+def test_on_five_machines_momenta_are_replayed_where_the_models_lie_and_lies_in_full(experiment, monkeypatch):
     def await_everyone():
         after = len(experiment.lines("steps"))
         eventually(lambda: any(line["inputs"] == 15 for line in experiment.lines("steps")[after + 5 :]))
@@ -210,7 +210,7 @@ def test_on_five_machines_parents_are_replayed_where_the_models_lie_and_lies_in_
     experiment.await_step(2 * COPY_PERIOD - 2)  # so that the models since the copies are in two shifts
     lose(3)
     assert re.search(r"replayed \d+ parents over \d+ steps after \S+ s\n", host_logs(experiment))
-    assert "has fetched its workers' parents" in host_logs(experiment)
+    assert "has fetched its workers' momenta" in host_logs(experiment)
     before = len(experiment.lines("steps"))
     copied = lose(2)
     launcher.terminate()
@@ -241,7 +241,7 @@ def test_an_attack_that_dies_of_a_shortcuts_made_up_state_is_replayed_in_full(ex
     experiment.add(CAUTIOUS_TABLES)
     experiment.run("--machines", 3, "--set", "workers=6", "--set", "steps=8", "--set", "audit.expel=false")
     logs = host_logs(experiment)
-    assert "it has no state" in logs and replayed_steps(logs) and "parents failed" not in logs
+    assert "it has no state" in logs and replayed_steps(logs) and "momenta failed" not in logs
 
 
 def test_so_is_one_whose_shortcut_crashes_the_replay_itself(experiment):
@@ -250,7 +250,7 @@ def test_so_is_one_whose_shortcut_crashes_the_replay_itself(experiment):
     experiment.add(CAUTIOUS_TABLES)
     experiment.run("--machines", 3, "--set", "workers=6", "--set", "steps=8", "--set", "audit.expel=false")
     logs = host_logs(experiment)
-    assert "the full replay follows" in logs and replayed_steps(logs) and "parents failed" not in logs
+    assert "the full replay follows" in logs and replayed_steps(logs) and "momenta failed" not in logs
 
 
 def leave_no_memory(experiment):
@@ -259,13 +259,13 @@ def leave_no_memory(experiment):
     experiment.spec.write_text(experiment.spec.read_text().replace("hidden = [16]", 'file = "model.py"'))
 
 
-def test_a_replay_that_does_not_fit_in_memory_gives_the_same_parents_from_the_disk(experiment):
+def test_a_replay_that_does_not_fit_in_memory_gives_the_same_momenta_from_the_disk(experiment):
     leave_no_memory(experiment)
     experiment.spec.with_name("cautious.py").write_text(CAUTIOUS)
     experiment.add(CAUTIOUS_TABLES)
     flags = [f"--set={each}" for each in ("workers=6", "steps=8", "audit.expel=false", "exchange.late=wait")]
     experiment.run("--machines", 3, *flags)
-    assert "go to the disk" in host_logs(experiment) and "parents failed" not in host_logs(experiment)
+    assert "go to the disk" in host_logs(experiment) and "momenta failed" not in host_logs(experiment)
     assert [line["inputs"] for line in experiment.lines("steps")] == [6] * 8
     assert experiment.read("summary")["model_hash"] == experiment.simulated_hash(*flags)
     experiment.turncoat("verify", experiment.out, "--steps", "1-8")
@@ -278,11 +278,11 @@ def test_so_does_one_from_the_mark_with_thinned_aggregates_and_no_copy(experimen
     flags = "--set=workers=6", "--set=exchange.late=wait"
     experiment.run("--machines=2", *flags, "--set=steps=9")
     assert not any(map(FolderHistory(experiment.out).has_aggregate, range(1, 9)))
-    for parents in [*experiment.out.rglob(FOLDER), *experiment.out.rglob(SAVED)]:
-        shutil.rmtree(parents)
+    for momenta in [*experiment.out.rglob(FOLDER), *experiment.out.rglob(SAVED)]:
+        shutil.rmtree(momenta)
     before = host_logs(experiment)
     with monkeypatch.context() as patch:
-        patch.setattr(command, "COMMAND", [sys.executable, "-P", "-c", LEAVES_PARENTS_TO_HOSTS])
+        patch.setattr(command, "COMMAND", [sys.executable, "-P", "-c", LEAVES_MOMENTA_TO_HOSTS])
         experiment.run(*flags, "--set=steps=11")
 
     logs = host_logs(experiment)
@@ -296,13 +296,13 @@ HANGING_READS = """
 import sys, time
 
 if {"--machine=1", "--machine=2"} & {*sys.orig_argv} and "host_main" in " ".join(sys.orig_argv):
-    from turncoat.host.copies.parent_copies import CopyFolder
+    from turncoat.host.copies.momentum_copies import CopyFolder
 
     CopyFolder.read = lambda *_: time.sleep(1e6)
 """
 
 
-def test_parents_that_their_holder_lists_and_cannot_read_are_replayed_elsewhere(experiment):
+def test_momenta_that_their_holder_lists_and_cannot_read_are_replayed_elsewhere(experiment):
     experiment.plant(HANGING_READS)
     experiment.add(
         '[exchange]\nlate = "wait"\n[[fault]]\naction = "kill"\ntarget = "host"\nmachine = 1\nstep = 6'

@@ -1,4 +1,4 @@
-"""Replays the parents that went with a host, from the hosts' copies and the keepers' history."""
+"""Replays the momenta that went with a host, from the hosts' copies and the keepers' history."""
 
 import logging
 import time
@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from turncoat.exchange.mesh import Directory
-from turncoat.host.copies.parent_copies import Copy, Holders
+from turncoat.host.copies.momentum_copies import Copy, Holders
 from turncoat.lab.attacks.base import CraftedAttack
 from turncoat.lab.notes import unpack
 from turncoat.lab.roster import Roster
@@ -22,7 +22,7 @@ from turncoat.ledger.trust.permit import Permit
 from turncoat.process.clean_process import CleanProcess, Crashed, tell
 from turncoat.protocol.audit import NOT_REPEATABLE, NotRepeatable
 from turncoat.protocol.manifest import Manifest, hold_manifest, read_manifest
-from turncoat.protocol.record import last_mark
+from turncoat.protocol.record import last_momentum_checkpoint
 from turncoat.protocol.statements import hash_of
 from turncoat.protocol.storing import SPREAD_STEPS, is_spread
 from turncoat.protocol.timing import Timing
@@ -40,13 +40,13 @@ log = logging.getLogger(__name__)
 
 CHECK_S = 0.5
 PLANS = 3  # of one replay. After the first, a plan counts only on files that it has just read
-INPUTS_PER_WORKER = 2  # its parent and the next
+INPUTS_PER_WORKER = 2  # its momentum and the next
 MEMORY_SHARE = 0.75  # of what is free
-GAVE_UP = "gave up the replay of %d parents, unasked for or for better copies"
+GAVE_UP = "gave up the replay of %d momenta, unasked for or for better copies"
 REPLAYED = "replayed %d parents over %d steps after %.1f s (started after %.1f, planned after %.1f)"
 
 
-class ParentReplay:
+class MomentumReplay:
     """A host's `Replay`."""
 
     def __init__(self, permit: Permit, machine: int, bundle: Path, cores: int) -> None:
@@ -57,7 +57,7 @@ class ParentReplay:
         step: int,
         workers: Collection[int],
         directory: Directory,
-        on_parent: Callable[[Copy, bytes], None],
+        on_momentum: Callable[[Copy, bytes], None],
         on_stage: Callable[[list[int]], None],
         is_useful: Callable[[], bool],
     ) -> None:
@@ -66,7 +66,7 @@ class ParentReplay:
 
         def hear(message: Any) -> None:
             nonlocal is_guessing
-            match msgspec.convert(message, _Parent | _Stage | _Shortcut | _TooLarge | _Away):
+            match msgspec.convert(message, _Momentum | _Stage | _Shortcut | _TooLarge | _Away):
                 case _Away(reason):
                     raise Unavailable(reason)
                 case _Shortcut(is_under_way):
@@ -74,8 +74,8 @@ class ParentReplay:
                 case _TooLarge(stage):
                     log.info("a replay's inputs do not fit in memory, and go to the disk")
                     on_disk.append(stage)
-                case _Parent(copy, data):
-                    on_parent(copy, data)
+                case _Momentum(copy, data):
+                    on_momentum(copy, data)
                 case _Stage(done, steps, started_at, planned_at):
                     times_s = (at - began for at in (time.monotonic(), started_at, planned_at))
                     log.info(REPLAYED, len(done), steps, *times_s)
@@ -127,7 +127,7 @@ class _Away(Struct, tag=True, array_like=True):
     reason: str
 
 
-class _Parent(Struct, tag=True, array_like=True):
+class _Momentum(Struct, tag=True, array_like=True):
     copy: Copy
     data: bytes
 
@@ -151,7 +151,7 @@ def _replay(
     with_shortcut: bool,
     on_disk: list[int],
 ) -> None:
-    """In a clean process: tell each worker's parent after `step`.
+    """In a clean process: tell each worker's momentum after `step`.
 
     What must be crafted again takes a replay of all honest workers, so it comes in a second stage.
     """
@@ -184,7 +184,7 @@ def _replay(
         for index, (engine, stage) in enumerate(zip(engines, stages, strict=False)):
             for attempt in range(PLANS if stage else 0):
                 history.begin_plan()
-                goals = Goals(last=step, parents=stage, copies={*holders.copies, *history.recrafted})
+                goals = Goals(last=step, momenta=stage, copies={*holders.copies, *history.recrafted})
                 counts_on = history.has if attempt else lambda _: True
                 plan = Planner(history, roster, engine.lab, counts_on).plan(goals)
                 if index not in on_disk and not _fits_in_memory(plan, manifest):
@@ -224,11 +224,11 @@ def _blaming_the_machine() -> Iterator[None]:
 
 
 def _perform(replayer: "Replayer", plan: Iterable[Work], step: int, workers: list[int]) -> None:
-    """It also tells the inputs of a mark on its way, which the lost host may not have stored yet."""
+    """It also tells the inputs of a momentum checkpoint on its way, which the lost host may still owe."""
 
-    def tell_parent(after: int, worker: int) -> None:
-        parent = replayer.engine.parent(worker)
-        tell(_Parent(Copy(after, worker, sent_steps[worker], hash_of(parent)), parent.tobytes()))
+    def tell_momentum(after: int, worker: int) -> None:
+        momentum = replayer.engine.momentum(worker)
+        tell(_Momentum(Copy(after, worker, sent_steps[worker], hash_of(momentum)), momentum.tobytes()))
 
     sent_steps: dict[int, int] = {}
     spec = replayer.engine.spec
@@ -240,8 +240,8 @@ def _perform(replayer: "Replayer", plan: Iterable[Work], step: int, workers: lis
                 f"the model or an attack {NOT_REPEATABLE}: in a replay, at {error}"
             ) from error
         sent_steps.update(dict.fromkeys([*unpack(work.inputs), *work.stored], work.step))
-        if is_spread(spec) and step - SPREAD_STEPS < work.step == last_mark(spec, step):
+        if is_spread(spec) and step - SPREAD_STEPS < work.step == last_momentum_checkpoint(spec, step):
             for worker in set(workers).intersection(unpack(work.inputs)):
-                tell_parent(work.step, worker)
-    for worker in filter(replayer.engine.has_parent, workers):
-        tell_parent(step, worker)
+                tell_momentum(work.step, worker)
+    for worker in filter(replayer.engine.has_momentum, workers):
+        tell_momentum(step, worker)

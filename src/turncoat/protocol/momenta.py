@@ -1,4 +1,4 @@
-"""The digests of very many workers' parents as one string, since each step makes them anew on every host."""
+"""The digests of very many workers' momenta as one string, since each step makes them anew on every host."""
 
 from collections.abc import Iterator
 
@@ -11,7 +11,7 @@ from turncoat.protocol.statements import Hash
 MOST_LISTED = 1024  # workers. A list is quicker to read
 
 
-class PackedParents(Struct, frozen=True, eq=False):
+class PackedMomenta(Struct, frozen=True, eq=False):
     """It reads as their list."""
 
     packed: bytes
@@ -36,27 +36,27 @@ class PackedParents(Struct, frozen=True, eq=False):
         return place >= 0
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, PackedParents | list) and self.packed == _packed(other)
+        return isinstance(other, PackedMomenta | list) and self.packed == _packed(other)
 
     def __ne__(self, other: object) -> bool:
         return not self == other
 
 
-Parents = list[Hash] | PackedParents
+Momenta = list[Hash] | PackedMomenta
 
 
-def _packed(parents: Parents) -> bytes:
-    return parents.packed if isinstance(parents, PackedParents) else b"".join(parents)
+def _packed(momenta: Momenta) -> bytes:
+    return momenta.packed if isinstance(momenta, PackedMomenta) else b"".join(momenta)
 
 
-def parents_after(before: Parents, sealed: EntryTable) -> Parents:
+def momenta_after(before: Momenta, sealed: EntryTable) -> Momenta:
     if len(sealed) == len(before):
-        return PackedParents(sealed.packed_digests) if len(before) > MOST_LISTED else sealed.digests.tolist()
+        return PackedMomenta(sealed.packed_digests) if len(before) > MOST_LISTED else sealed.digests.tolist()
     if len(before) > MOST_LISTED:
         digests = np.frombuffer(_packed(before), DIGEST).copy()
         digests[sealed.workers] = sealed.digests
-        return PackedParents(digests.tobytes())
-    parents = list(before)
+        return PackedMomenta(digests.tobytes())
+    momenta = list(before)
     for worker, digest in zip(sealed.ids, sealed.digests.tolist(), strict=True):
-        parents[worker] = digest
-    return parents
+        momenta[worker] = digest
+    return momenta

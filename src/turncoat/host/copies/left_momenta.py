@@ -1,8 +1,8 @@
-"""The parents that a run's only host left in its shared memory when it died, so that none is replayed.
+"""The momenta that a run's only host left in its shared memory when it died, so that none is replayed.
 
 The launcher holds both ends of a socket, the *shelf*. Each host sends its arena's descriptor into it, and
 while that is unread the kernel keeps the memory. The next host takes it out. Nothing in it is believed:
-every slot is hashed, and only bytes that the committed standing names are taken.
+every slot is hashed, and only bytes that the committed chain_state names are taken.
 """
 
 import os
@@ -18,7 +18,7 @@ from turncoat.host.catching_up.admissions import last_admissions
 from turncoat.host.requests.inputs import Inputs
 from turncoat.ledger.errors import Unavailable
 from turncoat.ledger.files.history import History
-from turncoat.protocol.record import last_mark
+from turncoat.protocol.record import last_momentum_checkpoint
 from turncoat.protocol.statements import hash_of
 from turncoat.spec.schema import Spec
 from turncoat.system.room import free_memory_bytes, usable_cores
@@ -29,7 +29,7 @@ ROOM_FACTOR = 2  # times the old arena must be free: for the new one, the outbox
 STAT_BLOCK_BYTES = 512
 
 
-class LeftParents:
+class LeftMomenta:
     def __init__(
         self, spec: Spec, shelf: Sequence[int], arena: Arena, inputs: Inputs, history: History
     ) -> None:
@@ -55,7 +55,7 @@ class LeftParents:
             old.close()
 
     def take(self, step: int, wanted: Mapping[int, bytes]) -> list[tuple[int, Sent]]:
-        """Some of these parents after a step, each with the step that admitted it. Blocks, and works once."""
+        """Some of these momenta after a step, each with the step that admitted it. Blocks, and works once."""
         old, self._old = self._old, None
         if not old:
             return []
@@ -70,11 +70,16 @@ class LeftParents:
         return []
 
     def _senders(self, last: int, wanted: Mapping[int, bytes]) -> dict[bytes, list[tuple[int, int]]]:
-        """By digest, each with its step. All steps before the last mark count alike."""
-        senders, before_mark = defaultdict(list), max(1, last_mark(self._spec, last + 1) - 1)
-        admitted = last_admissions(self._history, wanted, before_mark, last)
+        """By digest, each with its step. All steps before the last momentum checkpoint count alike."""
+        senders, before_checkpoint = (
+            defaultdict(list),
+            max(1, last_momentum_checkpoint(self._spec, last + 1) - 1),
+        )
+        admitted = last_admissions(self._history, wanted, before_checkpoint, last)
         for worker, digest in wanted.items():
-            senders[digest].append((worker, admitted[worker].step if worker in admitted else before_mark))
+            senders[digest].append(
+                (worker, admitted[worker].step if worker in admitted else before_checkpoint)
+            )
         return senders
 
     def _used_slots(self, descriptor: int) -> list[int]:

@@ -1,4 +1,4 @@
-"""Copies of parents and aggregates on the hosts' disks, and how other hosts and replays reach them.
+"""Copies of momenta and aggregates on the hosts' disks, and how other hosts and replays reach them.
 
 A copy is named by its digest and checked against it, so a torn or stale one is merely missing. The calls
 have connections of their own: they delay no frame of a step, and their failure ends no attempt.
@@ -33,7 +33,7 @@ AGGREGATE, SNAPSHOT = -1000, -1001  # in place of a worker
 
 
 class Copy(NamedTuple):
-    step: int  # after which this was the worker's parent
+    step: int  # after which this was the worker's momentum
     worker: int  # -1, -2 ... for the vectors that the lab crafted, which any number of workers may have sent
     sent_step: int
     digest: bytes
@@ -131,15 +131,15 @@ class CopyFolder:
         self._checking.release()
 
     def thin(
-        self, needed_from: int, kept_from: int, parents: Collection[bytes], aggregates_from: int
+        self, needed_from: int, kept_from: int, momenta: Collection[bytes], aggregates_from: int
     ) -> None:
         """Nobody needs what is older than `needed_from`. Before `kept_from`, keep only what saves most."""
         for each in self.beside:
-            each.thin(needed_from, kept_from, parents, aggregates_from)
+            each.thin(needed_from, kept_from, momenta, aggregates_from)
         copies = sorted(self._own_copies())
         newest = {copy.worker: copy for copy in copies}
         for copy in copies:
-            is_best = copy == newest[copy.worker] or copy.digest in parents
+            is_best = copy == newest[copy.worker] or copy.digest in momenta
             oldest = aggregates_from if copy.worker <= AGGREGATE else needed_from
             if copy.step < oldest or (copy.step < kept_from and not is_best):
                 self._in_memory.pop(copy, None)
@@ -171,14 +171,14 @@ class Look(Call, frozen=True):
 
 
 class Rebuild(Call, frozen=True):
-    """Replay these workers' parents as they stand after the step, unless that is under way."""
+    """Replay these workers' momenta as they stand after the step, unless that is under way."""
 
     step: int
-    parents: dict[int, bytes]
+    momenta: dict[int, bytes]
 
 
 class Advance(Call, frozen=True):
-    """Get this parent from a machine, and take it on towards step `last`. The reply names any result."""
+    """Get this momentum from a machine, and take it on towards step `last`. The reply names any result."""
 
     copy: Copy
     source: int
@@ -186,7 +186,7 @@ class Advance(Call, frozen=True):
 
 
 class Newest(Call, frozen=True):
-    """Send this worker's parent as it now stands."""
+    """Send this worker's momentum as it now stands."""
 
     worker: int
 

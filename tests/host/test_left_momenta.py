@@ -1,4 +1,4 @@
-"""A run's only host finds every parent in the memory of the one before it, however old that parent is."""
+"""A run's only host finds every momentum in the memory of the one before it, however old that momentum is."""
 
 import socket
 from types import SimpleNamespace
@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from turncoat.host.catching_up import admissions
-from turncoat.host.copies.left_parents import LeftParents
+from turncoat.host.copies.left_momenta import LeftMomenta
 from turncoat.host.requests.inputs import Inputs
 from turncoat.protocol.entries import Entry
 from turncoat.protocol.statements import hash_of
@@ -19,7 +19,7 @@ ADMITTED = [400, 320, 300, 7]  # the last step of each worker
 @pytest.mark.parametrize(("every", "dates"), [(1000, ADMITTED), (300, [400, 320, 300, 299])])
 def test_each_is_taken_and_dated_on_its_side_of_the_last_mark(tmp_path, monkeypatch, every, dates):
     def start(arena):
-        return LeftParents(
+        return LeftMomenta(
             spec, [end.dup().detach() for end in shelf], arena, Inputs(arena, tmp_path), history
         )
 

@@ -16,7 +16,7 @@ from turncoat.system.hangs import HangClock
 _BLOCKS, _LIMIT_S, _PARTS = range(3)
 _BYTES = 24
 
-own: "Vigil | None" = None  # by which this process is watched
+own: "Watchdog | None" = None  # by which this process is watched
 
 
 def note_progress() -> None:
@@ -25,7 +25,7 @@ def note_progress() -> None:
         own.shared[_PARTS] += 1
 
 
-class Vigil:
+class Watchdog:
     """Both sides have one: on the same `file`, or without one by a fork."""
 
     def __init__(self, file: int = -1) -> None:
