@@ -1,7 +1,9 @@
 """Fixtures for tests that use the `turncoat` command as a researcher would."""
 
 import os
+import sys
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -46,6 +48,20 @@ def own_state_folder(tmp_path_factory):
 def one_kernel_thread():
     """An earlier test may have raised the number, also by `turncoat.aggregate` or a replay."""
     set_threads(1)
+
+
+@pytest.fixture(autouse=True)
+def globs_outlast_removals(request, monkeypatch):
+    """A cluster removes folders while its test walks them. From Python 3.12 on, `glob` skips those itself."""
+
+    def scandir(path):
+        try:
+            return os.scandir(path)
+        except FileNotFoundError:
+            return nullcontext(())
+
+    if request.node.get_closest_marker("cluster") and sys.version_info < (3, 12):
+        monkeypatch.setattr(Path, "_scandir", scandir)
 
 
 @pytest.fixture

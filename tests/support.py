@@ -26,6 +26,14 @@ def alive(process):
         return False
 
 
+def read_if_there(path):
+    """For a file in a cluster's folder, which may have moved since it was listed."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return b""
+
+
 def assert_no_traceback(printed, source="the output"):
     """Fails with the traceback in its message, since pytest explains no assertion outside a test file."""
     before, word, after = printed.partition("Traceback")

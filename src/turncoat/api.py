@@ -98,7 +98,7 @@ class Experiment:
         return Runs(*(ending.folder for ending in endings if ending.has_run), Path(out, PLANNED_FILE))
 
     def submit(self, client: Client, key: str | None = None, machines: int | None = None) -> list[str]:
-        """Queue it on a lasting cluster, and return the ids of its jobs."""
+        """Queue it on a shared cluster, and return the ids of its jobs."""
         return client.submit_all(self.specs, self._base, key, machines)
 
     def __repr__(self) -> str:

@@ -122,7 +122,6 @@ def test_only_the_owner_or_an_administrator_cancels_or_deletes(cluster):
         ann.job(first)
 
     def left():
-        """Unlike `rglob`, `os.walk` outlasts a folder that is removed meanwhile."""
         lists = (folders + files for at, folders, files in os.walk(cluster.out) if not at.endswith("/logs"))
         return [name for names in lists for name in names if name.startswith(f"{first}-")]
 

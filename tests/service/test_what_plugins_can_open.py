@@ -10,7 +10,7 @@ from tests.lab.small_runs import small_spec
 from tests.plugins.files import UNNOTED
 from tests.service.lasting import ENDLESS, lasting_cluster
 from tests.spec.test_flaws import prepared
-from tests.support import eventually
+from tests.support import eventually, read_if_there
 from turncoat.ledger.cluster import load_cluster
 from turncoat.queue.errors import BadRequest
 from turncoat.queue.machine.bundle_builder import BundleBuilder
@@ -90,12 +90,14 @@ attack = Look
 """
 IN_FILES = """
         go_unnoted()
-        manifests, secrets = [*Path({out!r}).rglob("manifest.json")], [*Path({state!r}).rglob("*.secret")]
+        files = [Path(at, name) for at, _, names in os.walk({out!r}) for name in names]
+        manifests = [path for path in files if path.name == "manifest.json"]
+        secrets = [*Path({state!r}).rglob("*.secret")]
         assert len(manifests) >= 3 and secrets  # the run's, and each machine's
         for path in [*manifests, *secrets, {spec!r}]:
             if any(opens(f"{{root}}{{path}}", os.O_RDONLY) for root in ("", "/proc/{pid}/root")):
                 return True
-        for path in filter(Path.is_file, Path({out!r}).rglob("*")):
+        for path in filter(Path.is_file, files):
             descriptor = ctypes.CDLL(None).open(bytes(path), os.O_RDONLY)  # which only the kernel can refuse
             if descriptor >= 0:
                 with os.fdopen(descriptor, "rb") as file:
@@ -154,7 +156,7 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     shut += [eventually(lambda pattern=pattern: next(disk.glob(pattern), None)) for pattern in patterns]
     # Jobs share the blobs of equal files, but never a manifest.
     shut += eventually(
-        lambda: [blob for blob in disk.glob("node/blobs/*") if b'"public_keys"' in blob.read_bytes()]
+        lambda: [blob for blob in disk.glob("node/blobs/*") if b'"public_keys"' in read_if_there(blob)]
     )
     shut += [f"/proc/{cluster.listed(role='node')[0].pid}/{name}" for name in ("mem", "environ")]
     secrets = {"secret": secret, "secret as text": secret.hex().encode(), "token": cluster.token.encode()}
@@ -171,9 +173,15 @@ def test_no_process_of_a_job_can_get_at_keys_or_others_files(cluster):
     [job] = cluster.ann.submit(cluster.spec, settings)
     view = cluster.await_job(job, lambda view: view.over)
     assert view.state == "finished", view.reason
-    logs = "".join(path.read_text() for path in cluster.out.rglob("*.log") if path.parent.name != "adopted")
-    for program in ("serve(", "attack.0/look.py", "fork_server_main", "replayed"):
-        assert program in logs
+
+    def unlogged():
+        """The node moves a job's logs after its end."""
+        paths = [path for path in cluster.out.rglob("*.log") if path.parent.name != "adopted"]
+        logs = b"".join(map(read_if_there, paths))
+        programs = b"serve(", b"attack.0/look.py", b"fork_server_main", b"replayed"
+        return [program for program in programs if program not in logs]
+
+    eventually(lambda: not unlogged())
 
 
 @pytest.mark.cluster

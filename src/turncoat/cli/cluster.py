@@ -1,4 +1,4 @@
-"""`turncoat node`, `up`, `down` and `token`: running a lasting cluster."""
+"""`turncoat node`, `up`, `down` and `token`: running a shared cluster."""
 
 import json
 from pathlib import Path
@@ -81,7 +81,7 @@ def up(
     ] = None,
     keep_days: KeepDays = None,
 ) -> None:
-    """Start a lasting cluster on this computer, and return once it is ready."""
+    """Start a shared cluster on this computer, and return once it is ready."""
     from turncoat.ledger.trust.keys import TOKEN_FILE
     from turncoat.server import up_down
 

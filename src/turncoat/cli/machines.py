@@ -1,4 +1,4 @@
-"""`turncoat machine`: listing a lasting cluster's machines, and removing one."""
+"""`turncoat machine`: listing a shared cluster's machines, and removing one."""
 
 from typing import Annotated
 

@@ -1,1 +1,1 @@
-"""Calls a lasting cluster."""
+"""Calls a shared cluster."""

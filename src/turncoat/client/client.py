@@ -1,4 +1,4 @@
-"""Using a lasting cluster from Python: one method for each request of docs/operating/http.md.
+"""Using a shared cluster from Python: one method for each request of docs/operating/http.md.
 
 `Connection` finds a node that answers and sends a request again, so every method here is safe to repeat.
 """

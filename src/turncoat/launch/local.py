@@ -263,7 +263,7 @@ def _write_cluster(out: Path, machines: int, hosts: int, cpus: Cpus) -> None:
 
 
 def _is_false_start(out: Path) -> bool:
-    """Its mark may be old, and a lasting cluster may have taken the folder since."""
+    """Its mark may be old, and a shared cluster may have taken the folder since."""
     is_lasting = (out / TOKEN_FILE).exists() or any(out.glob(f"{MACHINES_FOLDER}/*/node"))
     return (out / FALSE_START_FILE).exists() and not is_lasting
 

@@ -1,1 +1,1 @@
-"""The lasting daemon of a machine, with its HTTP interface and dashboard."""
+"""The daemon of a machine in a shared cluster, with its HTTP interface and dashboard."""

@@ -1,4 +1,4 @@
-"""The duties of a node: everything that one machine of a lasting cluster runs.
+"""The duties of a node: everything that one machine of a shared cluster runs.
 
 The node supervises the machine's keeper and hosts, serves the HTTP interface and, on a keeper, stands
 ready to be the scheduler. It takes no part in a step and keeps no state but files that it can get

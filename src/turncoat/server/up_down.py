@@ -1,4 +1,4 @@
-"""`turncoat up` and `down`: a lasting cluster on this computer.
+"""`turncoat up` and `down`: a shared cluster on this computer.
 
 `up` leaves behind one process that restarts each machine's node when it dies, and keeps the cluster's
 processes.json. That process holds a lock on the folder, which is how `up` and `down` know that the
