@@ -29,6 +29,7 @@ CASES = {
     "workers_2048": (1 / 8, ("workers=2048",)),
     **{name: (1 / 6, (f"defense={{name='{name}'}}",)) for name in ("median", "trimmed_mean", "krum")},
     "nnm": (1 / 12, ("defense.before=['nnm']",)),
+    "nnm_trimmed": (1 / 12, ("defense={name='trimmed_mean', before=['nnm']}",)),
     "simulate": (1 / 3, ()),
     "first": (1, ()),
 }
@@ -50,6 +51,12 @@ def usage() -> tuple[float, int, int, int]:
     memory = {row[0]: int(row[1]) for row in map(str.split, Path("/proc/meminfo").read_text().splitlines())}
     idle = ticks[3] + ticks[4]
     return time.time(), sum(ticks) - idle, idle, memory["MemTotal:"] - memory["MemAvailable:"]
+
+
+def time_verify(out: Path, steps: int) -> str:
+    began = time.monotonic()
+    subprocess.run(command("verify", out, f"--steps=1-{steps}"), check=True, capture_output=True)
+    return f"{steps} in {time.monotonic() - began:.1f} s"
 
 
 def measure(name: str, out: Path, steps: int, seed: int, more: list[str]) -> str:
@@ -78,15 +85,15 @@ def measure(name: str, out: Path, steps: int, seed: int, more: list[str]) -> str
         line["ms"] for path in sorted(out.glob("machines/**/phases.jsonl"))[:1] for line in lines_of(path)
     ]
     split = "/".join(f"{statistics.median(each[key] for each in phases):.0f}" for key in (phases or [{}])[0])
-    verified, began = min(len(times), 50 if name == "simulate" else VERIFIED_STEPS), time.monotonic()
-    subprocess.run(command("verify", out, f"--steps=1-{verified}"), check=True, capture_output=True)
+    counts = (1, 50) if name == "default" else (VERIFIED_STEPS,)
+    verified = ", ".join(time_verify(out, min(len(times), count)) for count in counts)
     return (
         f"{1000 / statistics.mean(gaps):.2f}/s, median {statistics.median(gaps):.0f} ms, "
         f"p99 {gaps[99 * (len(gaps) - 1) // 100]:.0f}, busy {busy / (busy + idle):.0%}, "
         f"{(max(each[3] for each in samples) - samples[0][3]) / 2**20:.1f} GiB, "
         f"honest {json.loads((out / 'summary.json').read_text())['honest_included']:.2%}, "
         f"all {samples[-1][0] - samples[0][0]:.1f} s, "
-        f"verify {verified} {time.monotonic() - began:.1f} s; {split}"
+        f"verify {verified}; {split}"
     )
 
 

@@ -39,7 +39,7 @@ computer of 32 virtual Zen 3 cores, so compare only within a cell. On A to C, ch
 | The switchboard's threads give way like workers | B: 173 against 176. D: 168 against 174 |
 | A switch interval of 3 ms | D: 174 against 176, and the checks end 40 ms later |
 | The checks' passes on all threads | D: 170 against 178 |
-| Room for a second uncommitted step, which takes 1 GB | E: 142 against 141 |
+| Room for a second uncommitted step. It was [taken later](#room-for-a-second-step), for the p99 | E: 142 against 141 |
 
 ## Against 0.7.0
 
@@ -56,7 +56,7 @@ Every run admitted all honest inputs, and its chain and first 12 steps verified.
 | Three iterations with odd sizes | 4.60 | 5.58 | 1.21 |
 | The median | 4.03 | 6.10 | 1.51 |
 
-**The p99 and the memory are worse.** Neither is mended. The same seeds were run again, with a log of each new block and each collection of garbage over 4 ms.
+**The p99 and the memory were worse.** The same seeds were run again, with a log of each new block and each collection of garbage over 4 ms.
 The two columns are two computers, and others took processor time from 0.7.0's third run and from the first two of 38240bf7. These runs were not verified.
 
 | | 0.7.0 | 38240bf7 |
@@ -76,6 +76,26 @@ The two columns are two computers, and others took processor time from 0.7.0's t
   Under 0.7.0, 384 new blocks at once did fall in one gap of 442 ms.
 - **The memory is one more block for each honest worker,** 0.75 GiB. In a run of four steps, 1,281 blocks were prepared and 385 more were made at once.
   0.7.0 took its fourth in two runs of three, and the slowest run here seems to have taken a fifth. Preparing four would save no memory.
+
+## Room for a second step
+
+Six variants of 1166b651 each ran 200 steps of the main job in three turns, in random order, on 32 Zen 3 cores. All admitted every honest input. They were not verified,
+and other tenants took processor time in the first two turns. A host is *behind* if it has no room for an early request when the series begins.
+
+| Variant | Steps a second | p99 step, ms | Memory, GiB |
+| --- | --- | --- | --- |
+| Room for one uncommitted step | 6.31, 6.46, 6.57 | 281, 264, 272 | 9.8, 9.7, 9.7 |
+| **Room for two** (chosen) | 7.19, 6.19, 6.82 | 222, 262, 228 | 10.1, 10.3, 10.2 |
+| Ask early only if all steps before are committed | 6.30, 6.06, 6.65 | 269, 293, 268 | 9.3, 9.5, 9.4 |
+| The checks take all threads while the host is behind | 6.53, 6.40, 6.64 | 261, 273, 267 | 9.6, 9.6, 9.6 |
+| The loop does not stand by while the host is behind | 6.41, 6.44, 6.76 | 316, 277, 288 | 9.6, 9.8, 9.6 |
+| The last two together | 6.49, 6.48, 6.45 | 289, 283, 278 | 9.7, 9.5, 9.7 |
+
+Only the room shortens the p99, by a sixth in two turns, and it costs 0.5 GiB. So of the two figures that were worse, one is traded for the other. A host whose step
+takes 400 to 1,200 MB now has room for two. Smaller ones were not timed so, and keep what they had.
+
+The wrong guess was that a quicker loop would even the commits out. It cut the median to about 141 ms, but an eighth of the commits then came within 60 ms of the one before,
+and the mean stayed. The checks still take about as long as a step, so in the second turn they used up the second step's room too.
 
 ## What stands in the way
 

@@ -30,7 +30,7 @@ The four that are left run beside the data rounds, which begin on a guess. Only 
 
 - A conviction is made known, and a step is sealed again, only when every step before it is committed. So no conviction rests on a basis that may lose.
 - A failure ends the run after the proposed steps have been committed.
-- A host holds each uncommitted step's inputs. So it runs ahead by what fits in 400 MB: four steps for the headline on 16 machines, one on 4, and none at 60M parameters. A first step may take 1.2 GB, which [one computer](one-computer.md#the-commit-in-the-series) needs.
+- A host holds each uncommitted step's inputs. So it runs ahead by what fits in 400 MB: four steps for the headline on 16 machines, one on 4, and none at 60M parameters. A step that does not fit there may take 1.2 GB, which [one computer](one-computer.md#the-commit-in-the-series) needs, and so may [a second](right-of-way.md#room-for-a-second-step).
 - What a host owes the keepers for a mark follows from commits, so it does not run ahead of a step that stores inputs. That is 50 steps for each mark.
 - An attempt that can wait lets the proposals drain first, or a newcomer would never find the queue empty.
 
@@ -56,7 +56,7 @@ Where cores are the limit it gains nothing. `examples/first.toml` on four hosts 
 | A step's preview and seal | Only the candidate before it | Also its record with scripted faults, a defense, optimizer or attack plug-in, an attack that remembers or sees only its coalition, or where sums cannot serve |
 | Its owners, peers and referees | The record before it. So nobody learns a draw that a lie could still void | |
 | Its record | Its verdicts | With a conviction, also every earlier commit |
-| Its candidate | Room: up to 4 earlier steps may be uncommitted, or as many as fit in 400 MB on a machine, or one in 1.2 GB | None may with scripted faults, or while a mark's inputs are stored |
+| Its candidate | Room: up to 4 earlier steps may be uncommitted, or as many as fit in 400 MB on a machine, or two of 400 to 1,200 MB | None may with scripted faults, or while a mark's inputs are stored |
 
 A host begins the preview, the combine and the build as soon as its own inputs are in. It guesses that the workers of the last seal will be shown, and that the held ones will sign
 the lab's vector. Hosts do not guess with a defense or optimizer plug-in, or where pieces travel. Nor do they guess the seal after a wrong guess, or the preview for an attack plug-in.

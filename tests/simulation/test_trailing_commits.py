@@ -149,7 +149,7 @@ def test_a_failure_costs_none_of_the_steps_that_are_proposed(monkeypatch):
 
 @pytest.mark.parametrize(
     ("workers", "machines", "parameters", "steps"),
-    [(512, 16, 2, 4), (4096, 64, 2, 2), (512, 4, 2, 1), (512, 1, 2, 1), (2048, 1, 2, 0), (512, 16, 60, 0)],
+    [(512, 16, 2, 4), (4096, 64, 2, 2), (512, 4, 2, 1), (512, 1, 2, 2), (2048, 1, 2, 0), (512, 16, 60, 0)],
 )
 def test_the_room_follows_a_machine_s_inputs(workers, machines, parameters, steps):
     setting = Setting(Spec(workers=workers, steps=1), 64, [1] * machines, [0, 1, 2])

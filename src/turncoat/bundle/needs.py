@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from turncoat.bundle.disk import disk_of, momentum_checkpoint_bytes, with_storage_that_fits
-from turncoat.host.aggregation.room_ahead import first_room_bytes
+from turncoat.host.aggregation.room_ahead import large_room_bytes
 from turncoat.lab.attacks.tuning import copies_inputs
 from turncoat.lab.company import copies_company
 from turncoat.ledger.cluster import local_keepers
@@ -58,7 +58,7 @@ def estimate(spec: Spec, size: int, machines: int, logged_bytes: int = 0, keeper
     memory_bytes += _tried_bytes(spec, size) + spec.workers * _dense_vectors(spec) * vector_bytes
     memory_bytes += machines * (MACHINE_BYTES + STATES_PER_MACHINE * state_bytes)
     memory_bytes += machines * kept_bytes(layout, shifts_for(spec, layout, machines))
-    memory_bytes += machines * first_room_bytes(spec.workers // machines, layout.input_bytes)
+    memory_bytes += machines * large_room_bytes(spec.workers // machines, layout.input_bytes)
     memory_bytes += keepers_apart * KEEPER_BYTES
 
     beside = 0 if keepers_apart else local_keepers(machines)  # hosts that share a machine with a keeper
