@@ -87,9 +87,13 @@ def test_its_state_survives_the_loss_of_hosts_that_run_ahead_on_the_sums_exchang
 
 
 @pytest.mark.cluster
-def test_hosts_whose_functions_ask_for_different_things_fail_the_run_and_say_so(experiment):
+@pytest.mark.parametrize(
+    "result",
+    ["inputs.mean(drawn if step == 5 else None)", "inputs.mean() + (step == 5) * hash(str(drawn)) / 1e22"],
+)
+def test_hosts_whose_functions_ask_for_different_things_fail_the_run_and_say_so(experiment, result):
     source = "import os\ndef defend(inputs, step):\n    drawn = list(os.urandom(8))\n"
-    source += "    return inputs.mean(drawn if step == 5 else None)"
+    source += f"    return {result}"
     (experiment.spec.parent / "mine.py").write_text(source)
     experiment.add('[defense]\nfile = "mine.py"\n[exchange]\nlate = "wait"\n')
     experiment.run("--machines=2", code=1)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tests.host.team import Team
 from turncoat.bundle.bundle import build_bundle
+from turncoat.defenses.operations import Operations
 from turncoat.exchange.choice import Exchanges
 from turncoat.host.aggregation.step import Rules, Sealed, Work, take_step
 from turncoat.lab.adversary import make_lab
@@ -18,6 +19,7 @@ from turncoat.protocol.manifest import read_manifest
 from turncoat.protocol.ports import Version
 from turncoat.protocol.record import ChainState
 from turncoat.replay.engine import Engine
+from turncoat.spec.errors import Wavers
 from turncoat.spec.layout import Layout
 from turncoat.spec.load import load_spec
 from turncoat.worker.arena import Arena
@@ -48,9 +50,13 @@ class Moment:
                 engine.admit(honest + self.held)
             self.after = engine.state.tobytes()
         self.chain_state = replace(ChainState.initial(self.manifest, genesis), step=step - 1)
+        self.reported = []  # the states that were guessed, and then sealed
 
-    def among(self, size, team=None, checks_bits=True):
-        """The most rounds and frames before a host has the next state, and all bits sent for a value."""
+    def among(self, size, team=None, checks_bits=True, is_guessed=False):
+        """The most rounds and frames before a host has the next state, and all bits sent for a value.
+
+        If the step `is_guessed`, the seal comes only then.
+        """
         layout = self.manifest.layout
         team = team or Team(layout, size)
         ranks = [
@@ -71,13 +77,21 @@ class Moment:
                 assert is_same or not checks_bits, "other bits"
                 counts.extend((team.mailboxes[group.rank].rounds, team.frames_sent[group.rank]))
 
-            seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
+            def on_guessed(built):
+                on_built(built)
+                seal.set_result(
+                    Sealed(self.entries, [], lambda *_: None, self.reported.append, lambda _: None)
+                )
+
+            if not is_guessed:
+                seal.set_result(Sealed(self.entries, [], lambda *_: None, on_built, lambda _: None))
             version, copies = (
                 Version(self.chain_state, arena.share(self.state)),
                 {w: (ranks[w], 0) for w in self.held},
             )
             exchange, twins = exchanges.exchange_for(None, version, group), rules.twins_in(self.entries)
-            take_step(rules, Work(group, exchange, version, inputs, twins, seal, lambda *_: None, copies))
+            given = group, exchange, version, inputs, twins, seal, lambda *_: None, copies
+            take_step(rules, Work(*given, on_guessed=on_guessed))
             return counts
 
         rounds, frames = map(max, zip(*team.run(work), strict=True))
@@ -109,10 +123,29 @@ def test_each_further_iteration_takes_three_rounds(tmp_path):
     assert Moment(tmp_path, 3, "model.hidden=[16]", "workers=256", "defense.iterations=3").among(4)[0] == 9
 
 
-def test_a_defense_on_inputs_agrees_on_its_requests_within_their_rounds(tmp_path):
-    """Its first mean travels with the moments."""
+@pytest.mark.parametrize(
+    ("example", "settings", "rounds"), [("nearest_mean", "", 7), ("centered_clip", ", iterations=1", 5)]
+)
+def test_a_defense_on_inputs_agrees_on_its_requests_within_their_rounds(tmp_path, example, settings, rounds):
+    """A first mean travels with the lab's vector. Only the report waits for the agreement on the result."""
+    defense = f"defense={{file='{HEADLINE.with_name(example)}.py'{settings}}}"
+    moment = Moment(tmp_path, 3, "model.hidden=[8]", "workers=128", defense)
+    assert [moment.among(3, is_guessed=each)[0] for each in (True, False)] == [rounds, rounds + 1]
+    assert len(moment.reported) == 3
+
+
+@pytest.mark.parametrize("size", [3, 26])
+def test_no_host_reports_a_guessed_state_if_one_defense_returns_another_result(tmp_path, monkeypatch, size):
     defense = f"defense={{file='{HEADLINE.with_name('nearest_mean.py')}'}}"
-    assert Moment(tmp_path, 3, "model.hidden=[8]", "workers=128", defense).among(3)[0] == 9
+    moment, end = Moment(tmp_path, 3, "model.hidden=[8]", "workers=128", defense), Operations.end
+
+    def end_otherwise(operations, turn, aggregate, *others):
+        end(operations, turn, aggregate * (1 + (operations._link.rank == 1)), *others)
+
+    monkeypatch.setattr(Operations, "end", end_otherwise)
+    with pytest.raises(Wavers, match="two results for step 3"):
+        moment.among(size, checks_bits=False, is_guessed=True)
+    assert not moment.reported
 
 
 @pytest.mark.parametrize("size", [3, 26])

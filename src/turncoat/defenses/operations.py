@@ -1,6 +1,6 @@
 """Carries out what a defense asks of its `Inputs`, with the operations that the built-in rules are made of.
 
-Every holder of slices runs the defense, and all see to it that they ask the same before they answer. Vectors
+Every holder of slices runs the defense, and all see to it that they ask the same before that counts. Vectors
 are joined, so each defense sees whole ones. Every answer is kept: a defense that is run again, as a check or
 after its process has died, is answered from those with no exchange, and must ask the same.
 

@@ -238,7 +238,7 @@ class Pieces(ABC):
         return lambda: holds
 
     def presuming(self, said: bytes, otherwise: Callable[[], Exception]) -> AbstractContextManager[None]:
-        """Nothing inside gives a result unless all holders have `said` the same."""
+        """No result from inside is reported, and no exchange ends, unless all holders `said` the same."""
         heard = self.link.all_gather(np.frombuffer(said, np.uint8)) if self.link else ()
         if any(each.tobytes() != said for each in heard):
             raise otherwise()

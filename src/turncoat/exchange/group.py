@@ -108,7 +108,7 @@ class Group:
 
     def receive_some(self, ranks: Collection[int], call: int, purpose: str, least: int) -> dict[int, Array]:
         """All that these ranks' frames have brought so far, once `least` are in."""
-        self._confirm()
+        self.confirm()
         by_machine = {self._machines[rank]: rank for rank in ranks}
         arrived = self._mailbox.get(self._ticket, call, purpose, by_machine, least)
         return {by_machine[machine]: array for machine, array in arrived.items()}
@@ -182,22 +182,28 @@ class Group:
 
     @contextmanager
     def presuming(self, said: bytes, otherwise: Callable[[], Exception]) -> Iterator[None]:
-        """Inside, frames leave as if all members had `said` the same. None is taken before that is known."""
+        """Inside, frames leave as if all members had `said` the same. None is taken before that is known.
+
+        What needs no frame goes on without waiting, so the next round or `confirm` may raise for it.
+        """
         hear = self.begin_gather(REQUEST, [np.frombuffer(said, np.uint8)])
 
-        def confirm() -> None:
+        def compare() -> None:
             if any(each.tobytes() != said for [each] in hear()):
                 raise otherwise()
 
-        self._presumed.append(confirm)
+        self._presumed.append(compare)
         try:
             yield
-        finally:
-            self._confirm()
+        except Exception:
+            self.confirm()
+            raise
 
-    def _confirm(self) -> None:
-        if self._presumed:
-            self._presumed.pop()()
+    def confirm(self) -> None:
+        """All that was presumed, in its order: after a difference the members' calls no longer pair up."""
+        presumed, self._presumed = self._presumed, []
+        for compare in presumed:
+            compare()
 
     def close_balance(self) -> Checksums:
         """What every member must be told of the arithmetic so far."""

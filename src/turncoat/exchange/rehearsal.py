@@ -4,6 +4,7 @@ A holder has its slices of those vectors and of the foreseen sum (foresight.py).
 distances, and within the radius no weight depends on those. So it runs the defense once as if they lay there,
 up to its first exchange. The true run follows when the vectors have arrived. It takes the rehearsed result
 only if it asks for exactly the same sum, and checks it like any other. So a wrong guess never costs a bit.
+A defense on `Inputs` is not run for this: the plain mean stands in for its first request.
 """
 
 import copy
