@@ -209,13 +209,22 @@ def test_pieces_are_packed_against_the_last_ones():
 
 
 @pytest.mark.parametrize("rank", range(len(MEMBERS)))
-def test_but_again_without_if_one_host_lacks_those_or_has_another_gather_s(rank):
-    steps = TwoSteps()
+def test_but_again_without_if_one_host_lacks_those_or_has_another_gather_s(rank, monkeypatch):
+    steps, tries = TwoSteps(), {}
     steps.hosts.begin_step(steps.before)
     steps.hosts.check_gather(steps.second)
+
+    def begin(gathering, exchange, group, *given, sound=stripes._Gathering.__init__):
+        tries.setdefault(group.rank, []).append(steps.hosts.bytes_sent[group.rank])
+        sound(gathering, exchange, group, *given)
+
+    monkeypatch.setattr(stripes._Gathering, "__init__", begin)
     for gathered in (None, steps.hosts.gathered()[rank]):
         steps.before[rank] = gathered
-        assert 7 + 2 < steps.bits_of_the_second() < 9 + 5
+        tries.clear()
+        assert 7 + 2 < (bits := steps.bits_of_the_second()) < 9 + 5
+        given_up = sum(before_the_second for _, before_the_second in tries.values())
+        assert 7 < bits * (1 - given_up / sum(steps.hosts.bytes_sent)) < 9
 
 
 @pytest.mark.parametrize("end", ["sender", "holder"])

@@ -123,10 +123,11 @@ def test_what_cannot_be_passed_on_is_refused(tmp_path, keys):
         small_spec(tmp_path, **keys)
 
 
-@pytest.mark.parametrize("table", ["data", "model"])
+@pytest.mark.parametrize("table", ["data", "model", "loss", "defense"])
 def test_a_job_gets_its_authors_value_and_never_its_nodes(tmp_path, monkeypatch, table):
     def submit(authors, nodes, **keys):
-        plugin = write(tmp_path, "d", SOURCES[table], f"assert os.getenv('OWN_K') == {authors!r}")
+        source = SOURCES.get(table, AT_THE_TOP.format(1))
+        plugin = write(tmp_path, "d", source, f"assert os.getenv('OWN_K') == {authors!r}")
         monkeypatch.setenv("OWN_K", authors) if authors else monkeypatch.delenv("OWN_K")
         spec = small_spec(tmp_path, **{table: {"file": plugin}}, **keys)
         (tmp_path / "package").write_bytes(pack([spec], tmp_path))
@@ -140,10 +141,12 @@ def test_a_job_gets_its_authors_value_and_never_its_nodes(tmp_path, monkeypatch,
         submit("1", None)
 
 
-def test_a_used_key_notices_another_value_also_if_it_is_of_0_7_0(tmp_path, monkeypatch):
+@pytest.mark.parametrize("table", ["data", "model", "loss", "defense"])
+def test_a_used_key_notices_another_value_also_if_it_is_of_0_7_0(tmp_path, monkeypatch, table):
     def sent(value, **keys):
         monkeypatch.setenv("OWN_K", value)
-        return pack([small_spec(tmp_path, defense={"file": write(tmp_path, "d", SCALED)}, **keys)], tmp_path)
+        plugin = write(tmp_path, "d", SOURCES.get(table, SCALED), "def later(): return os.getenv('OWN_K')")
+        return pack([small_spec(tmp_path, **{table: {"file": plugin}}, **keys)], tmp_path)
 
     def others(then, now):
         before, after = Parts(then).digests(), Parts(now).digests_like(then)
@@ -158,7 +161,7 @@ def test_a_used_key_notices_another_value_also_if_it_is_of_0_7_0(tmp_path, monke
     assert not others(msgspec.json.encode(old), sent("1"))
     for then in (msgspec.json.encode(old), sent("1", env=["OWN_K"])):
         assert not others(then, sent("1", env=["OWN_K"]))
-        assert others(then, sent("2", env=["OWN_K"])) == [FOUND + "defense"]
+        assert others(then, sent("2", env=["OWN_K"])) == [FOUND + table]
 
 
 def test_resumes_reports_and_verify_name_a_library_of_another_version(tmp_path, monkeypatch):
